@@ -214,6 +214,11 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | US1 | [A split's reserve stopped its source shard](US1-split-reserve-stops-source-shard.md) | Fixed by undoing its cause |
 | US2 | [Cheap wide splits displaced a narrower split at any bid](US2-cheap-splits-displace-higher-bids.md) | Fixed by undoing its cause |
 | US3 | [The reserves of wide splits left a fifth of the quota unused](US3-split-reserves-idle-the-quota.md) | Fixed by undoing its cause |
+| VC1 | [Splits that one shard refused congested their other destinations](VC1-refused-splits-congest-idle-shard.md) | Fixed |
+| VC2 | [Splits with equal bids did not take turns by payer](VC2-equal-split-bids-ignore-payer-turns.md) | Narrowed; a full queue of legs: **not reached** |
+| VC3 | [Splits that bid 0 displaced transfers with higher bids](VC3-zero-bid-splits-displace-higher-bids.md) | Fixed |
+| VC4 | [Under a steady flood, congestion ended in every other block](VC4-congestion-flaps-under-steady-flood.md) | Fixed |
+| VC5 | [After one burst, a source within its share stayed charged](VC5-light-source-stays-charged-after-burst.md) | Fixed |
 |  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
 |  | [An existing account was not replayed on a full disk](lead-account-replay-on-a-full-disk.md) | Fixed |
 |  | [Damage to archived objects was forgotten at a restart](lead-damaged-objects-forgotten.md) | Fixed |
@@ -380,6 +385,7 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | UR4 | [A repeated `recover-shard` exited with 1 beside a recovery that later rewound the shard](UR4-repeat-refuses-committed-recovery.md) | Narrowed. A restart before the revert: **tried and failed**. A node that is cut off: **shown unfixable**. |
 | UZ1 | [A reconciling shard hid a later pending recovery](UZ1-reconciling-shard-hides-pending-recovery.md) | Fixed, with the limits of UR1 (**not reached**) and UR4 (**tried and failed**, **shown unfixable**) |
 | UZ2 | [`recover-shard` joined the earlier of two pending recoveries, and exited with 0](UZ2-joined-recovery-hides-later-one.md) | Fixed, with the limits of UR1 (**not reached**) and UR4 (**tried and failed**, **shown unfixable**) |
+| VO1 | [A pending recovery that `recover-shard` had listed won later, by its clock](VO1-listed-pending-recovery-wins-by-clock.md) | Fixed; a pending recovery that completes out of the leader's reach still stops the shard: **not reached** |
 |  | [A recovery without space for the WAL was never aborted](full-wal-never-aborts-recovery.md) | Fixed |
 | UC2 | [On full disks, a closure neither completed nor reported `blocked_by`](UC2-closure-stalls-on-full-disks.md) | Fixed |
 | UC3 | [A closed shard, and the audit, reported `no_leader`](UC3-closed-shard-reported-as-leaderless.md) | Fixed, except in a transfer's `reason`: **not reached** |
@@ -414,6 +420,7 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 |  | [A drill's map splits the cluster between two maps](drill-map-splits-cluster.md) | Open: **tried and failed** |
 | UM1 | [The voters adopted a drill's map if their leader was added after the copy](UM1-added-leader-adopts-drill-map.md) | Fixed |
 | UM2 | [A majority ignored the revocation of a recovery whose node was lost](UM2-majority-ignores-recovered-revocation.md) | Fixed, except where the recovery passes for a drill: **not reached** |
+| VO2 | [In a split between two maps, a drill's token pays and cannot be revoked](VO2-split-map-hides-drill-token.md) | Open, with a documented remedy: **not reached** |
 |  | [Closures took 5 blocks, where the documentation said 2 to 4](closure-takes-five-blocks.md) | Documentation corrected |
 |  | [`resend` ignored a column such as `Refund_of`](resend-ignores-misspelled-column.md) | Fixed |
 |  | [A payroll that failed in its guards kept an earlier `--results` file](payroll-keeps-stale-results.md) | Fixed |
