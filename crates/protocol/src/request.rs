@@ -54,8 +54,8 @@ pub enum Operation {
     /// For `CLUSTER_MAP_SHARD`. Commits the map if its version is the next one, and answers with
     /// `ClusterMap`; otherwise fails with `VersionConflict`.
     UpdateClusterMap(Arc<ClusterMap>),
-    /// Answered with `TokensCommitted` once the shard's log has a map of at least `map_version`,
-    /// and no request of a token that it revokes is open.
+    /// Answered with `TokensCommitted` once the shard's log has a map of at least `map_version`
+    /// in the same recovery epoch, and no request of a token that it revokes is open.
     CommitTokens {
         map_version: u64,
     },

@@ -38,7 +38,7 @@ impl ClusterMap {
     }
 
     /// Returns this map with the revocations of `other`, if it lists one of those tokens as valid.
-    pub fn merge_revocations(&self, other: &Self) -> Option<Self> {
+    fn merge_revocations(&self, other: &Self) -> Option<Self> {
         let revoked_digests = other.get_revoked_digests();
         self.get_valid_tokens().find(|token| revoked_digests.contains(&token.digest))?;
         let mut map = self.clone();

@@ -73,10 +73,6 @@ impl EpochReport {
     fn has_followed_during(&self, replica: &ReplicaId, epoch: u64) -> bool {
         self.periods.get(replica).is_some_and(|period| (period.start..period.end).contains(&epoch))
     }
-
-    fn has_node_followed_during(&self, node: NodeId, epoch: u64) -> bool {
-        self.periods.keys().any(|id| get_node(*id) == node && self.has_followed_during(id, epoch))
-    }
 }
 
 impl CloneDetector {
@@ -174,8 +170,9 @@ impl CloneDetector {
 
     /// Whether a claim of `node` that `shard` has reached `epoch` must wait for that node's report.
     pub fn is_doubtful(&self, shard: ShardId, epoch: u64, node: NodeId, now: Duration) -> bool {
-        self.find_older_report(shard, epoch, now)
-            .is_some_and(|own| own.has_node_followed_during(node, epoch))
+        self.find_older_report(shard, epoch, now).is_some_and(|own| {
+            own.periods.keys().any(|id| get_node(*id) == node && own.has_followed_during(id, epoch))
+        })
     }
 
     /// Returns the report of `shard` if it worked through the recovery that started `epoch`.
@@ -194,21 +191,6 @@ impl CloneDetector {
         self.find_spanning_report(shard, epoch, now).is_some_and(|own| {
             own.voters.iter().all(|id| own.periods.get(id).is_some_and(|it| epoch < it.end))
         })
-    }
-
-    /// Whether a node may have started `epoch` on its own replica of `shard`: one of `assigned_nodes`,
-    /// or one whose period had ended. A period that includes `epoch` excludes its node.
-    pub fn may_be_real_recovery(
-        &self,
-        shard: ShardId,
-        epoch: u64,
-        assigned_nodes: &[NodeId],
-    ) -> bool {
-        let Some(own) = self.get_report(shard) else { return true };
-        let ended_periods = own.periods.iter().filter(|(_, period)| period.end <= epoch);
-        let former_nodes = ended_periods.map(|(&id, _)| get_node(id));
-        let mut candidates = former_nodes.chain(assigned_nodes.iter().copied());
-        candidates.any(|node| !own.has_node_followed_during(node, epoch))
     }
 
     /// Whether `shard` worked through `epoch`, which `holder` has shown, and a clone was refused after

@@ -63,8 +63,6 @@ pub struct Node {
     map_shard_working_until: Duration,
     /// By recovery epoch, when its map is adopted unless it has been refused.
     map_refusal_deadlines: BTreeMap<u64, Duration>,
-    /// The same for only the revocations of an ignored map. A shared deadline would hasten its adoption.
-    revocation_deadlines: BTreeMap<u64, Duration>,
     is_writing_map: bool,
     map_write_failures: WriteFailures,
     is_measuring_disk: bool,

@@ -1,6 +1,5 @@
 //! Keeps what a recovered clone sends from the node's replicas, router and map, and ends its epoch.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, MapRevision, NodeId, ShardId};
@@ -138,7 +137,6 @@ impl Node {
         if detector.is_doubtful(CLUSTER_MAP_SHARD, epoch, peer, now)
             || detector.has_missed_no_voter(CLUSTER_MAP_SHARD, epoch, now)
         {
-            self.merge_recovered_revocations(map, epoch);
             // The peer's revision is higher, so it would never be sent a revocation that it missed.
             self.send_map_if_newer(peer, MapRevision::default());
             return false;
@@ -147,24 +145,5 @@ impl Node {
         now >= self.map_shard_working_until
             || get_recovery_epoch(context.router.get_highest_term(CLUSTER_MAP_SHARD)) >= epoch
             || now >= *self.map_refusal_deadlines.entry(epoch).or_insert(now + MAP_REFUSAL_TIMEOUT)
-    }
-
-    /// Merges only the revocations of `map`, whose recovery `epoch` is neither admitted nor refused.
-    /// If the recovered node is lost, no report will ever show that the recovery was real.
-    fn merge_recovered_revocations(&mut self, map: &ClusterMap, epoch: u64) {
-        let (current, detector) = (self.host.context.map.clone(), &self.host.clone_detector);
-        let (assigned_nodes, now) =
-            (map.get_replica_nodes(CLUSTER_MAP_SHARD), self.host.get_time());
-        if map.cluster_id == current.cluster_id
-            && detector.may_be_real_recovery(CLUSTER_MAP_SHARD, epoch, assigned_nodes)
-            && now >= *self.revocation_deadlines.entry(epoch).or_insert(now + MAP_REFUSAL_TIMEOUT)
-            && let Some(merged) = current.merge_revocations(map)
-        {
-            tracing::warn!(
-                epoch,
-                "merged the revocations of a recovery that no voter of shard 0 ran; check the tokens"
-            );
-            self.host.adopt_map(&Arc::new(merged));
-        }
     }
 }

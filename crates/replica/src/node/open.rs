@@ -187,7 +187,6 @@ impl Node {
             tick_count: 0,
             map_shard_working_until: Duration::ZERO,
             map_refusal_deadlines: BTreeMap::new(),
-            revocation_deadlines: BTreeMap::new(),
             is_writing_map: false,
             map_write_failures: Default::default(),
             is_measuring_disk: false,

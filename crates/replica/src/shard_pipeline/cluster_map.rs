@@ -51,9 +51,11 @@ impl ShardPipeline {
     /// of a refused map would lack them.
     fn propose_merged_map(&mut self, context: &mut PipelineContext) {
         let current = &context.node.map;
-        let committed = context.machine.map.as_ref().unwrap_or(&context.node.initial_map);
-        if committed.version == current.version && committed.get_revision() < current.get_revision()
-        {
+        let is_merged = context.machine.map.as_ref().is_some_and(|committed| {
+            committed.version == current.version
+                && committed.get_revision() < current.get_revision()
+        });
+        if is_merged {
             let map = ClusterMap { version: current.version + 1, ..ClusterMap::clone(current) };
             if let Err(error) = self.propose_next_map(&Arc::new(map), None, context) {
                 tracing::debug!(%error, "the merged map was not proposed");

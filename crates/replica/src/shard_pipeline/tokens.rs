@@ -14,6 +14,7 @@ use bursa_protocol::{
 };
 
 use super::{PipelineContext, ShardPipeline, push_bounded};
+use crate::raft_types::get_recovery_epoch;
 
 const HELD_REQUESTS_MAX: usize = 16_384;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -145,7 +146,14 @@ impl ShardPipeline {
         confirmations.retain(|&Confirmation { request, map_version, deadline }| {
             let is_revoked =
                 |(_, caller): &(_, Caller)| map.find_token(&caller.token_digest).is_none();
-            if committed_version >= map_version && !callers.iter().any(is_revoked) {
+            // The map of a later epoch may come from a drill, or a recovery, that lacks the revocation.
+            if get_recovery_epoch(committed_version) > get_recovery_epoch(map_version) {
+                let message = format!(
+                    "the shard's map has version {committed_version}, from a later recovery epoch \
+                     than version {map_version}"
+                );
+                context.output.fail_request(request, RequestError::Unavailable(message));
+            } else if committed_version >= map_version && !callers.iter().any(is_revoked) {
                 context.output.respond(request, Response::TokensCommitted);
             } else if context.node.get_time() >= deadline {
                 let message = format!("version {map_version} of the tokens is not committed yet");

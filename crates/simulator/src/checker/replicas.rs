@@ -5,8 +5,7 @@ use std::sync::Arc;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{
-    ArchiveConfig, ClusterMap, Event, MapRevision, NodeId, ReplicaStatus, Role, ShardId,
-    ShardSummary,
+    ArchiveConfig, ClusterMap, Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary,
 };
 use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
@@ -53,8 +52,6 @@ pub struct MapTrace {
     archives: Vec<(ArchiveConfig, u64)>,
     /// By node, the boot count and the map version at which it last had an archive.
     archive_holders: BTreeMap<NodeId, (u64, u64)>,
-    /// By node and boot count, the revision of the last map.
-    revisions: BTreeMap<(NodeId, u64), MapRevision>,
 }
 
 impl MapTrace {
@@ -63,20 +60,16 @@ impl MapTrace {
         self.maps.clear();
     }
 
-    /// Requires that maps of one version are equal, except for a merged archive or merged revocations,
-    /// which a node keeps until it restarts.
+    /// Requires that maps of one version are equal, except for a merged archive, which a node keeps
+    /// until it restarts, and for the revocations of an earlier recovery epoch.
     fn observe_map(&mut self, node: NodeId, boot_count: u64, map: &Arc<ClusterMap>) -> Verdict {
         let had_archive = self.archive_holders.get(&node) == Some(&(boot_count, map.version));
         let is_kept = map.archive.is_some() || !had_archive;
         require!(is_kept, "replica equality", "node {node} dropped the archive from {map:?}");
-        let previous = self.revisions.insert((node, boot_count), map.get_revision());
-        let is_monotonic = previous.is_none_or(|revision| revision <= map.get_revision());
-        require!(is_monotonic, "replica equality", "node {node} went from {previous:?} to {map:?}");
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();
         let is_equal = *map == expected
             || self.is_archive_merge(map, &expected)
             || self.is_archive_merge(&expected, map)
-            || self.is_revocation_merge(map, &expected)
             || self.is_revocation_merge(&expected, map);
         require!(is_equal, "replica equality", "node {node} has {map:?}, not {expected:?}");
         if let Some(archive) = &map.archive {
@@ -100,11 +93,16 @@ impl MapTrace {
             && *original == ClusterMap { archive: None, ..merged.clone() }
     }
 
-    /// Whether `merged` is `original` plus exactly the revocations of a map of another recovery epoch.
+    /// Whether `merged` is `original` plus exactly the revocations of a map of an earlier epoch.
     fn is_revocation_merge(&self, original: &ClusterMap, merged: &ClusterMap) -> bool {
-        self.maps.values().any(|source| {
-            get_recovery_epoch(source.version) != get_recovery_epoch(original.version)
-                && original.merge_revocations(source).as_ref() == Some(merged)
+        let epoch = get_recovery_epoch(original.version);
+        self.maps.values().filter(|it| get_recovery_epoch(it.version) < epoch).any(|source| {
+            let mut expected = original.clone();
+            for token in &mut expected.tokens {
+                token.is_revoked |=
+                    source.tokens.iter().any(|it| it.is_revoked && it.digest == token.digest);
+            }
+            expected == *merged
         })
     }
 }
@@ -361,32 +359,17 @@ mod tests {
     }
 
     #[test]
-    fn maps_of_one_version_may_differ_only_in_the_revocations_of_another_epoch() {
-        let find_merge_violation = |source_version, merged| {
+    fn maps_of_one_version_may_differ_only_in_the_revocations_of_an_earlier_epoch() {
+        for (source_version, version, revocations, violation_index) in [
+            (3, RECOVERED_VERSION, [true, false], None),
+            (3, RECOVERED_VERSION, [true, true], Some(2)),
+            (3, 4, [true, false], Some(2)),
+            (RECOVERED_VERSION, 3, [true, false], Some(2)),
+        ] {
             let source = create_token_map(source_version, [true, false]);
-            find_violation([source, create_token_map(3, [false; 2]), merged])
-        };
-        let mut merged = create_token_map(3, [true, false]);
-        assert_eq!(find_merge_violation(RECOVERED_VERSION, merged.clone()), None);
-        assert_eq!(find_merge_violation(4, merged.clone()), Some(2));
-        assert_eq!(
-            find_merge_violation(RECOVERED_VERSION, create_token_map(3, [true; 2])),
-            Some(2)
-        );
-        merged.nodes[3].state = NodeState::Removed;
-        assert_eq!(find_merge_violation(RECOVERED_VERSION, merged), Some(2));
-    }
-
-    #[test]
-    fn a_node_may_drop_a_merged_revocation_only_in_a_restart() {
-        for (boot_count, is_accepted) in [(0, false), (1, true)] {
-            let mut trace = MapTrace::default();
-            for (node, version) in [(1, RECOVERED_VERSION), (0, 3)] {
-                let map = Arc::new(create_token_map(version, [true, false]));
-                trace.observe_map(node, 0, &map).unwrap();
-            }
-            let map = Arc::new(create_token_map(3, [false; 2]));
-            assert_eq!(trace.observe_map(0, boot_count, &map).is_ok(), is_accepted);
+            let [original, merged] =
+                [[false; 2], revocations].map(|it| create_token_map(version, it));
+            assert_eq!(find_violation([source, original, merged]), violation_index);
         }
     }
 }

@@ -353,22 +353,10 @@ fn a_recovery_from_a_replica_that_missed_its_removal_is_not_taken_for_a_clone() 
     scenario.assert_replayed(&transfers);
 }
 
-/// Removes evidence that the survivor of a recovery had a replica of shard 0.
-#[derive(Clone, Copy, Debug, Default)]
-struct ReplacementOptions {
-    /// The survivor's map no longer assigns it the shard.
-    is_survivor_unassigned: bool,
-    /// The voters restart at once before the recovery, and so forget the survivor's period.
-    restarts_voters: bool,
-}
-
 /// Revokes the token `[1; 32]` in a recovery beside a working majority, which has replaced the
-/// survivor's replica. Only a node without replicas receives that map, and is then stopped.
+/// survivor's replica. Only a node without replicas receives that map, and then rejoins the majority.
 /// Returns the survivor, which is still isolated, that node, and a transfer of the recovery.
-fn revoke_in_isolated_recovery(
-    scenario: &mut Scenario,
-    options: ReplacementOptions,
-) -> (NodeId, NodeId, Vec<Transfer>) {
+fn revoke_in_isolated_recovery(scenario: &mut Scenario) -> (NodeId, NodeId, Vec<Transfer>) {
     let nodes @ [leader, follower, survivor] = scenario.get_replica_nodes(0);
     let other_nodes = Vec::from_iter((0..5).filter(|node| !nodes.contains(node)));
     let [replacement, carrier] = other_nodes.try_into().unwrap();
@@ -377,23 +365,9 @@ fn revoke_in_isolated_recovery(
     });
     wait_for_maps(scenario, |map| map.find_token(&[1; 32]).is_some());
     scenario.cluster.stop_node(carrier, Stop::Kill);
-    let voters = [leader, follower, replacement];
-    // `survivor` stays a voter while `replacement` is down.
-    match options.is_survivor_unassigned {
-        true => scenario.cluster.stop_node(replacement, Stop::Kill),
-        false => scenario.cluster.set_isolated(survivor, true),
-    }
-    update_map(scenario, |map| map.placement[0] = voters.to_vec());
-    if options.is_survivor_unassigned {
-        wait_for_maps(scenario, |map| map.placement[0] == voters);
-        scenario.cluster.set_isolated(survivor, true);
-        scenario.cluster.start_node(replacement);
-    }
+    scenario.cluster.set_isolated(survivor, true);
+    update_map(scenario, |map| map.placement[0] = vec![leader, follower, replacement]);
     scenario.advance(REPLACEMENT_DURATION);
-    if options.restarts_voters {
-        voters.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
-        start_nodes(scenario, voters);
-    }
     scenario.expect_loss([0], Loss::Overridden).unwrap();
     scenario.recover_shard_from(0, survivor).unwrap();
     scenario.advance(Duration::from_secs(1));
@@ -412,6 +386,8 @@ fn revoke_in_isolated_recovery(
     scenario.cluster.stop_node(carrier, Stop::Kill);
     scenario.cluster.set_isolated(carrier, false);
     scenario.cluster.set_isolated(survivor, true);
+    scenario.cluster.start_node(carrier);
+    scenario.advance(3 * TIMEOUT);
     (survivor, carrier, transfers)
 }
 
@@ -422,25 +398,18 @@ fn is_revoked_on_every_node(scenario: &Scenario) -> bool {
 #[test]
 fn the_map_of_a_recovery_from_a_removed_replica_is_not_refused_while_its_node_is_silent() {
     let mut scenario = Scenario::new(1, 5);
-    let (survivor, carrier, transfers) =
-        revoke_in_isolated_recovery(&mut scenario, ReplacementOptions::default());
-    scenario.cluster.start_node(carrier);
-    scenario.advance(3 * TIMEOUT);
+    let (survivor, _, transfers) = revoke_in_isolated_recovery(&mut scenario);
     scenario.cluster.set_isolated(survivor, false);
     assert_recovery(&mut scenario);
     scenario.assert_replayed(&transfers);
     assert!(is_revoked_on_every_node(&scenario));
 }
 
-/// Removes the recovered node before or after the node with its map reaches the majority. Requires
-/// that every node has the revocation, also after a restart, and that the voters adopt nothing else.
-fn assert_revocation_survives(options: ReplacementOptions, is_removed_before_contact: bool) {
+#[test]
+#[should_panic(expected = "the voters accept a token that a connected node has revoked")]
+fn known_issue_a_majority_ignores_the_revocation_of_a_recovery_whose_node_is_lost() {
     let mut scenario = Scenario::new(1, 5);
-    let (survivor, carrier, _) = revoke_in_isolated_recovery(&mut scenario, options);
-    if !is_removed_before_contact {
-        scenario.cluster.start_node(carrier);
-        scenario.advance(3 * TIMEOUT);
-    }
+    let (survivor, carrier, _) = revoke_in_isolated_recovery(&mut scenario);
     scenario.cluster.stop_node(survivor, Stop::Kill);
     let leader = scenario.cluster.find_leader(0).unwrap();
     let live_map = scenario.cluster.get_node(leader).unwrap().get_map().clone();
@@ -448,133 +417,13 @@ fn assert_revocation_survives(options: ReplacementOptions, is_removed_before_con
         *map = ClusterMap { version: live_map.version + 1, ..ClusterMap::clone(&live_map) };
         map.nodes[survivor as usize].state = NodeState::Removed;
     });
-    scenario.cluster.start_node(carrier);
     scenario.advance(3 * TIMEOUT);
     let map = scenario.cluster.get_node(carrier).unwrap().get_map();
     assert_eq!(map.find_token(&[1; 32]), None, "node {carrier} has dropped the revocation");
     assert!(
         is_revoked_on_every_node(&scenario),
-        "the voters accept a token that a connected node has revoked, with {options:?}"
+        "the voters accept a token that a connected node has revoked"
     );
-
-    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
-    start_nodes(&mut scenario, live_map.placement[0].clone());
-    assert!(is_revoked_on_every_node(&scenario), "a restart has dropped the revocation");
-    for map in list_maps(&scenario) {
-        assert!(map.placement == live_map.placement && !map.is_member(survivor), "{map:?}");
-    }
-    settle_through(&mut scenario, leader);
-}
-
-#[test]
-fn a_majority_merges_the_revocation_of_a_recovery_whose_node_is_lost() {
-    for (is_survivor_unassigned, restarts_voters) in [(false, false), (true, false), (false, true)]
-    {
-        let options = ReplacementOptions { is_survivor_unassigned, restarts_voters };
-        assert_revocation_survives(options, false);
-        assert_revocation_survives(options, true);
-    }
-}
-
-/// The recovery replaces the only admin token, and the majority has never committed a map.
-#[test]
-fn a_majority_commits_the_revocation_of_a_recovery_whose_node_is_rebuilt() {
-    let mut scenario = Scenario::new(1, 4);
-    let carrier = find_node_without_map_shard(&mut scenario);
-    scenario.advance(Duration::from_secs(2));
-    scenario.cluster.set_isolated(carrier, true);
-    let [leader, survivor] = recover_beside_majority(&mut scenario);
-    scenario.cluster.network.set_blocked(survivor, carrier, false);
-    scenario.cluster.network.set_blocked(carrier, survivor, false);
-    let mut map = ClusterMap::clone(scenario.cluster.get_node(survivor).unwrap().get_map());
-    map.version += 1;
-    map.tokens[0].is_revoked = true;
-    map.tokens.push(TokenInfo::new("successor".into(), Scope::Admin, [1; 32]));
-    let expected_tokens = map.tokens.clone();
-    let call = scenario.send_to_node(survivor, 0, Operation::UpdateClusterMap(map.into()));
-    scenario.wait_for_call(call).unwrap();
-    scenario.advance(TIMEOUT);
-
-    [survivor, carrier].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
-    scenario.cluster.get_disk(survivor).wipe();
-    [survivor, carrier].into_iter().for_each(|node| scenario.cluster.set_isolated(node, false));
-    start_nodes(&mut scenario, [survivor]);
-    scenario.cluster.start_node(carrier);
-    scenario.advance(3 * TIMEOUT);
-    for map in list_maps(&scenario) {
-        assert_eq!(map.tokens, expected_tokens, "a node lacks the revocation or the new admin");
-    }
-    let version = scenario.cluster.get_node(leader).unwrap().get_map().version;
-    assert_eq!(version, 2, "the leader has not committed the merged map");
-}
-
-/// Nothing that the voters hold or receive distinguishes this recovery from a drill.
-#[test]
-#[should_panic(expected = "the voters accept a token that a connected node has revoked")]
-fn known_issue_restarted_voters_ignore_the_revocation_of_a_recovery_on_an_unassigned_node() {
-    let options = ReplacementOptions { is_survivor_unassigned: true, restarts_voters: true };
-    assert_revocation_survives(options, true);
-}
-
-/// The refusal of any clone extends to each earlier epoch that no voter can have started.
-#[test]
-#[should_panic(expected = "the refusal of a clone dropped the revocation of a real recovery")]
-fn known_issue_a_refused_clone_drops_the_revocation_of_a_recovery_whose_node_is_lost() {
-    let mut scenario = Scenario::new(1, 5);
-    let [_, follower, _] = scenario.get_replica_nodes(0);
-    let (survivor, carrier, _) =
-        revoke_in_isolated_recovery(&mut scenario, ReplacementOptions::default());
-    scenario.cluster.stop_node(survivor, Stop::Kill);
-    let clone = scenario.cluster.recover_clone(follower);
-    replace_after_drill(&mut scenario, clone);
-    scenario.advance(REPLACEMENT_DURATION);
-    scenario.cluster.start_node(carrier);
-    scenario.advance(3 * TIMEOUT);
-    assert!(
-        is_revoked_on_every_node(&scenario),
-        "the refusal of a clone dropped the revocation of a real recovery"
-    );
-}
-
-/// The former voter is silent during the drill, so only the refusal shows that it ran no recovery.
-#[test]
-fn a_refused_drill_revokes_no_token_although_a_former_voter_has_restarted() {
-    for (shard_count, node_count) in [(4, 5), (6, 9)] {
-        for node in 0..node_count {
-            let mut scenario = Scenario::new(shard_count, node_count);
-            let [leader, follower, former_voter] = scenario.get_replica_nodes(0);
-            let replacement = find_node_without_map_shard(&mut scenario);
-            update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, replacement]);
-            scenario.advance(REPLACEMENT_DURATION);
-            scenario.cluster.stop_node(former_voter, Stop::Kill);
-            start_nodes(&mut scenario, [former_voter]);
-            let clone = recover_clone_with_drill_map(&mut scenario, node);
-            assert_drill_map_ignored(&mut scenario, clone);
-        }
-    }
-}
-
-/// The clone has no replica, so it is not refused, and the former voter may have run the recovery.
-#[test]
-fn the_voters_merge_only_the_revocations_of_a_drill_that_may_be_a_real_recovery() {
-    let mut scenario = Scenario::new(1, 4);
-    let [leader, follower, former_voter] = scenario.get_replica_nodes(0);
-    let voters = [leader, follower, find_node_without_map_shard(&mut scenario)];
-    update_map(&mut scenario, |map| map.placement[0] = voters.to_vec());
-    scenario.advance(REPLACEMENT_DURATION);
-    scenario.cluster.stop_node(former_voter, Stop::Kill);
-    start_nodes(&mut scenario, [former_voter]);
-    let clone = recover_clone_with_drill_map(&mut scenario, former_voter);
-    let mut expected = ClusterMap::clone(scenario.cluster.get_map());
-    expected.version += 1;
-    expected.tokens.last_mut().unwrap().is_revoked = true;
-
-    scenario.replace_with_clone(clone);
-    scenario.advance(Duration::from_secs(60));
-    for voter in voters {
-        assert_eq!(**scenario.cluster.get_node(voter).unwrap().get_map(), expected);
-    }
-    settle_through(&mut scenario, leader);
 }
 
 /// The version of the live map is the lower one, so gossip by revision does not deliver it.
