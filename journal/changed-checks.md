@@ -99,7 +99,7 @@ That node stays the target until it has repaired the file, as after a flip in an
 | Concurrent recoveries in the checker | The one commanded later may replace the other | Documented. It is allowed once, on the commanded node. |
 | A recovery that is later in fact, but earlier by the clocks | An earlier recovery may replace it | [Documented](bugs/K5-recoveries-ordered-by-clock.md). Only if a machine's clock is wrong, and only an epoch that had taken effect before the command and exceeds both the command's clock and every term that it saw. That epoch's history must then survive, as its first running replica has it, and the last-copy check still requires the loser's. |
 | Maps of one version are equal, in the simulator | After a recovery of shard 0, one may lack the other's archive, if a map of a lower version had that archive | Nodes [merge it](bugs/recovery-reverts-map-changes.md) from a superseded map. All archives of one version, and all other fields, must be equal. A model tester gave the first version a second reading: it accepted two different archives, the removal of an assigned node, and an archive or removal that no earlier map had. A unit test now requires a violation for two archives, an unknown archive and a removal. No second model has read the tightened check. |
-| Maps of one version are equal, in the simulator | One may be the other plus exactly the revocations of an observed map of another recovery epoch | Voters [merge them](bugs/UM2-majority-ignores-recovered-revocation.md) before the leader commits them. The check computes that merge with the product's `merge_revocations`. It newly requires that a running node's map revision never decreases. Unit tests require a violation for a source of the same epoch, an extra revocation, another changed field and a dropped revocation. No second model has read it. |
+| Maps of one version are equal, in the simulator | One may be the other plus exactly the revocations of an observed map of an earlier recovery epoch | The product has always merged those, and no run had reached it. The check computes the merge itself. A unit test requires a violation for an extra revocation, and for a source of the same or a later epoch. The looser form of `cc365a7` is [undone](bugs/UM2-majority-ignores-recovered-revocation.md). No second model has read it. |
 | A frozen payer is never debited | A closing account may be swept | The closure rules require an admin's request |
 | Schemathesis | Three more patterns of 400 are accepted | The schema cannot express these rules of new fields |
 

@@ -419,7 +419,11 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | UO7 | [The advice after a drill's contact stopped a cluster of two nodes](UO7-drill-advice-stops-two-nodes.md) | Fixed for running nodes; the rest is [that of the clones](clone-marks-original-as-replaced.md): **not reached** |
 |  | [A drill's map splits the cluster between two maps](drill-map-splits-cluster.md) | Open: **tried and failed** |
 | UM1 | [The voters adopted a drill's map if their leader was added after the copy](UM1-added-leader-adopts-drill-map.md) | Fixed |
-| UM2 | [A majority ignored the revocation of a recovery whose node was lost](UM2-majority-ignores-recovered-revocation.md) | Fixed, except where the recovery passes for a drill: **not reached** |
+| UM2 | [A majority ignores the revocation of a recovery whose node is lost](UM2-majority-ignores-recovered-revocation.md) | Open: **tried and failed** |
+| VM1 | [The merge of a recovery's revocations left no admin token](VM1-merge-leaves-no-admin-token.md) | Fixed by undoing its cause; a restart of all nodes during a split has the same effect: **not reached** |
+| VM2 | [A drill that had replaced a voter ended live tokens](VM2-drill-ends-live-tokens.md) | Fixed by undoing its cause |
+| VM3 | [With two maps, `token revoke` exited with 0 while a shard still paid with the token](VM3-revocation-confirmed-by-another-map.md) | Fixed |
+|  | [A node with an ignored map never received a live revocation that it had missed](ignored-map-misses-live-revocation.md) | Fixed |
 | VO2 | [In a split between two maps, a drill's token pays and cannot be revoked](VO2-split-map-hides-drill-token.md) | Open, with a documented remedy: **not reached** |
 |  | [Closures took 5 blocks, where the documentation said 2 to 4](closure-takes-five-blocks.md) | Documentation corrected |
 |  | [`resend` ignored a column such as `Refund_of`](resend-ignores-misspelled-column.md) | Fixed |
