@@ -5,7 +5,8 @@
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    AccountId, Amount, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
+    AccountId, Amount, PAYMENT_DIGEST_BYTES, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch,
+    PayrollOpening, PayrollReview,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
@@ -97,6 +98,8 @@ impl Payroll {
             self.batch_client.store_chunks(self.content.digest, chunks).await?;
         }
         let chunk_count = chunks.len() as u32;
+        let loaded_version = self.batch_version;
+        let mut is_completed_concurrently = false;
         // The shard opens the batch only if no other was opened since the comparison, and its own
         // record is still the one that was read.
         while let Some(review) = self.send_opening(opening.clone(), chunk_count).await? {
@@ -105,8 +108,17 @@ impl Payroll {
             if !problems.is_empty() {
                 return Ok(problems);
             }
+            if has_failed_rows && self.batch_version != loaded_version {
+                let prefix = &self.content.digest[..PAYMENT_DIGEST_BYTES];
+                is_completed_concurrently = (self.batch_client.get_batch().await?.batches.iter())
+                    .any(|batch| batch.is_complete && batch.content.digest.starts_with(prefix));
+            }
         }
         self.is_open = true;
+        // The opening has undone a concurrent retry's completion, and this run has failed rows.
+        if is_completed_concurrently {
+            self.batch_client.complete_batch(self.content.digest).await?;
+        }
         let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
         self.restore_claims(payments, opening.paid.count).await?;
         Ok(Vec::new())

@@ -86,7 +86,8 @@ pub enum PayrollAction {
         /// changed, a row may be paid under another id, and is refused with `BatchNotOpen`.
         expected_restored_count: u64,
     },
-    /// Marks the batch as fully paid, if its content has `digest`. Answered with `Done`.
+    /// Marks the batch as fully paid, if its digest has the first [`PAYMENT_DIGEST_BYTES`] of
+    /// `digest`. Answered with `Done`.
     Complete { digest: ContentDigest },
     /// Stores a chunk of the file with `digest`, which has no effect until `Open`. Answered with
     /// `Done`.
@@ -246,7 +247,7 @@ pub struct PayrollReview {
     /// Whether the client must compare the pending rows with those of the other batches.
     pub needs_comparison: bool,
     /// Increases whenever a batch of the payer is opened with rows. If the opening resumes a batch,
-    /// this is the value from when that batch was last opened.
+    /// this is below the value of every other batch that was opened with a later file.
     pub revision: u64,
     /// Whether the batch already has the rows of this content.
     pub has_rows: bool,

@@ -15,7 +15,11 @@ fn reject_january() -> TestCluster {
 }
 
 fn load_january(cluster: &TestCluster, name: &str) -> Payroll {
-    let text = format!("reference,account,amount\n{JANUARY}");
+    load_payroll(cluster, name, JANUARY)
+}
+
+fn load_payroll(cluster: &TestCluster, name: &str, rows: &str) -> Payroll {
+    let text = format!("reference,account,amount\n{rows}");
     let rows =
         read_rows(text.as_bytes(), &FileOptions::new(cluster.client.get_currency())).unwrap();
     let payer = cluster.block_on(cluster.client.get_account(0)).unwrap().unwrap();
@@ -98,6 +102,11 @@ fn new_references_for_rows_that_their_first_run_rejected_are_compared() {
 fn an_interrupted_retry_is_resumed_without_its_override() {
     let cluster = reject_january();
     run_payroll(&cluster, "run --allow-same-content", "bonus", JANUARY).assert_code(0);
+    // A file that is stored in the same millisecond as the retry's counts as a later one.
+    let payroll_client = cluster.client.create_payroll_client(0, "jan");
+    let get_unix_ms = || cluster.block_on(payroll_client.get_batch()).unwrap().unix_ms;
+    let start_unix_ms = get_unix_ms();
+    wait_until("the shard's clock advances", || get_unix_ms() > start_unix_ms);
     let mut payroll = load_january(&cluster, "jan");
     payroll.reset_rejected_rows();
     let overrides = Overrides { allows_same_content: true, ..Default::default() };
@@ -135,4 +144,48 @@ fn known_issue_a_retry_stores_the_unchanged_file_again() {
     run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY).assert_code(0);
     let chunk_count = count_chunks();
     assert!(chunk_count == 1, "the shard stores {chunk_count} copies of the unchanged file");
+}
+
+#[test]
+fn an_opening_of_its_own_batch_does_not_hide_later_batches_from_an_interrupted_retry() {
+    let cluster = reject_january();
+    let mut payroll = load_january(&cluster, "jan");
+    payroll.reset_rejected_rows();
+    assert_eq!(cluster.block_on(payroll.open_batch(Overrides::default())).unwrap().len(), 0);
+    run_payroll(&cluster, "run --allow-same-content", "other", JANUARY).assert_code(0);
+    run_payroll(&cluster, "run", "jan", "E-4,4,5\n").assert_code(0);
+
+    run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY)
+        .assert_code(1)
+        .assert_contains("same payees and amounts as batch \"other\"");
+    assert_eq!(get_balances(&cluster), [10_000, 20_000, 30_000]);
+}
+
+#[test]
+fn a_retry_completes_its_batch_after_a_rerun_with_a_pending_row_has_opened_it() {
+    let cluster = reject_january();
+    let rows = format!("{JANUARY}E-4,4,5\n");
+    let mut retry = load_payroll(&cluster, "jan", &rows);
+    retry.reset_rejected_rows();
+    assert_eq!(cluster.block_on(retry.open_batch(Overrides::default())).unwrap().len(), 0);
+    run_payroll(&cluster, "run", "jan", &rows).assert_code(1).assert_contains("1 paid now");
+
+    let options =
+        PaymentOptions { max_fee: 0, stall_timeout: TIMEOUT, allows_repeated_payee: false };
+    cluster.block_on(retry.pay_rows(options, &false.into(), |_| {})).unwrap();
+    cluster.block_on(retry.complete_batch()).unwrap();
+    assert_eq!(cluster.run_json("payroll show --from 0 --batch jan", 0)["status"], "complete");
+}
+
+#[test]
+fn a_rerun_that_opens_after_a_concurrent_retry_keeps_the_batch_complete_only_for_its_payments() {
+    for (retried_row, expected_status) in [("E-4,4,5\n", "complete"), ("E-5,5,5\n", "incomplete")] {
+        let cluster = reject_january();
+        let mut rerun = load_payroll(&cluster, "jan", &format!("{JANUARY}E-4,4,5\n"));
+        run_payroll(&cluster, "run --retry-rejected", "jan", &format!("{JANUARY}{retried_row}"))
+            .assert_code(0);
+        assert_eq!(cluster.block_on(rerun.open_batch(Overrides::default())).unwrap().len(), 0);
+        let batch = cluster.run_json("payroll show --from 0 --batch jan", 0);
+        assert_eq!(batch["status"], expected_status);
+    }
 }

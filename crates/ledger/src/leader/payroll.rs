@@ -189,7 +189,12 @@ pub fn plan_request(
         PayrollAction::ClaimRestoredDebits { debits } => {
             vec![BatchUpdate::ClaimRestoredDebits { debits }]
         }
-        PayrollAction::Complete { digest } => vec![BatchUpdate::Complete { digest }],
+        // A concurrent run may have opened the batch with the same payments under other ids.
+        PayrollAction::Complete { digest } => {
+            let current = find_current_digest(ledger, header, &key)
+                .filter(|current| current.starts_with(&digest[..PAYMENT_DIGEST_BYTES]));
+            vec![BatchUpdate::Complete { digest: current.unwrap_or(digest) }]
+        }
     };
     let create_update = |update| AccountUpdate::PayrollBatch(key.clone(), Box::new(update));
     header.account_updates.extend(updates.into_iter().map(create_update));
@@ -232,6 +237,18 @@ fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {
     ledger.payroll.get_cutoffs(now, ledger.config.block_interval_ms.into())
 }
 
+/// Returns the digest of the batch's last opening, including those in `header`.
+fn find_current_digest(ledger: &Ledger, header: &Header, key: &BatchKey) -> Option<ContentDigest> {
+    let planned = header.account_updates.iter().rev().find_map(|update| match update {
+        AccountUpdate::PayrollBatch(other_key, update) if other_key == key => match &**update {
+            BatchUpdate::Open(opening) => Some(opening.content.digest),
+            _ => None,
+        },
+        _ => None,
+    });
+    planned.or_else(|| Some(ledger.payroll.get_record(key)?.batch.content.digest))
+}
+
 /// Compares `opening` with the payer's other batches, including those that `header` opens.
 fn review_opening(
     ledger: &Ledger,
@@ -270,8 +287,8 @@ fn review_opening(
     // What was accepted when the batch was opened does not stop it from being resumed.
     let checks_name =
         !opening.allows_similar_name && own_records.is_empty() && opening.paid.count == 0;
-    let file_revision = rows.get_file_revision(key, opening.content.digest);
-    let has_rows = file_revision.is_some();
+    let compared_revision = rows.find_compared_revision(key, opening.content.digest);
+    let has_rows = compared_revision.is_some();
     // An earlier file without rows may have expired before another one made the batch recent.
     let is_resumed = own_records.iter().any(|record| {
         record.has_recent_content(opening, cutoff_unix_ms)
@@ -290,7 +307,7 @@ fn review_opening(
         similar_batch: similar.map(|record| record.batch.clone()),
         identical_batch: identical.map(|record| record.batch.clone()),
         needs_comparison,
-        revision: file_revision.filter(|_| is_resumed).unwrap_or(revision),
+        revision: compared_revision.filter(|_| is_resumed).unwrap_or(revision),
         has_rows,
         replaced_version: replaced.map(|record| record.get_version()),
     }
