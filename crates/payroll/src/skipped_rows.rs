@@ -163,8 +163,30 @@ pub fn could_hold_amount(cell: &str) -> bool {
     has_nonzero_digit(cell)
         && !is_date(cell)
         && (resembles_amount(cell.trim_matches(is_separator))
-            || (!cell.split(is_separator).any(is_year)
-                && has_amount_digits(&ORDINAL.replace_all(cell, ""))))
+            || if cell.split(is_separator).any(is_year) {
+                has_amount_beside_year(cell)
+            } else {
+                has_amount_digits(&ORDINAL.replace_all(cell, ""))
+            })
+}
+
+/// Whether `cell` has a number of at least 100 that is no year, period, date or time. A smaller
+/// one could be a day.
+fn has_amount_beside_year(cell: &str) -> bool {
+    // A date, or a time with its zone, is one match.
+    static NUMBER: LazyLock<Regex> =
+        LazyLock::new(|| compile_pattern("[0-9]+(:[0-9:.]+( ?[-+][0-9]+)?|([-.,/][0-9]+)*)"));
+    static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
+        compile_pattern("^[1-9]([0-9]{2,}|[0-9]{0,2}([.,][0-9]{3})+)([.,][0-9]{1,2})?$")
+    });
+    // What follows the year in `2027`, `2027.01`, `202701` or `20270128`.
+    static PERIOD_SUFFIX: LazyLock<Regex> =
+        LazyLock::new(|| compile_pattern("^([.,]?(0?[1-9]|1[0-3])([0-3][0-9])?)?$"));
+    let is_period = |number: &str| {
+        (number.split_at_checked(4))
+            .is_some_and(|(year, suffix)| is_year(year) && PERIOD_SUFFIX.is_match(suffix))
+    };
+    NUMBER.find_iter(cell).map(|it| it.as_str()).any(|it| AMOUNT.is_match(it) && !is_period(it))
 }
 
 pub fn is_label(cell: &str) -> bool {

@@ -58,3 +58,30 @@ fn a_period_code_or_a_version_is_no_amount() {
         assert!(!is_title_checked(title), "{title}");
     }
 }
+
+#[test]
+fn a_year_does_not_hide_an_amount_in_its_cell() {
+    let is_cell_checked = |cell: &&str| is_title_checked(&format!("Ann Lee,4,\"{cell}\""));
+    let amounts = "2050.75 (see note)|net 2050.75|net 2050,00|1800+2050|1500 (May 2027)|\
+                   net 175.50 for 2027|May 2027: 1,050";
+    let skipped = Vec::from_iter(amounts.split('|').filter(|cell| !is_cell_checked(cell)));
+    assert_eq!(skipped, [""; 0], "skipped as titles");
+    let periods = "Payroll 2027.01|Payroll 2027.13|Payroll 01.2027|Payroll 2026/2027|\
+                   Payroll 2026-27|January 28,2027|Signed on 28.01.2027.|Paid 2027.01.28|\
+                   15.01.-28.01.2027|2027-01-28 14.30|2027-01-28T14:30:59.123+0100|Week 52 2027";
+    let checked = Vec::from_iter(periods.split('|').filter(is_cell_checked));
+    assert_eq!(checked, [""; 0], "taken for amounts");
+}
+
+/// `Bonus 2027` and `Payroll 2027.10` are titles of the same form.
+#[test]
+#[should_panic(expected = "an amount that resembles a year is skipped as a title")]
+fn known_issue_an_amount_that_resembles_a_year_above_the_header_is_skipped() {
+    let is_cell_checked = |cell| is_title_checked(&format!("Ann Lee,4,{cell}"));
+    assert!(
+        ["Bonus 2050", "2050 per month", "net 2050.10", "50 in May 2027"]
+            .into_iter()
+            .any(is_cell_checked),
+        "an amount that resembles a year is skipped as a title"
+    );
+}

@@ -197,9 +197,72 @@ fn a_rule_with_both_colors_is_compared_with_the_rules_of_higher_priority() {
             let bytes = create_workbook_with_rules(formats, false);
             assert_refused(bytes, "line 5: cell D5", "change one of the colors");
         }
+        assert_refused(
+            create_workbook_with_rules(&[&single, &pair], false),
+            "line 5: cell D5",
+            "to the top",
+        );
         assert_unchanged(&create_workbook_with_rules(&[&pair, &single], false));
         assert_unchanged(&create_workbook_with_rules(&[&single, &pair], true));
     }
+}
+
+fn create_white_on_red_rule() -> ConditionalFormatFormula {
+    let format = Format::new().set_font_color(Color::White).set_background_color(Color::Red);
+    ConditionalFormatFormula::new().set_rule("=$E5=40").set_format(format)
+}
+
+#[test]
+fn the_fill_of_a_rule_with_both_colors_is_compared_with_the_color_of_the_number_format() {
+    let create_workbook = |number_format| {
+        edit_workbook(|sheet| {
+            sheet.add_conditional_format(4, 3, 4, 3, &create_white_on_red_rule())?;
+            sheet.set_cell_format(4, 3, &Format::new().set_num_format(number_format))
+        })
+    };
+    assert_refused(create_workbook("[Red]0.00"), "line 5: cell D5", "change one of the colors");
+    assert_unchanged(&create_workbook("0.00;[Red]-0.00"));
+    assert_unchanged(&create_workbook("[Black]0.00"));
+}
+
+#[test]
+fn the_fill_of_a_rule_with_both_colors_is_compared_with_the_runs_of_rich_text() {
+    let create_workbook = |color| {
+        let runs = [(&Format::new().set_font_color(color), "00"), (&Format::new(), "123")];
+        edit_workbook(|sheet| {
+            sheet.add_conditional_format(3, 2, 3, 2, &create_white_on_red_rule())?;
+            sheet.write_rich_string(3, 2, &runs)
+        })
+    };
+    assert_refused(create_workbook(Color::Red), "line 4: cell C4", "change one of the colors");
+    assert_unchanged(&create_workbook(Color::Navy));
+}
+
+/// LibreOffice draws a color scale over a rule's fill at any priority, which gives white on white.
+#[test]
+#[should_panic(expected = "white text on a white scale is accepted")]
+fn known_issue_a_color_scale_hides_the_text_of_a_rule_of_higher_priority() {
+    let scale = ConditionalFormat2ColorScale::new().set_maximum_color(Color::White);
+    let bytes = edit_workbook(|sheet| {
+        sheet.add_conditional_format(3, 3, 9, 3, &create_white_on_red_rule())?;
+        sheet.add_conditional_format(3, 3, 9, 3, &scale)
+    });
+    let result = read_amounts(bytes, &OPTIONS);
+    assert!(result.is_err(), "white text on a white scale is accepted: {result:?}");
+}
+
+/// Formulas are not evaluated, so both rules count as matching.
+#[test]
+#[should_panic(expected = "rules that exclude each other are refused")]
+fn known_issue_a_rule_with_both_colors_is_refused_below_a_rule_that_excludes_it() {
+    let red_font = Format::new().set_font_color(Color::Red);
+    let rule = ConditionalFormatFormula::new().set_rule("=$E5<>40").set_format(red_font);
+    let bytes = edit_workbook(|sheet| {
+        sheet.add_conditional_format(4, 3, 4, 3, &rule)?;
+        sheet.add_conditional_format(4, 3, 4, 3, &create_white_on_red_rule())
+    });
+    let result = read_amounts(bytes, &OPTIONS);
+    assert!(result.is_ok(), "rules that exclude each other are refused: {result:?}");
 }
 
 #[test]

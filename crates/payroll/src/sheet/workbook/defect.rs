@@ -32,7 +32,8 @@ pub enum Defect {
     ConditionalFormat,
     #[error(
         "has a conditional format that could give its text the color of its background; change \
-         one of the colors, or delete that rule"
+         one of the colors, delete that rule, or if a rule sets both colors, move it to the top of \
+         the list of rules"
     )]
     ConditionalColor,
     #[error("looks like a date or a time; change its number format")]

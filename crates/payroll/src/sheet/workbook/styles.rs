@@ -34,7 +34,7 @@ pub struct CellStyle {
     /// The font's size relative to the default font, or zero if the text shrinks to fit.
     pub font_scale: f64,
     pub alignment: Alignment,
-    /// Those of the font and of the number format.
+    /// Those of the number format, followed by that of the font.
     pub text_colors: Vec<Rgb>,
     pub background: Vec<Gradient>,
 }
@@ -175,6 +175,10 @@ impl CellStyle {
             font.find_defect().or(fill.find_defect()).or(is_hidden.then_some(Defect::Invisible));
         let alignment = Alignment::default();
         Self { number_format, defect, font_scale, alignment, text_colors, background }
+    }
+
+    pub fn get_number_format_colors(&self) -> &[Rgb] {
+        self.text_colors.split_last().map_or(&[], |(_, colors)| colors)
     }
 }
 

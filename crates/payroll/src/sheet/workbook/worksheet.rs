@@ -264,8 +264,14 @@ fn find_color_defect(
         .iter()
         .copied()
         .chain(single_color_rules.clone().filter_map(|it| it.0.background));
+    // No rule replaces the colors of a number format or of a run.
+    let format_colors = style.map_or(&[][..], CellStyle::get_number_format_colors);
+    let fixed_colors = format_colors.iter().copied().chain(shared.strings.get_run_colors(text));
     // A rule with both colors replaces those of the cell, but an earlier rule can replace either.
     let is_pair_hidden = |(pair, priority): (RuleColors, u32)| {
+        if has_unreadable_pair(fixed_colors.clone(), pair.background.into_iter()) {
+            return true;
+        }
         single_color_rules.clone().filter(|it| it.1 <= priority).any(|(earlier, _)| {
             let text_color = earlier.text_color.or(pair.text_color);
             has_unreadable_pair(
