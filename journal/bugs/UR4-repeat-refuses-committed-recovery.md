@@ -11,7 +11,7 @@
 
 - **Cause:** The decision to rename was final. Yet until the job reports, no client, peer or operator has seen the recovery, the replica's state is unchanged in memory, and the WAL keeps its log.
 - **Fix:** A leader aborts the recovery after the rename too. An ordinary checkpoint then replaces the recovery's snapshot, and the replica continues under its id and with its vote.
-  It reports the recovery as pending until that checkpoint is durable. A recovery that has taken over 1 s waits 0.5 s after its write, so that a node that was paused reads the leader's messages first.
+  It reports the recovery as pending until that checkpoint is durable. A recovery that has taken over 1 s [waits 2 s](VR2-leader-wait-too-short.md) after its write, so that a node that was paused reads the leader's messages first.
 - **On real nodes,** one run each, with the lost nodes back before the fault ended:
 
   | Fault after the command | Before | After |
@@ -30,7 +30,7 @@
   | The checkpoint precedes the former snapshot, whose WAL records may be deleted | Such a recovery is not reverted. It takes a snapshot that was installed and declined just before the request. |
   | A slow disk never completes a recovery | Only a leader reverts it, and the wait happens once |
 
-- **Cost:** A recovery that takes over 1 s takes 0.5 s more. A revert writes one more snapshot, and the replica stays stopped until its disk allows that. No layout or message has changed.
+- **Cost:** A recovery that takes over 1 s takes 2 s more. A revert writes one more snapshot, and the replica stays stopped until its disk allows that. No layout or message has changed.
 - **Test:** `a_written_recovery_is_reverted_if_its_majority_has_returned` and `a_reverted_recovery_is_pending_until_its_snapshot_is_replaced_and_leaves_a_voter`.
   Without the fix, both fail with the checker's violation of `replica equality` at index 5 of shard 0.
 

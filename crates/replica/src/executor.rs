@@ -434,6 +434,9 @@ impl ShardExecutor {
             self.tick_standby(context);
         }
         self.consensus.tick_readiness(context);
+        if let Some(pending) = &mut self.files.recovery_request {
+            pending.record_tick();
+        }
         if context.get_time() >= self.next_retry {
             self.next_retry = context.get_time() + RETRY_INTERVAL;
             self.send_membership_queries(context);

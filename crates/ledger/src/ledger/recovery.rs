@@ -208,6 +208,22 @@ impl Ledger {
         }
     }
 
+    /// Whether `entry` may confirm a change that a history with the same events can lack.
+    pub fn has_change_without_event(entry: &[u8]) -> bool {
+        let Ok((header, _)) = decode_entry(entry) else { return true };
+        header.account_updates.iter().any(|update| match update {
+            AccountUpdate::Recovery(_)
+            | AccountUpdate::PayrollBatch(..)
+            | AccountUpdate::AdvanceFreezeVersion { .. } => true,
+            // A recovery that keeps the event can remove the external id.
+            AccountUpdate::Create { external_id } => !external_id.is_empty(),
+            AccountUpdate::Closure(step) => !step.has_record(),
+            AccountUpdate::SetFrozen { .. }
+            | AccountUpdate::ExpirePayrollClaims
+            | AccountUpdate::ExpirePayrollState(_) => false,
+        })
+    }
+
     /// Returns the time of `entry` and its decided transfers, for an entry that cannot be applied.
     pub fn decode_transfers(entry: &[u8]) -> Option<(u64, bursa_protocol::RecordBatch)> {
         let (header, encoded) = decode_entry(entry).ok()?;

@@ -143,9 +143,9 @@ impl ShardExecutor {
         context: &NodeContext,
     ) {
         if let Some(pending) = &mut self.files.recovery_request
-            && let DisposalOutcome::Tail { nonce, result: Ok(tail) } = outcome
+            && let DisposalOutcome::Tail { nonce, result } = &outcome
         {
-            pending.record_tail(nonce, tail);
+            pending.record_tail(*nonce, result.as_ref().ok().copied(), context.get_time());
         }
         match outcome {
             DisposalOutcome::Comparison { peer, nonce, containment } => {

@@ -34,8 +34,9 @@ use crate::write_failures::PERSISTENT_FAILURE_DURATION;
 const PLAN_VALIDITY_DURATION: Duration = Duration::from_secs(1);
 
 /// A recovery that has outlasted its plan waits this long after its write. A node that was paused
-/// has yet to read the messages of a leader that was elected meanwhile.
-const LEADER_DISCOVERY_DURATION: Duration = Duration::from_millis(500);
+/// has yet to hear from a leader that was elected meanwhile, whose connection attempt can take 1 s
+/// to time out. In ticks, since a further pause must not count.
+const LEADER_DISCOVERY_TICKS: u32 = 20;
 
 /// A recovery that has changed nothing in memory, and that no peer or client depends on. A crash
 /// before its snapshot is written leaves no trace of it, and after a later crash the node completes
@@ -57,8 +58,8 @@ pub struct PendingRecovery {
     /// From when a leader aborts it. Absent for a rewound shard, which has one anyway.
     plan_expiry: Option<Duration>,
     decision: Arc<RecoveryDecision>,
-    /// The durable snapshot, and when the recovery completes unless it is aborted.
-    completion: Option<(SnapshotHeader, Duration)>,
+    /// The durable snapshot, and the ticks until the recovery completes unless it is aborted.
+    completion: Option<(SnapshotHeader, u32)>,
     /// Present once a leader of an epoch that the survey did not know of has been heard.
     containment_check: Option<ContainmentCheck>,
 }
@@ -66,6 +67,8 @@ pub struct PendingRecovery {
 /// Asks a leader whether its history holds every event that the recovery would keep.
 struct ContainmentCheck {
     nonce: u64,
+    /// Absent during and after the read of `tail`, and if a comparison of events proves nothing.
+    next_read: Option<Duration>,
     /// Present once it has been read.
     tail: Option<EventTail>,
     next_query: Duration,
@@ -86,13 +89,21 @@ impl PendingRecovery {
 
     /// Takes the recovery's own snapshot, which is durable.
     fn record_snapshot(&mut self, header: SnapshotHeader, now: Duration) {
-        let delay = if self.is_expired(now) { LEADER_DISCOVERY_DURATION } else { Duration::ZERO };
-        self.completion = Some((header, now + delay));
+        let tick_count = if self.is_expired(now) { LEADER_DISCOVERY_TICKS } else { 0 };
+        self.completion = Some((header, tick_count));
     }
 
-    pub fn record_tail(&mut self, nonce: u64, tail: EventTail) {
+    pub fn record_tick(&mut self) {
+        if let Some((_, remaining_ticks)) = &mut self.completion {
+            *remaining_ticks = remaining_ticks.saturating_sub(1);
+        }
+    }
+
+    /// `tail` is `None` if the read has failed.
+    pub fn record_tail(&mut self, nonce: u64, tail: Option<EventTail>, now: Duration) {
         if let Some(check) = self.containment_check.as_mut().filter(|it| it.nonce == nonce) {
-            check.tail = Some(tail);
+            check.tail = tail;
+            check.next_read = tail.is_none().then(|| now + TICK_INTERVAL);
         }
     }
 
@@ -185,23 +196,23 @@ impl ShardExecutor {
 
     fn advance_containment_check(&mut self, leader: NodeId, now: Duration) {
         let pending = self.files.recovery_request.as_mut().expect("a recovery is pending");
-        match &mut pending.containment_check {
-            None => {
-                let nonce = self.rng.random();
-                pending.containment_check =
-                    Some(ContainmentCheck { nonce, tail: None, next_query: now });
-                let Rewind { committed_entries, later_entries, .. } = &*pending.rewind;
-                let entries = [&committed_entries[..], later_entries].concat();
-                self.run_tail_read(nonce, entries);
-            }
-            Some(ContainmentCheck { nonce, tail: Some(tail), next_query })
-                if now >= *next_query =>
-            {
-                *next_query = now + TICK_INTERVAL;
-                let query = ShardMessage::ContainmentQuery { nonce: *nonce, tail: *tail };
-                self.output.send(leader, query);
-            }
-            Some(_) => {}
+        let check = pending.containment_check.get_or_insert_with(|| {
+            let (raft, log) = (&self.consensus.raft, self.consensus.raft.get_log());
+            let indexes = log.get_base().index + 1..=raft.get_applied_index();
+            let applied_entries = indexes.filter_map(|index| Some(&log.get(index)?.entry));
+            let machine = self.machine.as_ref().expect("the plan was checked");
+            let next_read =
+                pending.rewind.is_covered_by_last_event(machine, applied_entries).then_some(now);
+            ContainmentCheck { nonce: self.rng.random(), next_read, tail: None, next_query: now }
+        });
+        let nonce = check.nonce;
+        if check.next_read.take_if(|time| now >= *time).is_some() {
+            let Rewind { committed_entries, later_entries, .. } = &*pending.rewind;
+            let entries = [&committed_entries[..], later_entries].concat();
+            self.run_tail_read(nonce, entries);
+        } else if let Some(tail) = check.tail.filter(|_| now >= check.next_query) {
+            check.next_query = now + TICK_INTERVAL;
+            self.output.send(leader, ShardMessage::ContainmentQuery { nonce, tail });
         }
     }
 
@@ -379,8 +390,8 @@ impl ShardExecutor {
                 true => self.write_checkpoint(context),
                 false => self.abort_recovery(&reason, context),
             }
-        } else if let Some((snapshot, completion_time)) = &pending.completion {
-            if context.get_time() >= *completion_time {
+        } else if let Some((snapshot, remaining_ticks)) = &pending.completion {
+            if *remaining_ticks == 0 {
                 self.complete_recovery(snapshot.clone(), context);
             }
         } else if !self.start_retention(context) && is_state_durable {

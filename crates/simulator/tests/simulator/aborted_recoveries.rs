@@ -2,14 +2,21 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Request, RequestError, Response, ShardSummary, Transfer};
+use bursa_protocol::{
+    LedgerOperation, NodeId, Operation, Request, RequestError, Response, Scope, ShardSummary,
+    TokenInfo, Transfer,
+};
 use bursa_replica::get_recovery_epoch;
 use bursa_simulator::{Harness, Loss, Stop};
 use bursa_storage::read_file;
 
+use crate::membership::update_map;
 use crate::scenario::{Scenario, TIMEOUT};
 
 const SNAPSHOT: &str = "snapshot-0";
+
+/// Lets a leader record its last commit, which its recovery would otherwise omit.
+const COMMIT_RECORD_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 enum DiskFault {
@@ -32,11 +39,16 @@ struct Outage {
 
 impl Outage {
     fn new() -> Self {
+        Self::with_missed_commits(|scenario| scenario.settle_new_transfers(0, 2, 20))
+    }
+
+    /// `commit` runs while the survivor is cut off, and returns the transfers that it has settled.
+    fn with_missed_commits(commit: impl FnOnce(&mut Scenario) -> Vec<Transfer>) -> Self {
         let mut scenario = Scenario::new(1, 3);
         scenario.settle_new_transfers(0, 1, 5);
         let [stopped_nodes @ .., survivor] = scenario.get_replica_nodes(0);
         scenario.cluster.set_isolated(survivor, true);
-        let missed_transfers = scenario.settle_new_transfers(0, 2, 20);
+        let missed_transfers = commit(&mut scenario);
         stopped_nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
         scenario.advance(Duration::from_secs(3));
         scenario.cluster.set_isolated(survivor, false);
@@ -103,6 +115,18 @@ impl Outage {
         self.scenario.assert_convergence();
     }
 
+    /// Resumes the paused survivor, which hears of the returned majority only after `delay`.
+    #[track_caller]
+    fn assert_no_rewind_after_reconnect(mut self, delay: Duration) {
+        self.scenario.cluster.set_isolated(self.survivor, true);
+        let transfers = self.restore_majority();
+        self.scenario.cluster.set_paused(self.survivor, false);
+        self.scenario.advance(delay);
+        assert!(self.is_recovery_pending(), "the recovery completed within {delay:?}");
+        self.scenario.cluster.set_isolated(self.survivor, false);
+        self.assert_no_rewind(&transfers);
+    }
+
     fn is_recovery_pending(&self) -> bool {
         let log_end = self.scenario.get_replica(self.survivor, 0).log_end;
         log_end.is_some_and(|end| end.is_recovery_pending())
@@ -141,6 +165,25 @@ fn a_written_recovery_is_reverted_if_its_majority_has_returned() {
     let transfers = outage.restore_majority();
     outage.scenario.cluster.set_paused(outage.survivor, false);
     outage.assert_no_rewind(&transfers);
+}
+
+#[test]
+fn a_pause_does_not_end_the_wait_of_a_written_recovery_for_a_leader() {
+    let mut outage = Outage::new();
+    let survivor = outage.survivor;
+    outage.pause_after_snapshot_write();
+    outage.scenario.advance(Duration::from_secs(2));
+    outage.scenario.cluster.set_paused(survivor, false);
+    outage.scenario.advance(Duration::from_millis(200));
+    outage.scenario.cluster.set_paused(survivor, true);
+    outage.assert_no_rewind_after_reconnect(Duration::from_millis(100));
+}
+
+#[test]
+fn a_written_recovery_waits_for_a_leader_whose_connection_attempt_times_out() {
+    let mut outage = Outage::new();
+    outage.pause_after_snapshot_write();
+    outage.assert_no_rewind_after_reconnect(Duration::from_millis(1500));
 }
 
 #[test]
@@ -257,7 +300,33 @@ fn a_pending_or_aborted_recovery_can_be_repeated() {
 
 #[test]
 fn a_delayed_recovery_does_not_abort_one_that_was_commanded_later() {
-    let mut outage = Outage::new();
+    assert_later_recovery_completes(Outage::new());
+}
+
+#[test]
+fn a_delayed_recovery_does_not_abort_a_later_one_with_a_further_token() {
+    assert_later_recovery_completes(Outage::with_missed_commits(|scenario| {
+        let token = TokenInfo::new("later".into(), Scope::Read, [1; 32]);
+        update_map(scenario, |map| map.tokens.push(token));
+        scenario.advance(COMMIT_RECORD_DURATION);
+        Vec::new()
+    }));
+}
+
+#[test]
+fn a_delayed_recovery_does_not_abort_a_later_one_with_a_further_freeze_version() {
+    assert_later_recovery_completes(Outage::with_missed_commits(|scenario| {
+        // The account is not frozen, so only its version changes.
+        let unfreeze = LedgerOperation::SetFrozen { account: 1, frozen: false, freeze_version: 0 };
+        let response = scenario.execute(0, Operation::Ledger(unfreeze));
+        assert!(matches!(response, Response::Accounts(_)), "{response:?}");
+        scenario.advance(COMMIT_RECORD_DURATION);
+        Vec::new()
+    }));
+}
+
+#[track_caller]
+fn assert_later_recovery_completes(mut outage: Outage) {
     outage.scenario.expect_loss([0], Loss::Noticed).unwrap();
     outage.send_request_with_fault(DiskFault::StalledSnapshot);
     let Outage { mut scenario, survivor, stopped_nodes: [later_node, _], .. } = outage;

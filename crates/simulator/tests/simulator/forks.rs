@@ -908,7 +908,11 @@ fn two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the
     }
     scenario.advance(Duration::from_secs(3));
     scenario.cluster.set_disk_stalled(former_member, false);
-    scenario.advance(Duration::from_secs(1));
+    scenario.wait_until(|it| {
+        let mut replicas = it.get_replicas(0).into_iter();
+        replicas
+            .any(|(node, replica)| node == former_member && get_recovery_epoch(replica.term) > 0)
+    });
     scenario.cluster.set_isolated(former_member, false);
     scenario.advance(TIMEOUT);
     let terms = [former_member, leader].map(|node| scenario.get_replica(node, 0).term);
