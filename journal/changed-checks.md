@@ -208,6 +208,7 @@ A model that wrote none of them read every removed or altered line of an existin
 | `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
 | `36dbaa3`, `6540b1b`, `ef6f3fb` | `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Its case "an image in a drill, after a stray query" required a vote to count after a query, the original's report and a higher boot epoch with no time between them. That sequence lost a payment on real nodes, so the vote must now be ignored. `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` requires it to count once 5 s have passed. Three expected failures (UX1, UX3, UX4) became tests with the same steps and further assertions. | Only its author has read it. |
 | The fix of [VP1](bugs/VP1-reopening-hides-later-batch-from-retry.md) | `an_interrupted_retry_is_resumed_without_its_override` | No assertion changed. It waits for the shard's clock to advance between its two files, since files of the same millisecond are compared. | Only its author has read it. |
+| The fix of [VR2](bugs/VR2-leader-wait-too-short.md) | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | It kept a node isolated for 1 s, so that its delayed recovery would complete before it heard a leader. That recovery now waits 2 s, so the node stays isolated until it has completed. | The assertions are unchanged. Only its author has read it. |
 
 Another model, which wrote none of them, read these:
 

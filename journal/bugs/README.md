@@ -379,13 +379,15 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | UW6 | [A restarted voter waited up to a minute for an election](UW6-restarted-voter-waits-for-election.md) | Fixed |
 | UW7 | [A resumed original stopped a shard although every node ran](UW7-resumed-original-stops-complete-shard.md) | Fixed |
 | UX1 | [A voter that keeps restarting prevents an election on slow disks](UX1-restarting-voter-prevents-election.md) | Narrowed; the rest: **tried and failed** |
-| UR1 | [A delayed recovery aborted one that was commanded later, from a newer log](UR1-delayed-recovery-aborts-later-one.md) | Fixed, except that a recovery with events that an unknown epoch lacks still wins: **not reached** |
+| UR1 | [A delayed recovery aborted one that was commanded later, from a newer log](UR1-delayed-recovery-aborts-later-one.md) | Fixed, except that a recovery still wins unless an unknown epoch provably holds all that it keeps: **not reached** |
 | UR2 | [While one shard was stalled, every cancel failed](UR2-stalled-shard-fails-every-cancel.md) | Fixed |
 | UR3 | [A rollback that was reported during a pending recovery was forgotten at a restart](UR3-pending-recovery-forgets-rollback.md) | Fixed |
 | UR4 | [A repeated `recover-shard` exited with 1 beside a recovery that later rewound the shard](UR4-repeat-refuses-committed-recovery.md) | Narrowed. A restart before the revert: **tried and failed**. A node that is cut off: **shown unfixable**. |
 | UZ1 | [A reconciling shard hid a later pending recovery](UZ1-reconciling-shard-hides-pending-recovery.md) | Fixed, with the limits of UR1 (**not reached**) and UR4 (**tried and failed**, **shown unfixable**) |
 | UZ2 | [`recover-shard` joined the earlier of two pending recoveries, and exited with 0](UZ2-joined-recovery-hides-later-one.md) | Fixed, with the limits of UR1 (**not reached**) and UR4 (**tried and failed**, **shown unfixable**) |
 | VO1 | [A pending recovery that `recover-shard` had listed won later, by its clock](VO1-listed-pending-recovery-wins-by-clock.md) | Fixed; a pending recovery that completes out of the leader's reach still stops the shard: **not reached** |
+| VR1 | [A delayed recovery aborted a later one whose further commits were not events](VR1-containment-check-ignores-other-changes.md) | Fixed, except for an external id: **not reached** |
+| VR2 | [A written recovery stopped waiting for a leader too early (VR2, VR3)](VR2-leader-wait-too-short.md) | Fixed; the rest is [UR4](UR4-repeat-refuses-committed-recovery.md): **shown unfixable** |
 |  | [A recovery without space for the WAL was never aborted](full-wal-never-aborts-recovery.md) | Fixed |
 | UC2 | [On full disks, a closure neither completed nor reported `blocked_by`](UC2-closure-stalls-on-full-disks.md) | Fixed |
 | UC3 | [A closed shard, and the audit, reported `no_leader`](UC3-closed-shard-reported-as-leaderless.md) | Fixed, except in a transfer's `reason`: **not reached** |
