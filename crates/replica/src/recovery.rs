@@ -155,13 +155,7 @@ impl RecoveryStateMachine {
         (self.phase, self.was_vote_suspended) = (Phase::for_suspect(now), true);
     }
 
-    /// Like [`Self::suspend_vote`], for a replica that is known to lack entries. It resumes only beside
-    /// an intact majority.
-    pub fn mark_suspect(&mut self, now: Duration) {
-        (self.phase, self.was_vote_suspended) = (Phase::for_suspect(now), false);
-    }
-
-    /// Suspends the vote of a replica that was active until it stopped for a pending recovery. Returns
+    /// Does the same to a replica that was active until it stopped for a pending recovery. Returns
     /// whether its validity must be persisted.
     pub fn suspend_vote_during_recovery(&mut self, now: Duration) -> bool {
         let was_active =

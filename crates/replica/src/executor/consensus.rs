@@ -7,6 +7,7 @@ use crate::output::Action;
 use crate::raft_types::{
     EntryKind, LogEntry, LogPosition, RaftMessage, RaftMessageKind, ReplicaId, get_node,
 };
+use crate::recovery::StateLossEvidence;
 use crate::shard_pipeline::RECORD_BYTES;
 use crate::wal_writer::RecordSequence;
 
@@ -70,7 +71,7 @@ impl ShardExecutor {
                 if message.term >= self.consensus.raft.get_term()
                     && self.is_missing_commit(message.commit) =>
             {
-                self.handle_missing_commit(message.term, context);
+                self.record_evidence(StateLossEvidence::MissingEntries, context);
                 false
             }
             RaftMessageKind::TimeoutNow => self.consensus.state.is_complete(),

@@ -104,25 +104,6 @@ impl ShardExecutor {
         self.record_inactivity(context);
     }
 
-    /// Handles a commit that the leader of `leader_term` counts on, and that the log lacks. One of two
-    /// voters cannot admit a new replica, so the other compares its log, as an old copy of its files would.
-    pub(super) fn handle_missing_commit(&mut self, leader_term: u64, context: &NodeContext) {
-        let (raft, membership) = (&self.consensus.raft, self.consensus.raft.get_membership());
-        if membership.is_joint() || membership.voters.len() != 2 || !raft.is_voter() {
-            return self.record_evidence(StateLossEvidence::MissingEntries, context);
-        }
-        tracing::warn!(
-            shard = self.shard,
-            "the replica lacks entries that it has acknowledged, so it compares its log with the other voter"
-        );
-        // The compared log must include the entries that Raft has accepted.
-        self.process_ready(context);
-        self.consensus.state.mark_suspect(context.get_time());
-        // The leader counts on those entries for as long as its term lasts.
-        self.consensus.raft.enter_term_without_vote(leader_term + 1);
-        self.record_inactivity(context);
-    }
-
     fn record_inactivity(&mut self, context: &NodeContext) {
         // Every reply from now on follows the replica's last event.
         self.consensus.query_nonce = self.rng.random();

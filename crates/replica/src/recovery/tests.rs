@@ -60,24 +60,6 @@ fn run_check(
     machine.record_containment(nonce, containment)
 }
 
-/// Its vote was suspended earlier, which alone would let it resume beside a copy.
-#[test]
-fn one_of_two_voters_that_lacks_a_commit_resumes_only_beside_an_intact_one() {
-    let own = OwnLog { voters: &VOTERS[..2], ..create_own_log(LAST_ENTRY) };
-    for (is_restored, expected) in [
-        (false, ComparisonResult::Resumed { term: LAST_ENTRY.term }),
-        (true, ComparisonResult::AwaitsOperator { best_replica: 2 }),
-    ] {
-        let mut machine = create_machine(ReplicaValidity::Valid);
-        machine.suspend_vote(START);
-        machine.mark_suspect(START);
-        let membership = Membership::from_voters(own.voters.to_vec());
-        let reply = MembershipReply { membership, ..create_reply(2, LAST_ENTRY, is_restored) };
-        machine.record_reply(reply);
-        assert_eq!(machine.compare_logs(own, START), expected);
-    }
-}
-
 #[test]
 fn a_single_copy_resumes_once_every_voter_has_answered_and_votes_only_for_the_best_log() {
     let mut machine = create_machine(ReplicaValidity::Suspect);
