@@ -6,11 +6,11 @@
   1. The node did the key exchange for clients that had closed their connections in the queue. One sample had 1,542 sockets in `CLOSE_WAIT`, and 318 established.
   2. The TLS library selects P-384 whatever order either side gives, so "X25519 first" had never taken effect. A client with an X25519 key share got a `HelloRetryRequest`.
      Its turn in the `HandshakeQueue` ends after 10 ms, so under load the key exchange, the expensive part, came later and was not limited.
-- **Fix:** The node reads the `ClientHello`, and drops the connection if the client has closed it. It then uses X25519 if the client supports it, and otherwise all groups as before. The peer port is unchanged.
+- **Fix:** The node reads the `ClientHello`, and drops the connection if the client has closed it. It then uses X25519 or [P-256](VT1-nist-clients-sustain-overload.md) if the client supports either, and otherwise all groups as before. The peer port is unchanged.
 - **Test:** Both are in `crates/cli/tests/handshakes.rs`, use a real node, and passed 10 of 10 runs on one core shared with 30 busy loops. Without the fix:
   - `a_node_does_no_key_exchange_for_clients_that_have_timed_out` fails with "the node sent a ServerHello on closed connections", 275 of 275.
   - `a_node_accepts_an_x25519_key_share_and_still_serves_clients_without_one` gets `(secp384r1, FullWithHelloRetryRequest)`.
-- **Cost:** One system call per handshake. The key exchange has about 128 bits of security instead of 192, as the cipher and the certificates have. A client that supports X25519 but sends only a P-384 key share
+- **Cost:** One system call per handshake. The key exchange has about 128 bits of security instead of 192, as the cipher and the certificates have. A client that supports either but sends only a P-384 key share
   needs one more round trip. Three nodes credited all of 200,000 transfers/s through HTTP for 10 s, in 11.0, 10.3 and 11.6 CPU-seconds with the two changes switched off, and 9.9, 9.8 and 14.5 with the fix. The load average was about 300, and the peak rate was not measured.
 
 ## Measured

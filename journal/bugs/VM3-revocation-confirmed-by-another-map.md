@@ -7,4 +7,4 @@
 - **Options:** The request could name the token, so that a shard with a merged revocation confirms. That changes the protocol.
 - **Risks:** It only withholds a confirmation. The map that supersedes a refused drill's has the drill's epoch on shard 0 too, so it is confirmed.
 - **Cost:** While the split lasts, the command exits with 4 even if the revocation has reached that shard. One that spans a recovery of shard 0 may need a repetition.
-- **Test:** `a_shard_with_a_drills_map_does_not_confirm_a_live_revocation` in the simulator.
+- **Test:** `a_shard_with_a_drills_map_does_not_confirm_a_live_revocation` in the simulator. Without the fix, the shard answers `TokensCommitted`.

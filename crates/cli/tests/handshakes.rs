@@ -122,9 +122,11 @@ fn a_node_does_no_key_exchange_for_clients_that_have_timed_out() {
 #[test]
 fn a_node_accepts_an_x25519_key_share_and_still_serves_clients_without_one() {
     let node = TlsNode::start();
-    let cases: [(&[_], _, _); 4] = [
+    let cases: [(&[_], _, _); 6] = [
         (&[X25519, secp256r1, secp384r1], X25519, HandshakeKind::Full),
         (&[secp384r1, X25519], X25519, HandshakeKind::FullWithHelloRetryRequest),
+        (&[secp256r1, secp384r1], secp256r1, HandshakeKind::Full),
+        (&[secp256r1, X25519], secp256r1, HandshakeKind::Full),
         (&[secp256r1], secp256r1, HandshakeKind::Full),
         (&[secp384r1], secp384r1, HandshakeKind::Full),
     ];

@@ -28,19 +28,23 @@ pub struct Tls {
     pub peer_connector: TlsConnector,
 }
 
-/// Uses X25519 with every client that supports it. The library would select P-384 whatever the order
+/// The library ranks these equally, so the client's order decides between them.
+const PREFERRED_GROUPS: [NamedGroup; 2] = [NamedGroup::X25519, NamedGroup::secp256r1];
+
+/// Uses P-384 only with clients that support no other group. The library would select it whatever the order
 /// of either side's groups. That costs most clients a second `ClientHello`, and so moves the key
 /// exchange out of their turn in the `HandshakeQueue`.
 #[derive(Clone)]
 pub struct ClientPortTls {
-    x25519_config: Arc<ServerConfig>,
+    preferred_config: Arc<ServerConfig>,
     fallback_config: Arc<ServerConfig>,
 }
 
 impl ClientPortTls {
     pub fn select_config(&self, hello: &ClientHello) -> Arc<ServerConfig> {
-        let has_x25519 = hello.named_groups().is_some_and(|it| it.contains(&NamedGroup::X25519));
-        Arc::clone(if has_x25519 { &self.x25519_config } else { &self.fallback_config })
+        let groups = hello.named_groups().unwrap_or_default();
+        let is_preferred = PREFERRED_GROUPS.iter().any(|group| groups.contains(group));
+        Arc::clone(if is_preferred { &self.preferred_config } else { &self.fallback_config })
     }
 }
 
@@ -98,8 +102,8 @@ impl Tls {
             .context("node.key is malformed")?;
 
         let provider = Arc::new(create_crypto_provider());
-        let mut x25519_provider = create_crypto_provider();
-        x25519_provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
+        let mut preferred_provider = create_crypto_provider();
+        preferred_provider.kx_groups.retain(|group| PREFERRED_GROUPS.contains(&group.name()));
         let create_config = |provider, verifier| -> anyhow::Result<Arc<ServerConfig>> {
             let mut config = ServerConfig::builder_with_details(provider, clock.clone())
                 .with_safe_default_protocol_versions()?
@@ -115,7 +119,7 @@ impl Tls {
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider));
         let no_verifier = WebPkiClientVerifier::no_client_auth();
         let client_port = ClientPortTls {
-            x25519_config: create_config(x25519_provider.into(), Arc::clone(&no_verifier))?,
+            preferred_config: create_config(preferred_provider.into(), Arc::clone(&no_verifier))?,
             fallback_config: create_config(Arc::clone(&provider), no_verifier)?,
         };
         let peer_acceptor = create_config(Arc::clone(&provider), peer_verifier.build()?)?.into();

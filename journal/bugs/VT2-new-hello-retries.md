@@ -1,0 +1,8 @@
+# VT2. A client with a P-256 key share needed a second `ClientHello`
+
+- **Found by:** a model tester of the [fix of the handshakes](K2-handshakes-sustain-overload.md), on real nodes. No release had it.
+- **Showed as:** A client that offered P-256 and X25519, with a key share for the first, needed one more round trip. Every client still connected.
+- **Cause:** The node selected X25519 whenever the client supported it.
+- **Fix:** That of [VT1](VT1-nist-clients-sustain-overload.md): the client's order decides between the two.
+- **Cost:** None. Reading the `ClientHello` first has one more effect, which stays: another first TLS message gets a close instead of an alert.
+- **Test:** `a_node_accepts_an_x25519_key_share_and_still_serves_clients_without_one`, with the groups P-256 and X25519.
