@@ -17,6 +17,8 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | K1 | [A late resend was paid twice](K1-late-resend-paid-twice.md) | Fixed |
 | K2 | [The cluster stayed late after a surge](K2-overload-outlasts-surge.md) | Narrowed. Resends without a wait: **tried and failed**. Starved payroll shards: **not reached**. |
 | K2 | [TLS handshakes of HTTP resends kept a node overloaded](K2-handshakes-sustain-overload.md) | Narrowed; the rest: **tried and failed** |
+| VT1 | [Clients without X25519 still sustained the overload](VT1-nist-clients-sustain-overload.md) | Fixed |
+| VT2 | [A client with a P-256 key share needed a second `ClientHello`](VT2-new-hello-retries.md) | Fixed |
 | K3 | [Congestion or a catch-up delayed transfers to other shards](K3-congestion-and-catch-up-delay-others.md) | Narrowed; the rest: **not reached** |
 | K4 | [A shard served its old state after a rollback of disk images](K4-image-rollback-serves-old-state.md) | Narrowed; the rest: **shown unfixable** |
 | K5 | [A recovery silently replaced what another history confirmed after it](K5-recoveries-ordered-by-clock.md) | Narrowed; the rest: **shown unfixable** |
@@ -241,7 +243,8 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | UW4 | [One query from a drill's images made the live nodes ignore each other](UW4-stray-query-stops-live-nodes.md) | Fixed |
 | UW5 | [A rebuilt witness accepted the vote of a resumed original](UW5-rebuilt-witness-takes-image-for-clone.md) | Fixed |
 | UX2 | [A resumed original and one lost voter stop their shards](UX2-resumed-original-and-lost-voter.md) | Open: **shown unfixable** |
-| UX3 | [On two nodes, a resumed original can lose its replica](UX3-resumed-original-of-two-loses-replica.md) | Fixed unless it restarts soon; the rest is [that of the clones](clone-marks-original-as-replaced.md): **not reached** |
+| UX3 | [On two nodes, a resumed original can lose its replica](UX3-resumed-original-of-two-loses-replica.md) | Open: **tried and failed** |
+| VW1 | [One of two voters served without a commit that a heartbeat had announced](VW1-voter-serves-without-announced-commit.md) | Fixed by undoing its cause; the rest is [TS1](TS1-resumed-original-votes.md): **tried and failed** |
 | UX4 | [On two nodes, a move of files deadlocks on an uncommitted membership entry](UX4-two-node-move-deadlocks.md) | Narrowed; the rest: **not reached** |
 |  | [The late refusal of a drill's map kept the drill's tokens](late-refusal-keeps-drill-tokens.md) | Narrowed; the rest: **not reached** |
 |  | [Live nodes refused a clone, but took its cluster map](clone-map-adopted.md) | Narrowed; the rest: **not reached** |
