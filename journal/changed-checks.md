@@ -198,7 +198,7 @@ A model that wrote none of them read every removed or altered line of an existin
 | `73cdf46` | `resend_withholds_a_row_whose_payee_was_paid_long_before_the_rewind` | Removed with the [undone fix](bugs/resend-pays-a-row-after-an-old-rewind.md) that it came with. The two expected failures are back. | As strict as in the last release |
 | `d21fffe` | The expected failure of two accounts that lost one external id | [Fixed](bugs/UL3-resend-pays-former-account.md), and now a regression test with an exact balance | Stricter |
 | `17789e2` | `a_run_through_http_survives_a_killed_node` | The 30,000 transfers take about 110 requests instead of 165, so that they [fit the generator's pool](bugs/test-http-load-fills-the-pool.md). It also raised the drain timeout to 120 s, which was weaker and is undone. | As strict: the same assertions, transfers, outage and timeout, by the author of `35618e8` |
-| `17789e2` | `an_overload_is_shed_and_checked_with_each_kind_of_client` | The HTTP client's timeout is 10 s instead of 1 s, its pause 14 s instead of 3 s, and its drain timeout 120 s. The run with 1 s is a test of its own, which only forbids violations. The binary runs have their original limits again. | **Weaker, and replaced in parts:** three tests [require what ends that overload](bugs/test-requires-a-resend-storm-to-end.md) at any speed. None requires it end to end with 1 s, which a starved generator alone fails. This is the verdict of the author of `35618e8`. |
+| `17789e2` | `an_overload_is_shed_and_checked_with_each_kind_of_client` | The HTTP client's timeout is 10 s instead of 1 s, its pause 14 s instead of 3 s, and its drain timeout 120 s. The run with 1 s is a test of its own, which only forbids violations. The binary runs have their original limits again. | **Weaker, and replaced in parts:** three tests [require what ends that overload](bugs/test-requires-a-resend-storm-to-end.md) at any speed. None requires it end to end with 1 s, which a starved generator alone fails. A second model agreed that the original depended on the machine's speed, but noted that it exposed a real defect, and found the replacement **less strict:** the run with 1 s passes with nothing credited, the run with 10 s has a tenth of the resend rate, and no test shows that the HTTP route uses `BatchGate` or that a disconnect releases its permit. |
 | `edbdd6f` | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | The stalled node is also cut off until its write is done, since it would now [abort its recovery](bugs/UO1-pending-recovery-rewinds-later.md) | As strict. The assertions still require two recoveries in one epoch and a stopped shard. The former schedule has no test: those of an abort use a returning majority, and not a second recovery. |
 | `4b81876` | `restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files` | Converts each of three manifests in turn, instead of one | Stricter |
 | `c8af7b3` | The expected failure of a truncated export | `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` | Stricter |
@@ -206,7 +206,7 @@ A model that wrote none of them read every removed or altered line of an existin
 | `1662fec`, the revert of `a9d7ddf` | Its four tests of the [undone fix](bugs/drill-map-splits-cluster.md) | The expected failure is back, and the two tests of one map after a drill are removed. The test of a real recovery no longer requires the voters to adopt its map before its node returns, or a later token to reach every node. The limits of 25 s and 10 s stay. | As strict as `af9cd2a`. A second model read the diffs and ran nothing: only tests that were added after `af9cd2a` are removed or weakened, and `epochs.rs` and `clone_detector.rs` are identical to it. |
 | `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
 | `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
-| `36dbaa3`, `6540b1b`, `ef6f3fb` | `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Its case "an image in a drill, after a stray query" required a vote to count after a query, the original's report and a higher boot epoch with no time between them. That sequence lost a payment on real nodes, so the vote must now be ignored. `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` requires it to count once 5 s have passed. Three expected failures (UX1, UX3, UX4) became tests with the same steps and further assertions. | Only its author has read it. |
+| `36dbaa3`, `6540b1b`, `ef6f3fb` | `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Its case "an image in a drill, after a stray query" required a vote to count after a query, the original's report and a higher boot epoch with no time between them. That sequence lost a payment on real nodes, so the vote must now be ignored. `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` requires it to count once 5 s have passed. Three expected failures (UX1, UX3, UX4) became tests with the same steps and further assertions. That of UX3 is an expected failure again, since `032050e` undid its fix. | Only its author has read it. |
 | The fix of [VP1](bugs/VP1-reopening-hides-later-batch-from-retry.md) | `an_interrupted_retry_is_resumed_without_its_override` | No assertion changed. It waits for the shard's clock to advance between its two files, since files of the same millisecond are compared. | Only its author has read it. |
 | The fix of [VR2](bugs/VR2-leader-wait-too-short.md) | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | It kept a node isolated for 1 s, so that its delayed recovery would complete before it heard a leader. That recovery now waits 2 s, so the node stays isolated until it has completed. | The assertions are unchanged. Only its author has read it. |
 
