@@ -281,6 +281,17 @@ fn a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended() {
     }
 }
 
+/// The witness receives the same messages from a real image whose original still runs.
+#[test]
+#[should_panic(expected = "the live voter's vote is ignored")]
+fn known_issue_a_drills_report_within_5_s_of_a_stray_query_makes_a_witness_ignore_a_live_voter() {
+    let clone = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 2, ..PEER_WATERMARK };
+    let [original, clone] = [PEER_WATERMARK, clone]
+        .map(|watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() });
+    let messages = vec![Message::WatermarkQuery { nonce: 9 }, original, clone];
+    assert!(TestNode::start(false).count_vote_after(messages), "the live voter's vote is ignored");
+}
+
 /// The image's first report takes 6 s, as on a slow disk, and the original runs meanwhile.
 #[test]
 #[should_panic(expected = "the original's vote is counted")]
