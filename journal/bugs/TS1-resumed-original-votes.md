@@ -46,7 +46,7 @@ notice are `WatermarkReply` messages with reserved nonces, which earlier nodes i
 |---|---|
 | A drill stops a healthy cluster | Replicas with a leader keep serving, also with a voter down, and suspect ones resume once all voters are up. One case remains, below |
 | A new incarnation hides a stale log, as in `109e041` | In every shard it needs a suspect replica, or a commit between two messages of one leader that both follow the notice |
-| A query that outlasts the original's reports makes a drill's image count as real | Only within 5 s of a stray query, or of a node's first contact with that witness. The voters then compare their logs, which loses nothing but needs all of them |
+| A query that outlasts the original's reports makes a drill's image count as real | Only within 5 s of a stray query, or of a node's first contact with that witness. The voters then compare their logs, which loses nothing but [needs all of them](VW3-stray-query-stops-two-live-voters.md) |
 | A restart or an upgrade costs a vote | The record that a process meets is at most its own |
 | A crash during the notice restores the votes | The suspect state reaches the WAL before the new incarnation reaches the node file, and the old incarnation fails the check at the start |
 
@@ -62,6 +62,7 @@ down, and the other two have no leader or ignore each other, they wait for that 
   [rollback without a witness](../../docs/promises.md#limits). A told original keeps voting while it has a leader.
 - An image still passes for a drill's if its first report takes over 5 s from its query, and the original reports between those 5 s and that report. No timeout
   can exclude that: the witness sees the same after a drill's stray query ([UW4](UW4-stray-query-stops-live-nodes.md)), and only a change of the protocol could tie a report to its query.
+- An image that [never writes its node file](VW2-image-without-inodes-passes-for-drill.md) leaves no record.
 - Two resumed originals of one shard serve without what only their copies held, as do one original and an old copy of another voter.
   Their records equal those of UW3. A final record stopped them, but also the intact cluster of that drill.
 - A copy makes no superseded record if it lacks its node file, runs an earlier version, or was copied from a copy that never took part.

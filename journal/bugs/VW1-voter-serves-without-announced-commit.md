@@ -10,3 +10,4 @@
 - **Cost:** UX3, an outage, is open again.
 - **What remains:** If no heartbeat reaches the follower's original first, the two originals [serve without what only their copies held](TS1-resumed-original-votes.md), as before.
 - **Test:** `two_resumed_originals_do_not_serve_without_a_commit_that_a_heartbeat_has_announced`. Before the undo it failed with `a rolled-back shard serves after 150ms` and the initial balance.
+  On real nodes, the shard now answers nothing, in 3 of 3 runs.

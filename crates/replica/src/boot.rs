@@ -55,6 +55,9 @@ pub struct Boot {
     stored_checks: StartChecks,
     nonce: u64,
     witnesses: BTreeSet<NodeId>,
+    /// Witnesses that must answer another query, since the raised epoch was stored only after the
+    /// node had reported the old one. They would otherwise take it for a [clone's](CloneEpochs).
+    peers_to_requery: BTreeSet<NodeId>,
     has_active_replica: bool,
     /// A witness has proven a rollback, which a replica has yet to be told of.
     is_rolling_back: bool,
@@ -110,6 +113,7 @@ impl Boot {
             stored_checks: file.start_checks.clone(),
             nonce: host.rng.random(),
             witnesses: BTreeSet::new(),
+            peers_to_requery: BTreeSet::new(),
             has_active_replica: false,
             is_rolling_back: false,
             confirmation: None,
@@ -196,7 +200,7 @@ impl Boot {
 
     fn send_watermark(&self, peer: NodeId, host: &mut Host) {
         let is_raised = matches!(self.phase, Phase::Announcing { .. } | Phase::Running);
-        if !is_raised || !self.can_report_to(peer) {
+        if !is_raised || !self.can_report_to(peer) || self.peers_to_requery.contains(&peer) {
             return;
         }
         // Until a replica acts on the copy, the operator may return to the original.
@@ -220,7 +224,7 @@ impl Boot {
     }
 
     fn send_query(&self, peer: NodeId, host: &mut Host) {
-        if !self.file.start_checks.has_answered(peer) {
+        if !self.file.start_checks.has_answered(peer) || self.peers_to_requery.contains(&peer) {
             host.send(peer, Message::WatermarkQuery { nonce: self.nonce });
         }
     }
@@ -244,7 +248,11 @@ impl Boot {
         watermarks: &[DiskWatermark],
         host: &Host,
     ) -> Option<BTreeSet<ShardId>> {
-        if nonce != self.nonce || self.file.start_checks.has_answered(peer) {
+        if nonce != self.nonce {
+            return None;
+        }
+        self.peers_to_requery.remove(&peer);
+        if self.file.start_checks.has_answered(peer) {
             return None;
         }
         for watermark in watermarks.iter().filter(|_| self.is_origin_unknown) {
@@ -439,6 +447,9 @@ impl Boot {
             return;
         }
         self.write_failures.clear();
+        if self.is_running() && file.boot_epoch > self.durable.1 {
+            self.peers_to_requery = self.witnesses.clone();
+        }
         self.durable = (file.disk_incarnation, file.boot_epoch);
         let old_checks = std::mem::replace(&mut self.stored_checks, file.start_checks);
         for &peer in self.witnesses.iter().filter(|&&peer| !old_checks.has_answered(peer)) {

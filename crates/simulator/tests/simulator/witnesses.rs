@@ -211,6 +211,71 @@ fn the_resumed_original_of_a_disk_image_does_not_vote() {
     assert_resumed_original_does_not_vote(start_disk_image);
 }
 
+/// Starts an image that cannot write its node file, and so reports the original's boot epoch.
+fn start_full_disk_image(scenario: &mut Scenario, node: NodeId) {
+    stop_nodes(scenario, &[node]);
+    scenario.cluster.get_disk(node).set_failing_prefix(Some("node"));
+    start_nodes(scenario, &[node]);
+    scenario.advance(Duration::from_secs(9));
+}
+
+/// The lagging voter keeps its process, which has seen the image's reports of both boot epochs.
+#[test]
+fn the_resumed_original_of_an_image_that_started_on_a_full_disk_does_not_vote() {
+    for moved_index in 0..3 {
+        let [mut scenario, mut original] = create_identical_scenarios();
+        let [moved, current, lagging, spare] = list_nodes(&scenario, moved_index);
+        original.cluster.set_paused(moved, true);
+        stop_nodes(&mut original, &[current, lagging, spare]);
+
+        start_full_disk_image(&mut scenario, moved);
+        scenario.cluster.get_disk(moved).set_failing_prefix(None);
+        scenario.advance(2 * REPORT_TIME);
+        stop_nodes(&mut scenario, &[spare]);
+        scenario.cluster.set_isolated(lagging, true);
+        scenario.settle_new_transfers(0, 1, 1);
+        stop_nodes(&mut scenario, &[moved, current]);
+        scenario.advance(REPORT_TIME);
+
+        let cluster = &mut scenario.cluster;
+        let pause_duration = cluster.get_time() - original.get_time();
+        run_without_checker(&mut original.cluster, pause_duration);
+        cluster.swap_machine(&mut original.cluster, moved);
+        cluster.set_isolated(lagging, false);
+        cluster.set_paused(moved, false);
+        assert_eq!(read_payee_balance(cluster), None, "a rolled-back shard has a leader");
+        cluster.start_node(current);
+        assert_eq!(read_payee_balance(cluster), Some(INITIAL_BALANCE + 1));
+    }
+}
+
+#[test]
+fn two_voters_that_restart_on_full_disks_serve_before_and_after_space_returns() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.advance(REPORT_TIME);
+    stop_nodes(&mut scenario, &[2]);
+    (0..2).for_each(|node| start_full_disk_image(&mut scenario, node));
+    scenario.settle_new_transfers(0, 1, 1);
+    (0..2).for_each(|node| scenario.cluster.get_disk(node).set_failing_prefix(None));
+    scenario.advance(REPORT_TIME);
+    scenario.settle_new_transfers(0, 1, 1);
+    start_nodes(&mut scenario, &[2]);
+    scenario.assert_convergence();
+}
+
+/// No witness records a higher boot epoch.
+#[test]
+#[should_panic(expected = "a rolled-back shard has a leader")]
+fn known_issue_the_resumed_original_of_an_image_whose_disk_stayed_full_votes() {
+    let (mut scenario, [_, _, lagging, _]) =
+        resume_originals(0, 1, |scenario, [moved, _, lagging, _]| {
+            start_full_disk_image(scenario, moved);
+            stop_nodes(scenario, &[lagging]);
+        });
+    scenario.cluster.start_node(lagging);
+    assert_eq!(read_payee_balance(&mut scenario.cluster), None, "a rolled-back shard has a leader");
+}
+
 /// Only the node without a replica has recorded the image.
 #[test]
 fn a_notified_original_does_not_vote_with_a_voter_that_missed_its_image() {
