@@ -10,3 +10,4 @@
 - **Cost:** A cursor has up to 18 more characters. The first page after a restore takes one more read, which may need the archive. Earlier cursors stay valid and are checked as before. If their page is empty, one more read looks up the line for the next cursor, and may fail.
 - **Risks:** It only reads. It could refuse a valid cursor after a restore, which the first test covers.
 - **Test:** `only_the_cursors_past_the_cut_are_refused_after_a_restore`, and `a_cursor_of_another_cluster_with_the_same_stamp_must_match_the_lines_and_balance` against mock clusters.
+  With the cluster id in the anchor, both fail on a valid cursor, the second with `the cursor does not match the history of shard 0`, and without the comparison of lines the second fails with `cluster 1, cursor of cluster 0: Ok(...)`.

@@ -19,3 +19,4 @@ so both passes give the same file. If a recovery makes the second one longer, it
 
 **Test.** `an_export_over_http_1_0_ends_with_a_reset_unless_it_is_complete` in `crates/cli/tests/outcomes.rs`.
 `an_export_over_http_1_0_declares_its_length_while_the_account_is_paid` is beside it.
+Without `SO_LINGER` 0, the first fails with `Ok(255263)` instead of `Err(ConnectionReset)`, and the second fails without the first pass, on a head that has no `content-length`, and with `ConnectionReset` in 20 of 20 runs if later events are included.

@@ -14,3 +14,4 @@ was the purchase that had funded the supplier. No repetition paid them.
 **Risks and cost.** The reservation only withholds more, and uses no id. A row that a rerun has paid under another id reserves its amount until it is removed from the list, as the command advises.
 
 **Test.** `resend_reserves_the_funds_of_a_withheld_row_from_later_transfers` and `resend_pays_the_lost_row_of_a_regular_payee_after_a_first_rewind` in `crates/cli/tests/lost_transfers/mod.rs`.
+Without the reservation, the first fails with the balances `[5000, 1000]` instead of `[0, 1000]`, and with the undone rule back the second fails because `resend` exits with 1 and withholds the row as `payee_already_paid`.

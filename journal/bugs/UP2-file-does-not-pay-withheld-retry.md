@@ -10,3 +10,4 @@
 and say to remove a row only once it is paid.
 
 **Test.** `resend_pays_the_lost_row_of_a_regular_payee_after_a_first_rewind` in `crates/cli/tests/lost_transfers/mod.rs`.
+With the undone rule back, it fails because `resend` exits with 1 and lists the row as `withheld`, `payee_already_paid`.

@@ -17,3 +17,4 @@ That replaces UL4's derived digest, its rule for retries and the shard's rule fo
 is compared once more, so it needs `--allow-same-content` if it repeats another recent batch. `payroll show` prints other digests.
 
 **Test.** `new_references_for_rows_that_their_first_run_rejected_are_compared` and `an_interrupted_retry_is_resumed_without_its_override` in `crates/cli/tests/retried_rows/mod.rs`.
+Without the ids in the digest, the first fails because the run exits with 0 and `F-1` to `F-3` are `credited`, and with UL4's rule for retries back the second fails with `have the same payees and amounts as batch "bonus"`.

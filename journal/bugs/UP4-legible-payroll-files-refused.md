@@ -12,3 +12,4 @@
 - **Cost:** An amount such as `R50`, `K5,000` or `R25 000` above the header passed for a code, until [a later fix](amount-with-currency-letter-skipped-as-title.md).
 - **Still refused:** Rules with clashing colors that exclude each other by formulas, or on text cells. A payment in white text under a scale that has white in it. A title with an existing payee and another number.
 - **Tests:** `a_control_total_need_not_be_legible_but_must_match`, `a_rule_that_compares_with_constants_colors_only_the_numbers_that_match` and `crates/payroll/tests/files/titles.rs`.
+  Each fails without its part of the fix: the first two with `has a conditional format that could give its text the color of its background` for D6 and D5, and `a_period_or_a_page_number_is_no_amount` with `FY27`.

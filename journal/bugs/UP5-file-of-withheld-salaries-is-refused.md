@@ -10,3 +10,4 @@ joiner's account had lost its external id.
 **Fix.** That fix is undone, so `resend` pays those rows. For a row that is still withheld, the runbook names the remedy for each refusal.
 
 **Test.** `resend_pays_the_lost_row_of_a_regular_payee_after_a_first_rewind` in `crates/cli/tests/lost_transfers/mod.rs`.
+With the undone rule back, it fails because `resend` exits with 1 and lists the row as `withheld`, `payee_already_paid`.

@@ -6,6 +6,7 @@
 - **Fix:** Until its recovery is completed or certain to abort, the replica reports a `vote_floor` that no candidate reaches. That is true for older commands too, and changes no message's layout, as a new role would. `recover-shard` and `resume-shard` name the node and exit with 4, unless they get that recovery's outcome or recover the shard anew.
 - **How the fix could do harm:** It changes no plan. A dry run beside a pending recovery exits with 4 instead of 1.
 - **Test:** `a_refusal_does_not_hide_a_pending_recovery`, and the status in `aborted_recoveries.rs`.
+  The former fails with `called Result::unwrap() on an Err value: []` if the command ignores that `vote_floor`, and with `BadInput` instead of `Unknown` if a pending recovery has no exit code of its own.
 
 ## The rewind
 

@@ -8,3 +8,4 @@
 - **Cost:** The command exits with 4 until that disk resumes or its node stops.
 - **The rewind:** The earlier recovery's leader now aborts the pending one [if its history contains it](UR1-delayed-recovery-aborts-later-one.md), also [after the rename](UR4-repeat-refuses-committed-recovery.md). The tester's script then misses 0 of 20 payments. Those files say what remains open.
 - **Test:** `only_a_new_recovery_resolves_the_pending_one_of_another_node`.
+  If any successful step resolves a pending recovery, it fails with `the step only waited for its shard`, listing `[]` instead of `[2]`.

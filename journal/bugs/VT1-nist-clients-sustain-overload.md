@@ -7,3 +7,4 @@
 - **Cost:** None measured.
 - **What remains:** A client that sends only a P-384 key share, but supports another group, still needs a second `ClientHello`. Its key exchange is then the cheaper one.
 - **Test:** `a_node_accepts_an_x25519_key_share_and_still_serves_clients_without_one`, with the groups P-256 and P-384.
+  Without the fix, it fails with `offered [secp256r1, secp384r1]` and `(secp384r1, FullWithHelloRetryRequest)` instead of `(secp256r1, Full)`.

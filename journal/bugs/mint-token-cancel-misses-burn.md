@@ -18,3 +18,4 @@
   `Query` and `Response` each gain a last variant, so every earlier message keeps its encoding, and clients of `bursa/4` work unchanged. A node without the variant closes the connection, and the cancel is incomplete.
 - **Risks:** The search only reads, so it cannot lose or repeat a payment. The likeliest harm is a wider token, or an unused mint id that can no longer be cancelled; the tests cover both.
 - **Test:** `cancel_with_a_mint_token_reports_a_burn_without_its_payer_or_amount`, and the row of `FindBurn` in `crates/cli/tests/scopes.rs`.
+  Without the node's search, the first fails because the cancel exits with 0 and `"reason":"cancelled"`, and without the scope check the row fails with all 8 tokens allowed instead of 2.
