@@ -285,6 +285,17 @@ impl<'a> AdmissionControl<'a> {
         });
     }
 
+    /// Updates each bid and its status for the splits, which are served before this seal's auction.
+    pub fn update_bids(&mut self, decisions: &mut Decisions) {
+        if self.link.is_halted || self.link.get_base_fee(self.height).is_none() {
+            return;
+        }
+        for waiting in self.verify_bids(decisions) {
+            // The auction recomputes `bid`. 0 keeps the attempt behind those that excluded it.
+            self.link.queue.push_waiting(WaitingAttempt { bid: 0, ..waiting });
+        }
+    }
+
     /// Leaves only attempts in the queue that can win together, each with the bid that its payer can
     /// afford now. Answers those that are settled or unfunded, and returns the others.
     fn verify_bids(&mut self, decisions: &mut Decisions) -> Vec<WaitingAttempt> {

@@ -247,6 +247,9 @@ impl Sender {
             self.split_demand.trim_capacity();
         }
         if !self.splits.is_empty() {
+            if is_seal && !is_disk_full {
+                self.update_bids(decisions);
+            }
             self.serve_splits(decisions, is_seal, is_disk_full);
         }
         for peer in self.changed.iter() {
@@ -270,6 +273,15 @@ impl Sender {
                 self.seal_link(ledger, peer);
             }
             self.record_updates(ledger, peer, header);
+        }
+    }
+
+    fn update_bids(&mut self, decisions: &mut Decisions) {
+        for peer in self.changed.iter() {
+            let link = &mut self.links[peer as usize];
+            self.waiting_count -= link.queue.get_length();
+            AdmissionControl::new(link, peer, self.rule, decisions.ledger).update_bids(decisions);
+            self.waiting_count += link.queue.get_length();
         }
     }
 

@@ -148,6 +148,36 @@ fn splits_do_not_displace_transfers_with_higher_bids() {
 }
 
 #[test]
+fn underfunded_bids_do_not_displace_splits() {
+    // The payer can fund `max_fee` on 99 transfers, which is half of the window.
+    let max_fee = BALANCE / 100;
+    assert_last_stream_is_free(&[
+        create_transfer_stream(1, 0, 3 * QUOTA, max_fee),
+        create_split_stream(1 + SHARD_COUNT, &[0], 10, max_fee * 9 / 10),
+    ]);
+}
+
+#[test]
+fn a_split_divides_its_bid_among_its_destinations() {
+    assert_last_stream_is_free(&[
+        create_split_stream(1, &[0, 2], 3 * QUOTA, HIGH_BID * 11 / 10),
+        create_transfer_stream(1 + 2 * SHARD_COUNT, 2, QUOTA * 7 / 10, HIGH_BID),
+        create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA * 7 / 10, HIGH_BID),
+    ]);
+}
+
+#[test]
+fn a_wide_split_that_bids_the_fee_of_its_congested_destination_is_saved() {
+    let streams = [
+        create_transfer_stream(1, 0, 3 * QUOTA, HIGH_BID),
+        create_split_stream(1 + SHARD_COUNT, &[0, 2, 3, 4, 5, 6], 10, HIGH_BID),
+    ];
+    for results in run_streams(&streams) {
+        assert_eq!(count_outcome(&results[1], "saved"), results[1].len());
+    }
+}
+
+#[test]
 fn splits_with_equal_bids_take_turns_by_payer() {
     assert_last_stream_is_free(&[
         create_split_stream(1, &[0], 8 * QUOTA, 0),

@@ -292,7 +292,7 @@ impl Sender {
         total_fee.min(ledger.config.fee_ceiling)
     }
 
-    /// Returns the highest fee per leg to `peer` that `fee_max` covers besides the other legs' fees.
+    /// Returns the current fee of `peer`, plus each cross-shard leg's share of the rest of `fee_max`.
     /// `fee_max` must cover the split's current fee.
     fn get_leg_bid(
         &self,
@@ -306,7 +306,7 @@ impl Sender {
         }
         let surplus = fee_max - self.get_split_fee(ledger, split);
         self.links[peer as usize].get_current_fee(ledger.get_height())
-            + surplus / split.leg_counts[&peer]
+            + surplus / split.leg_counts.values().sum::<u64>()
     }
 
     /// A new split overtakes no waiting transfer. One that has waited leaves them half of the
