@@ -548,6 +548,71 @@ fn two_claims_in_one_entry_release_one_restored_debit() {
     assert!(!cluster.get_page("a").has_restored_debits);
 }
 
+/// Sends the requests of `claim_restored_debits` for a second file with one paid row. Its rerun after
+/// an interruption finds a record without all its claims, and so counts only that row.
+#[test]
+#[should_panic(expected = "the batch refuses a new row; is_interrupted is true")]
+fn known_issue_an_interrupted_claim_of_a_second_file_blocks_new_rows() {
+    for is_interrupted in [false, true] {
+        let mut cluster = Cluster::new(2, 100);
+        assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+        assert_eq!(cluster.pay_rows("a", &[(1, 1)]), ["saved"]);
+        let mut paid = cluster.get_page("a").batches[0].paid;
+        paid.add_payments(1, 10, paid.last_unix_ms);
+        let opening = PayrollOpening { paid, has_pending_rows: false, ..create_opening("a", 2) };
+        assert_eq!(cluster.open_batch("a", opening), []);
+        let payment_count = Some(if is_interrupted { 1 } else { paid.count });
+        let action = PayrollAction::RestoreClaims { payees: vec![2], payment_count };
+        cluster.execute(0, create_operation("a", action));
+
+        assert_eq!(cluster.open_batch("a", create_opening("a", 3)), []);
+        let outcomes = cluster.pay_rows("a", &[(3, 3)]);
+        assert_eq!(
+            outcomes,
+            ["saved"],
+            "the batch refuses a new row; is_interrupted is {is_interrupted}"
+        );
+    }
+}
+
+/// The resumption of a retry is compared with the chunks after the revision of its review.
+#[test]
+#[should_panic(expected = "the resumption is not compared with the concurrent batch")]
+fn known_issue_another_opening_hides_a_batch_that_stored_its_file_before_a_retry() {
+    let mut cluster = Cluster::new(2, 100);
+    let store_file = |cluster: &mut Cluster, name, content| {
+        let (digest, index, rows) = ([content; 32], 0, vec![content].into());
+        cluster
+            .execute(0, create_operation(name, PayrollAction::StoreChunk { digest, index, rows }));
+        cluster.run_blocks(1);
+    };
+    let open_file = |cluster: &mut Cluster, name, content| {
+        let opening = PayrollOpening { allows_same_content: true, ..create_opening(name, content) };
+        let batch_version = cluster.get_page(name).batch_version;
+        let action =
+            PayrollAction::Open { opening, chunk_count: 1, compared_revision: 0, batch_version };
+        assert_eq!(get_conflicts(cluster.execute(0, create_operation(name, action))), []);
+    };
+    let is_compared = |cluster: &mut Cluster| {
+        let action = PayrollAction::Check(create_opening("retry", 2));
+        let response = cluster.execute(0, create_operation("retry", action));
+        let Response::Payroll(PayrollResponse::Review(review)) = response else {
+            panic!("{response:?}")
+        };
+        let revision = if review.needs_comparison { 0 } else { review.revision };
+        cluster.read_chunks(revision).contains(&("concurrent".into(), 0))
+    };
+    store_file(&mut cluster, "concurrent", 1);
+    store_file(&mut cluster, "retry", 2);
+    open_file(&mut cluster, "retry", 2);
+    open_file(&mut cluster, "concurrent", 1);
+    assert!(is_compared(&mut cluster), "the batch is hidden without another opening");
+
+    store_file(&mut cluster, "retry", 3);
+    open_file(&mut cluster, "retry", 3);
+    assert!(is_compared(&mut cluster), "the resumption is not compared with the concurrent batch");
+}
+
 fn list_rewind_points(cluster: &mut Cluster) -> Vec<HistoryPoint> {
     cluster.get_page("").rewinds.iter().map(|rewind| rewind.point).collect()
 }

@@ -184,3 +184,14 @@ fn splits_with_equal_bids_take_turns_by_payer() {
         create_split_stream(1 + SHARD_COUNT, &[0], 10, 0),
     ]);
 }
+
+#[test]
+#[should_panic(expected = "splits of the second payer that were congested")]
+fn known_issue_one_payer_fills_the_waiting_legs_of_a_congested_destination() {
+    let streams = [
+        create_split_stream(1, &[0; 4], 8 * QUOTA, 0),
+        create_split_stream(1 + SHARD_COUNT, &[0], 10, 0),
+    ];
+    let counts = run_streams(&streams).map(|results| count_outcome(&results[1], "congested"));
+    assert_eq!(counts, [0; 4], "splits of the second payer that were congested, by active_ticks");
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    LedgerOperation, NodeId, Operation, Request, RequestError, Response, Scope, ShardSummary,
+    LedgerOperation, NodeId, Operation, Request, RequestError, Response, Role, Scope, ShardSummary,
     TokenInfo, Transfer,
 };
 use bursa_replica::get_recovery_epoch;
@@ -348,10 +348,46 @@ fn assert_later_recovery_completes(mut outage: Outage) {
     scenario.step_until(|it| it.cluster.find_leader(0) == Some(later_node));
 }
 
+/// `offsets_ms` has the offset of the pending node's clock, its step after the request, and the later
+/// node's offset. Returns the later node too, and the transfers that only its recovery holds.
+fn complete_superseded_recovery(offsets_ms: (i64, i64, i64)) -> (Scenario, NodeId, Vec<Transfer>) {
+    let (pending_offset_ms, pending_step_ms, later_offset_ms) = offsets_ms;
+    let mut outage = Outage::new();
+    outage.scenario.expect_loss([0], Loss::Noticed).unwrap();
+    outage.scenario.cluster.jump_clocks(outage.survivor, pending_offset_ms, Duration::ZERO);
+    outage.scenario.advance(Duration::from_secs(1));
+    outage.send_request_with_fault(DiskFault::StalledSnapshot);
+    let Outage { mut scenario, survivor, stopped_nodes, missed_transfers } = outage;
+    // A recovery from the former leader would omit its last commits.
+    let [lost_node, later_node] = stopped_nodes;
+    scenario.cluster.jump_clocks(survivor, pending_step_ms, Duration::ZERO);
+    scenario.cluster.jump_clocks(later_node, later_offset_ms, Duration::ZERO);
+    scenario.cluster.start_node(later_node);
+    scenario.advance(Duration::from_secs(3));
+    let (node, plan) = scenario.plan_recovery(0, &[survivor, later_node]).unwrap();
+    assert_eq!(node, later_node);
+    scenario.cluster.set_isolated(survivor, true);
+    let request = Request::RecoverShard { shard: 0, plan: plan.into() };
+    let response = scenario.request_node(later_node, request).unwrap();
+    assert!(matches!(response, Response::ShardRecovered(_)), "{response:?}");
+    scenario.advance(Duration::from_secs(2));
+    let get_epoch = |it: &Scenario, node| get_recovery_epoch(it.get_replica(node, 0).term);
+    let expected_epoch = get_epoch(&scenario, later_node);
+
+    // The pending recovery completes, since it hears no leader that could abort it.
+    scenario.cluster.set_disk_stalled(survivor, false);
+    scenario.advance(Duration::from_secs(3));
+    scenario.cluster.set_isolated(survivor, false);
+    scenario.cluster.start_node(lost_node);
+    scenario.advance(Duration::from_secs(10));
+    let epoch = get_epoch(&scenario, later_node);
+    assert_eq!(epoch, expected_epoch, "the pending recovery won; offsets_ms is {offsets_ms:?}");
+    (scenario, later_node, missed_transfers)
+}
+
 #[test]
 fn a_recovery_supersedes_a_surveyed_pending_one_whatever_the_clocks_say() {
     const CENTURY_MS: i64 = 100 * 365 * 86_400_000;
-    // The offset of the pending node's clock, its step after the request, and the later node's offset.
     for offsets_ms in [
         (0, 0, 0),
         (60_000, 0, 0),
@@ -361,37 +397,7 @@ fn a_recovery_supersedes_a_surveyed_pending_one_whatever_the_clocks_say() {
         (0, 0, CENTURY_MS),
         (0, -CENTURY_MS / 4, -CENTURY_MS / 4),
     ] {
-        let (pending_offset_ms, pending_step_ms, later_offset_ms) = offsets_ms;
-        let mut outage = Outage::new();
-        outage.scenario.expect_loss([0], Loss::Noticed).unwrap();
-        outage.scenario.cluster.jump_clocks(outage.survivor, pending_offset_ms, Duration::ZERO);
-        outage.scenario.advance(Duration::from_secs(1));
-        outage.send_request_with_fault(DiskFault::StalledSnapshot);
-        let Outage { mut scenario, survivor, stopped_nodes, missed_transfers } = outage;
-        // A recovery from the former leader would omit its last commits.
-        let [lost_node, later_node] = stopped_nodes;
-        scenario.cluster.jump_clocks(survivor, pending_step_ms, Duration::ZERO);
-        scenario.cluster.jump_clocks(later_node, later_offset_ms, Duration::ZERO);
-        scenario.cluster.start_node(later_node);
-        scenario.advance(Duration::from_secs(3));
-        let (node, plan) = scenario.plan_recovery(0, &[survivor, later_node]).unwrap();
-        assert_eq!(node, later_node);
-        scenario.cluster.set_isolated(survivor, true);
-        let request = Request::RecoverShard { shard: 0, plan: plan.into() };
-        let response = scenario.request_node(later_node, request).unwrap();
-        assert!(matches!(response, Response::ShardRecovered(_)), "{response:?}");
-        scenario.advance(Duration::from_secs(2));
-        let get_epoch = |it: &Scenario, node| get_recovery_epoch(it.get_replica(node, 0).term);
-        let expected_epoch = get_epoch(&scenario, later_node);
-
-        // The pending recovery completes, since it hears no leader that could abort it.
-        scenario.cluster.set_disk_stalled(survivor, false);
-        scenario.advance(Duration::from_secs(3));
-        scenario.cluster.set_isolated(survivor, false);
-        scenario.cluster.start_node(lost_node);
-        scenario.advance(Duration::from_secs(10));
-        let epoch = get_epoch(&scenario, later_node);
-        assert_eq!(epoch, expected_epoch, "the pending recovery won; offsets_ms is {offsets_ms:?}");
+        let (mut scenario, later_node, missed_transfers) = complete_superseded_recovery(offsets_ms);
         // Its `recovered` event may follow the later epoch, which stops the shard for the operator.
         if scenario.needs_recovery(0) {
             assert_eq!(scenario.recover_shard(0), Ok(later_node), "offsets_ms is {offsets_ms:?}");
@@ -492,4 +498,12 @@ fn known_issue_a_restart_completes_a_recovery_that_was_about_to_be_reverted() {
     outage.set_fault(DiskFault::Stalled, false);
     outage.scenario.cluster.start_node(outage.survivor);
     outage.assert_no_rewind(&[]);
+}
+
+#[test]
+#[should_panic(expected = "the superseded recovery stopped the shard")]
+fn known_issue_a_superseded_recovery_that_completes_in_isolation_stops_the_shard() {
+    let (scenario, ..) = complete_superseded_recovery((0, 0, 0));
+    let is_stopped = scenario.get_replicas(0).iter().any(|(_, it)| it.role == Role::Diverged);
+    assert!(!is_stopped, "the superseded recovery stopped the shard");
 }

@@ -174,6 +174,35 @@ fn known_issue_a_recovery_reverts_a_move_of_the_archive() {
     assert_eq!(archive.url, MOVED_URL, "the recovery reverted the archive's URL");
 }
 
+#[test]
+#[should_panic(expected = "the delayed write reactivated the retired store")]
+fn known_issue_a_marker_write_that_is_in_flight_during_a_move_reactivates_the_retired_store() {
+    let mut options = create_options(1, 3);
+    options.local_history_mib = Some(0);
+    let mut scenario = Scenario::with_options(options);
+    let [leader, follower, _] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let is_retired = |harness: &Harness| {
+        harness.cluster.store.list_undamaged_objects().iter().any(|(name, contents)| {
+            name.starts_with("markers/") && String::from_utf8_lossy(contents).contains(MOVED_URL)
+        })
+    };
+    let write_delay = Duration::from_secs(5);
+    scenario.cluster.archive_delay = write_delay;
+    let step = ArchiveStep::UpdateMarker { next_url: None };
+    let request =
+        Request::ProbeArchive { config: create_archive_config(0), nonce: Default::default(), step };
+    scenario.cluster.send_request(follower, request);
+    scenario.advance(Duration::from_millis(20));
+    scenario.cluster.archive_delay = Duration::ZERO;
+
+    update_map(&mut scenario, move_archive);
+    let response = update_marker(&mut scenario, leader, Some(MOVED_URL));
+    assert_eq!(response, Response::ArchiveProbed { error: None });
+    assert!(is_retired(&scenario), "the move did not retire the store");
+    scenario.advance(write_delay);
+    assert!(is_retired(&scenario), "the delayed write reactivated the retired store");
+}
+
 /// Calls `change_archive`, has shard 1 evict its receipts from the map's shard, and
 /// recovers that shard. The nodes of shard 1 are down.
 fn recover_after_eviction(scenario: &mut Scenario, change_archive: impl FnOnce(&mut Scenario)) {
@@ -455,6 +484,50 @@ fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
         for map in list_maps(&scenario) {
             assert_eq!((&map.archive, &map.tokens), (&archive, &expected_tokens));
         }
+    }
+}
+
+/// A node keeps the revocations from before its map's epoch only in memory.
+#[test]
+#[should_panic(expected = "the revoked token is valid; has_restarts is true")]
+fn known_issue_a_late_refusal_drops_a_merged_revocation_after_every_node_has_restarted() {
+    for has_restarts in [false, true] {
+        let mut scenario = Scenario::new(2, 8);
+        update_map(&mut scenario, |map| map.tokens.push(create_admin_token(1)));
+        let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+        let other_nodes = scenario.get_replica_nodes(1);
+        let map = scenario.cluster.get_map();
+        let spare_nodes = (0..8).filter(|&node| map.get_assigned_shards(node).next().is_none());
+        let [witness, spare] = Vec::from_iter(spare_nodes).try_into().unwrap();
+        let is_valid = |map: &ClusterMap, byte| map.find_token(&[byte; 32]).is_some();
+        wait_for_maps(&mut scenario, |map| is_valid(map, 1));
+
+        // Only `witness` keeps the revocation.
+        let uninformed_nodes = [&other_nodes[..], &[spare]].concat();
+        uninformed_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+        update_map_without_survivor(&mut scenario, |map| map.tokens[1].is_revoked = true);
+        wait_for_maps(&mut scenario, |map| !is_valid(map, 1));
+        recover_map_shard(&mut scenario, survivor, [leader, follower]);
+        start_nodes(&mut scenario, uninformed_nodes);
+
+        scenario.cluster.stop_node(follower, Stop::Kill);
+        let add_token = |map: &mut ClusterMap| map.tokens.push(create_admin_token(9));
+        let clone = scenario.cluster.recover_clone_with_map(spare, add_token);
+        replace_after_drill(&mut scenario, clone);
+        scenario.advance(Duration::from_secs(25));
+        start_nodes(&mut scenario, [witness, follower]);
+        wait_for_maps(&mut scenario, |map| is_valid(map, 9) && !is_valid(map, 1));
+        for node in scenario.cluster.get_node_ids().filter(|_| has_restarts) {
+            scenario.cluster.stop_node(node, Stop::Kill);
+            start_nodes(&mut scenario, [node]);
+        }
+
+        let clone = scenario.cluster.recover_clone(other_nodes[0]);
+        replace_after_drill(&mut scenario, clone);
+        wait_for_maps(&mut scenario, |map| !is_valid(map, 9));
+        scenario.advance(TIMEOUT);
+        let is_revoked = list_maps(&scenario).iter().all(|map| !is_valid(map, 1));
+        assert!(is_revoked, "the revoked token is valid; has_restarts is {has_restarts}");
     }
 }
 

@@ -367,6 +367,22 @@ fn a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end() {
     scenario.assert_convergence();
 }
 
+/// The isolation delays the repair, as it delays the election in `assert_recovery_refused_during_election`.
+#[test]
+#[should_panic(expected = "the survey allows the recovery of a shard that repairs itself")]
+fn known_issue_a_shard_counts_as_stopped_until_its_logs_are_repaired() {
+    let (mut scenario, transfers) = damage_logs_after_membership_changes(|scenario, _| {
+        let uncommitted = scenario.create_transfers(0, 1, 1);
+        scenario.send_transfers(&uncommitted, Wait::Saved);
+    });
+    (0..3).for_each(|node| scenario.cluster.set_isolated(node, true));
+    scenario.advance(Duration::from_secs(10));
+    let plan = scenario.plan_recovery(0, &[0, 1, 2]);
+    scenario.cluster.network.clear_faults();
+    scenario.assert_replayed(&transfers);
+    assert_eq!(plan, None, "the survey allows the recovery of a shard that repairs itself");
+}
+
 /// The leader wins another term, but none of its appends arrives.
 #[test]
 #[should_panic(expected = "the shard has no leader, although no commit is lost")]

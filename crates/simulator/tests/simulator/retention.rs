@@ -58,6 +58,25 @@ fn the_first_status_after_a_restart_lists_the_retained_history() {
     assert_eq!(get_retained_ids(&scenario.cluster), expected_ids);
 }
 
+/// `remove-node` reads this status. The read delay prolongs the directory listing.
+#[test]
+#[should_panic(expected = "the status omits a history that the node has retained")]
+fn known_issue_the_status_omits_a_retained_history_until_the_next_listing() {
+    let mut scenario = Scenario::new(1, 3);
+    let ([leader, ..], _) = replace_history(&mut scenario, Duration::ZERO);
+    let count_listed_histories = |cluster: &Cluster| {
+        cluster.get_node_status(leader).unwrap().history.retained_histories.len()
+    };
+    scenario.cluster.start_node(leader);
+    scenario
+        .step_until(|it| !list_retained_histories(it.cluster.get_disk(leader)).unwrap().is_empty());
+    scenario.cluster.set_read_delay(leader, Duration::from_secs(2));
+    scenario.advance(Duration::from_secs(1));
+    let listed_count = count_listed_histories(&scenario.cluster);
+    scenario.wait_until(|it| count_listed_histories(&it.cluster) == 1);
+    assert_eq!(listed_count, 1, "the status omits a history that the node has retained");
+}
+
 /// The recovery replays the lost credit with the same index and height, while timestamps stand still.
 #[test]
 fn a_lost_entry_is_retained_although_the_recovery_repeats_its_event() {

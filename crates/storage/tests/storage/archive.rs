@@ -157,6 +157,33 @@ fn a_copy_has_every_archived_segment_however_far_the_writes_lag() {
 }
 
 #[test]
+#[should_panic(expected = "the manifest node is not rebuilt; is_written is false")]
+fn known_issue_a_lost_manifest_node_is_not_rebuilt_from_unwritten_segments() {
+    for is_written in [true, false] {
+        let (mut leader, mut follower) = (ArchivedModel::new(0, 10), ArchivedModel::new(0, 10));
+        follower.store = leader.store.clone();
+        leader.model.append(405);
+        follower.model.append(405);
+        leader.model.write_segments().unwrap();
+        if is_written {
+            follower.model.write_segments().unwrap();
+        }
+        while let Some(update) = leader.get_view().upload_next(u64::MAX).unwrap() {
+            leader.model.history.apply_manifest_update(&update);
+            follower.model.history.apply_manifest_update(&update);
+        }
+        let lost_names = leader.list_objects();
+        leader.store.edit_objects(|objects| objects.retain(|name, _| !lost_names.contains(name)));
+        match follower.get_view().copy_objects(&follower.store) {
+            Err(error) if error.is_object_damage() && error.to_string().contains("manifests/") => {
+                panic!("the manifest node is not rebuilt; is_written is {is_written}: {error}")
+            }
+            result => assert_eq!(result.unwrap().object_count, lost_names.len() as u64),
+        }
+    }
+}
+
+#[test]
 fn a_quiet_account_costs_reads_by_its_lines_and_not_by_the_age_of_the_history() {
     const QUIET_ACCOUNT: u64 = 777;
     let count_reads = |segment_count: usize| {
