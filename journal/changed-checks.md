@@ -206,7 +206,8 @@ A model that wrote none of them read every removed or altered line of an existin
 | `1662fec`, the revert of `a9d7ddf` | Its four tests of the [undone fix](bugs/drill-map-splits-cluster.md) | The expected failure is back, and the two tests of one map after a drill are removed. The test of a real recovery no longer requires the voters to adopt its map before its node returns, or a later token to reach every node. The limits of 25 s and 10 s stay. | As strict as `af9cd2a`. A second model read the diffs and ran nothing: only tests that were added after `af9cd2a` are removed or weakened, and `epochs.rs` and `clone_detector.rs` are identical to it. |
 | `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
 | `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
-| `36dbaa3`, `6540b1b`, `ef6f3fb` | `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Its case "an image in a drill, after a stray query" required a vote to count after a query, the original's report and a higher boot epoch with no time between them. That sequence lost a payment on real nodes, so the vote must now be ignored. `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` requires it to count once 5 s have passed. Three expected failures (UX1, UX3, UX4) became tests with the same steps and further assertions. That of UX3 is an expected failure again, since `032050e` undid its fix. | Only its author has read it. |
+| `36dbaa3`, `6540b1b`, `ef6f3fb` | `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Its case "an image in a drill, after a stray query" required a vote to count after a query, the original's report and a higher boot epoch with no time between them. That sequence lost a payment on real nodes, so the vote must now be ignored. `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` requires it to count once 5 s have passed. Three expected failures (UX1, UX3, UX4) became tests with the same steps and further assertions. That of UX3 is an expected failure again, since `032050e` undid its fix. | A model tester read it. That test is weaker by exactly this case, which is the outage [VW3](bugs/VW3-stray-query-stops-two-live-voters.md) and now an expected failure. The three former expected failures are stricter. |
+| `032050e` | `a_resumed_original_of_two_voters_catches_up_while_the_other_still_leads`, `one_of_two_voters_that_lacks_a_commit_resumes_only_beside_an_intact_one` | The fix of UX3 lost a payment ([VW1](bugs/VW1-voter-serves-without-announced-commit.md)) and was undone. The first is again the expected failure that it was before `ef6f3fb`. The second was removed with `mark_suspect`, which it tested. | Only its author has read it. |
 | The fix of [VP1](bugs/VP1-reopening-hides-later-batch-from-retry.md) | `an_interrupted_retry_is_resumed_without_its_override` | No assertion changed. It waits for the shard's clock to advance between its two files, since files of the same millisecond are compared. | Only its author has read it. |
 | The fix of [VR2](bugs/VR2-leader-wait-too-short.md) | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | It kept a node isolated for 1 s, so that its delayed recovery would complete before it heard a leader. That recovery now waits 2 s, so the node stays isolated until it has completed. | The assertions are unchanged. Only its author has read it. |
 

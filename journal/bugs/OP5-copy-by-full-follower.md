@@ -7,3 +7,4 @@
 - **Limit:** A lost node of the manifest is not rebuilt from segments that are only in memory. `repair-archive --all` then exits with 1 until that replica has written them, or the source has the node.
 - **Cost:** Such a segment is encoded twice when it is copied.
 - **Tests:** `a_copy_has_every_archived_segment_however_far_the_writes_lag`, which now decodes the restored snapshot, and `a_backup_and_a_full_repair_copy_an_archived_segment_that_the_followers_have_yet_to_write`.
+  `known_issue_a_lost_manifest_node_is_not_rebuilt_from_unwritten_segments` shows the limit.

@@ -221,6 +221,11 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | VC3 | [Splits that bid 0 displaced transfers with higher bids](VC3-zero-bid-splits-displace-higher-bids.md) | Fixed |
 | VC4 | [Under a steady flood, congestion ended in every other block](VC4-congestion-flaps-under-steady-flood.md) | Fixed |
 | VC5 | [After one burst, a source within its share stayed charged](VC5-light-source-stays-charged-after-burst.md) | Fixed |
+| VF1 | [Bids that their payer could not fund starved splits](VF1-unfunded-bids-starve-splits.md) | Fixed |
+| VF2 | [A split's whole surplus counted as its bid at each destination](VF2-split-surplus-counts-at-each-destination.md) | Fixed |
+|  | [A resent refund got `unknown` with `timeout` after 0.19 s](lead-early-unknown-for-a-resend.md) | No bug: it breaks no promise |
+|  | [A flooding source's window swings around its share](lead-flooder-window-swings.md) | Open, as a lead: **not reached** |
+|  | [Single blocks credited half of the quota](lead-half-quota-blocks.md) | A lead that the simulator did not reproduce; its cause: **not reached** |
 |  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
 |  | [An existing account was not replayed on a full disk](lead-account-replay-on-a-full-disk.md) | Fixed |
 |  | [Damage to archived objects was forgotten at a restart](lead-damaged-objects-forgotten.md) | Fixed |
@@ -245,6 +250,8 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | UX2 | [A resumed original and one lost voter stop their shards](UX2-resumed-original-and-lost-voter.md) | Open: **shown unfixable** |
 | UX3 | [On two nodes, a resumed original can lose its replica](UX3-resumed-original-of-two-loses-replica.md) | Open: **tried and failed** |
 | VW1 | [One of two voters served without a commit that a heartbeat had announced](VW1-voter-serves-without-announced-commit.md) | Fixed by undoing its cause; the rest is [TS1](TS1-resumed-original-votes.md): **tried and failed** |
+| VW2 | [An image that started with no free inode passed for a drill's](VW2-image-without-inodes-passes-for-drill.md) | Narrowed; an image that never writes its node file: **not reached** |
+| VW3 | [A drill that reaches the live nodes within 5 s of its stray query stops two intact voters](VW3-stray-query-stops-two-live-voters.md) | Open: **tried and failed** |
 | UX4 | [On two nodes, a move of files deadlocks on an uncommitted membership entry](UX4-two-node-move-deadlocks.md) | Narrowed; the rest: **not reached** |
 |  | [The late refusal of a drill's map kept the drill's tokens](late-refusal-keeps-drill-tokens.md) | Narrowed; the rest: **not reached** |
 |  | [Live nodes refused a clone, but took its cluster map](clone-map-adopted.md) | Narrowed; the rest: **not reached** |

@@ -8,3 +8,4 @@
 - **How the fix could do harm:** A move back to a retired store that is interrupted after the switch leaves the archive retired. Nothing is evicted then, `status` names the command, and its repetition activates the store. The command of an earlier build also needs that repetition for a move back.
 - **Remains:** A node's write of the marker that is already in flight to the store can still land after a later retirement.
 - **Test:** `the_requests_of_an_overtaken_command_leave_the_former_store_retired`. `a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store` covers the move back.
+  `known_issue_a_marker_write_that_is_in_flight_during_a_move_reactivates_the_retired_store` shows what remains.

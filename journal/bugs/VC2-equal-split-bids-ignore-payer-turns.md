@@ -7,3 +7,4 @@
 - **Cost:** One hash table update per waiting split and pass. Once 4,096 legs wait for a congested destination, a new split is still [refused](../../docs/backpressure.md#overload) whoever its payer is.
 - **Risks:** Only the order of decisions changes, and each still checks the id, the funds and the window. One payer's equal bids for one destination keep their order.
 - **Test:** `splits_with_equal_bids_take_turns_by_payer` in the ledger's `steady_floods.rs`. Without the fix it failed with `requests that were charged or refused`, for 135 to 150 of 150. On real nodes, 64 of 64 are saved.
+  `known_issue_one_payer_fills_the_waiting_legs_of_a_congested_destination` shows the refusal at 4,096 legs.

@@ -5,4 +5,4 @@
 - **Cause:** The voters adopted the merged map without `validate_tokens`.
 - **Fix:** The merge is undone. A restart of all nodes during that [split](drill-map-splits-cluster.md) still has this effect, since they all adopt the drill's map and merge the live revocations.
 - **Cost:** UM2 is open again.
-- **Test:** None of its own, since the merge no longer exists.
+- **Test:** None of the merge, which no longer exists. `known_issue_a_restart_of_all_nodes_merges_the_revocations_of_both_admin_tokens` shows the restart.

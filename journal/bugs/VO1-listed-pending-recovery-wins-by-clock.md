@@ -32,3 +32,4 @@
   A pending node that the command does not reach is still ordered by its clock.
 - **Test:** `a_recovery_supersedes_a_surveyed_pending_one_whatever_the_clocks_say`. Without the fix it fails with `the pending recovery won; offsets_ms is (60000, 0, 0)`.
   Its first version required the pending node to rejoin by itself, which correct clocks do not give either.
+  `known_issue_a_superseded_recovery_that_completes_in_isolation_stops_the_shard` shows the stop that remains.

@@ -19,3 +19,4 @@ That is a concurrent run, whose file was written before the retry started.
 
 **Test.** `an_opening_of_its_own_batch_does_not_hide_later_batches_from_an_interrupted_retry` in `crates/cli/tests/retried_rows/mod.rs`. Without the fix, the retry exits with 0 and prints `3 paid now`.
 `an_interrupted_retry_is_resumed_without_its_override` now waits for the shard's clock to advance, so its two files never have the same time.
+The ledger's `known_issue_another_opening_hides_a_batch_that_stored_its_file_before_a_retry` shows the concurrent run.

@@ -19,3 +19,5 @@
 - **On real nodes,** one run each: the later recovery exits with 0, the token works on all three nodes, and the node stays removed. The cluster is then not `healthy`, as before the check existed.
 - **Test:** `a_delayed_recovery_does_not_abort_a_later_one_with_a_further_token` and `..._with_a_further_freeze_version`. Without the fix, both fail with `the later one was aborted`.
 - **Remains,** from reading the code: if the earlier recovery kept both an account's creation and a later event without knowing them committed, it has removed an external id that the aborted recovery might have kept.
+  Two attempts in the simulator did not reproduce this, so it has no test. While the creation was uncommitted, the follower received no later event, since `can_build_entry` builds no entry behind one with an account update.
+  A follower that lost power with the later event uncommitted kept the external id through its recovery. The later entry's append carries the creation's commit, so the case may be unreachable with an intact WAL.

@@ -8,4 +8,5 @@
 - **Options:** Merging revocations from a refused map would let a drill revoke live tokens.
 - **Cost:** One more map version after such a merge, and one more map in memory after a recovery of shard 0.
 - **What remains:** A late refusal now takes a clone that is not recognized, and then another that is. It unsets an archive that the drill had set, although live segments may have moved there; `status` reports that. It drops a merged revocation if every witness has restarted since the adoption.
-- **Test:** `a_merged_change_survives_the_late_refusal_of_a_drills_map`, with the first archive as the merged change. `known_issue_a_late_refusal_drops_the_archive_that_a_drill_had_set` shows the first part of what remains.
+- **Test:** `a_merged_change_survives_the_late_refusal_of_a_drills_map`, with the first archive as the merged change. `known_issue_a_late_refusal_drops_the_archive_that_a_drill_had_set` shows the first part of what remains,
+  and `known_issue_a_late_refusal_drops_a_merged_revocation_after_every_node_has_restarted` the second.

@@ -8,3 +8,4 @@
 - **Limit:** The survey does not predict a log repair. A shard that can elect only after its replicas have exchanged entries counts as stopped until they have.
 - **Cost:** One more field in `LogEnd`, within the unreleased protocol `bursa/3`.
 - **Test:** `a_compared_copy_completes_a_majority_that_needs_no_recovery`, `a_replica_with_a_log_gap_completes_a_majority_that_needs_no_recovery`, `a_copy_completes_a_majority_only_for_a_log_that_reaches_its_vote_floor`. The tests that end in `does_not_elect` now also require that a recovery is allowed.
+  `known_issue_a_shard_counts_as_stopped_until_its_logs_are_repaired` shows the limit.

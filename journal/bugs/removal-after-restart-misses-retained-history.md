@@ -7,3 +7,4 @@
 - **Limit:** A history that a running node retains enters its status one tick and one directory listing later.
 - **Cost:** One more directory listing per start.
 - **Test:** `the_first_status_after_a_restart_lists_the_retained_history`.
+  `known_issue_the_status_omits_a_retained_history_until_the_next_listing` shows the limit.
