@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use uuid::Uuid;
 
-use crate::check::MissingCases;
+use crate::check::{END_OF_EVENTS_CASE, MissingCases};
 use crate::cli::Cli;
 use crate::http::HttpClient;
 use crate::record::{
@@ -204,6 +204,12 @@ fn wait_for_cases(session: &Session, workload: &Workload) {
         session.log_message(&format!("the load continues until it has produced {missing:?}"));
     }
     while !list_missing().is_empty() && Instant::now() < deadline {
+        // On a slow machine, every shard adds an event during each read.
+        if list_missing() == [END_OF_EVENTS_CASE]
+            && Instant::now() >= deadline - RECOVERY_TIMEOUT / 2
+        {
+            workload.stop_all_but_event_reader();
+        }
         thread::sleep(CASE_POLL_INTERVAL);
     }
 }

@@ -9,9 +9,12 @@ use crate::record::{
 
 type Predicate = fn(&Call) -> bool;
 
+/// Occurs only if a shard adds no event between two reads.
+pub const END_OF_EVENTS_CASE: &str = "read: end of events";
+
 /// The name of a case, and a pattern with an optional guard for the calls that belong to it.
 macro_rules! case {
-    ($name:literal, $pattern:pat $(if $guard:expr)?) => {
+    ($name:expr, $pattern:pat $(if $guard:expr)?) => {
         ($name, |call| matches!(call, $pattern $(if $guard)?))
     };
 }
@@ -41,7 +44,7 @@ const TRANSFER_CASES: &[(&str, Predicate)] = {
         case!("read: lookup, absent", Lookup { outcome: None, .. }),
         case!("read: balance", ReadAccount(_)),
         case!("read: statement", ReadStatement { entries, .. } if !entries.is_empty()),
-        case!("read: end of events", ReadEvents { events, .. } if events.is_empty()),
+        case!(END_OF_EVENTS_CASE, ReadEvents { events, .. } if events.is_empty()),
         case!("read: shard with backlog above quota", ReadShard { status, .. } if status.backlog > status.receipt_quota),
         case!("read: audit with money in flight", ReadAudit(audit) if audit.in_flight > 0),
     ]

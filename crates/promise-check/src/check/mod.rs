@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use crate::record::{Call, Record};
-pub(crate) use coverage::MissingCases;
+pub(crate) use coverage::{END_OF_EVENTS_CASE, MissingCases};
 use history::History;
 
 /// Bounds the report, since one lost log entry can contradict millions of later replies.

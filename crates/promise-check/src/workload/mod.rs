@@ -68,6 +68,7 @@ pub struct Workload {
     /// Transfers are added before they are sent, so that other clients race with the first attempt.
     recent_transfers: Mutex<VecDeque<Transfer>>,
     is_stopped: AtomicBool,
+    is_event_reader_stopped: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -108,10 +109,16 @@ impl Workload {
             receipt_quota,
             recent_transfers: Mutex::default(),
             is_stopped: false.into(),
+            is_event_reader_stopped: false.into(),
         }
     }
 
     pub fn stop(&self) {
+        self.stop_all_but_event_reader();
+        self.is_event_reader_stopped.store(true, Ordering::Relaxed);
+    }
+
+    pub fn stop_all_but_event_reader(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
     }
 
@@ -138,7 +145,11 @@ impl Workload {
             Role::PastTimeReader => (Client::read_past_times, 50),
             Role::Exporter => (Client::export_ledger, 1500),
         };
-        while !self.is_stopped.load(Ordering::Relaxed) {
+        let is_stopped = match role {
+            Role::EventReader => &self.is_event_reader_stopped,
+            _ => &self.is_stopped,
+        };
+        while !is_stopped.load(Ordering::Relaxed) {
             match role {
                 Role::Payer | Role::Reader | Role::TokenUser => {
                     client.session.node_index = home_node_index
