@@ -428,7 +428,9 @@ impl<'a> Benchmark<'a> {
             start_ms..start_ms + duration.as_millis() as u64 + FAULT_RECOVERY_MS_MAX
         };
         let outages = windows.iter().map(get_outage).collect();
-        self.cluster.nodes.as_ref().map(|_| HandoverLimit { duration_ms: HANDOVER_MS_MAX, outages })
+        let block_interval_ms = Some(self.plan.get_workload().block_interval_ms.into());
+        let limit = HandoverLimit { duration_ms: HANDOVER_MS_MAX, outages, block_interval_ms };
+        self.cluster.nodes.as_ref().map(|_| limit)
     }
 
     /// Checks the nodes and the cluster's own audit, which it returns.

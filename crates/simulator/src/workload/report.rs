@@ -134,7 +134,11 @@ impl WorkloadRun {
             to_unix_ms(window.start)..to_unix_ms(end + FAULT_RECOVERY_TIME + 2 * self.lag)
         });
         let duration = workload.get_block_time(HANDOVER_BLOCKS_MAX) + self.lag;
-        HandoverLimit { duration_ms: duration.as_millis() as u64, outages: outages.collect() }
+        HandoverLimit {
+            duration_ms: duration.as_millis() as u64,
+            outages: outages.collect(),
+            block_interval_ms: None,
+        }
     }
 }
 

@@ -17,15 +17,30 @@ pub struct HandoverLimit {
     pub duration_ms: u64,
     /// Ascending intervals of `unix_ms` in which a fault may hold receipts back.
     pub outages: Vec<Range<u64>>,
+    /// If present, a source that misses a block is allowed that much longer. A debit's stamp precedes
+    /// its commit, which only the source's later seals bound on a machine that can stall.
+    pub block_interval_ms: Option<u64>,
 }
 
 impl HandoverLimit {
-    fn get_latest_arrival_ms(&self, debit_ms: u64) -> u64 {
+    fn get_latest_arrival_ms(&self, source: &ShardCheck, debit_ms: u64) -> u64 {
         let extend = |arrival_ms, outage: &Range<u64>| {
             if outage.start <= arrival_ms { outage.end.max(arrival_ms) } else { arrival_ms }
         };
-        self.outages.iter().fold(debit_ms.saturating_add(self.duration_ms), extend)
+        let arrival_ms = debit_ms.saturating_add(self.duration_ms);
+        let stall_ms = self.block_interval_ms.and_then(|it| find_stall_ms(source, debit_ms, it));
+        let stalled_arrival_ms = arrival_ms.saturating_add(stall_ms.unwrap_or(0));
+        self.outages.iter().fold(arrival_ms, extend).max(stalled_arrival_ms)
     }
+}
+
+/// Returns by how much the shard sealed the block after that of `unix_ms` late, if by over a block.
+/// A leader builds no entry until its last seal is committed, so that block follows the commit.
+fn find_stall_ms(check: &ShardCheck, unix_ms: u64, block_interval_ms: u64) -> Option<u64> {
+    let index = check.timeline.partition_point(|&(open_ms, _)| open_ms < unix_ms);
+    let [(_, height), (next_ms, next_height)] = *check.timeline[index..].first_chunk()?;
+    let expected_ms = unix_ms + (next_height - height + 1) * block_interval_ms;
+    next_ms.checked_sub(expected_ms).filter(|&stall_ms| stall_ms > block_interval_ms)
 }
 
 /// Returns the delays from debit to credit in destination blocks, over the pairs that have both
@@ -43,8 +58,8 @@ pub(crate) fn check_delays(
             join_runs(&debits.runs, &credits.runs, |debit, credit, receipt_count| {
                 delays.record(count_blocks(check, debit.time, credit.time).max(1), receipt_count);
                 let Some(limit) = limit else { return };
-                let delay =
-                    count_blocks(check, limit.get_latest_arrival_ms(debit.time), credit.time);
+                let arrival_ms = limit.get_latest_arrival_ms(source_check, debit.time);
+                let delay = count_blocks(check, arrival_ms, credit.time);
                 if delay > check.delay_bound_blocks {
                     violations.add(
                         Promise::P4,

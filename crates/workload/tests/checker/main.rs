@@ -234,6 +234,34 @@ fn delay_within_the_bound_or_an_outage_passes() {
 }
 
 #[test]
+fn a_delay_passes_only_as_far_as_its_source_has_stalled() {
+    // The credit follows the debit's stamp by 2 s, which is 20 blocks.
+    for (block_interval_ms, stall_ms, is_accepted) in [
+        (Some(100), 2000, true),
+        (Some(100), 1000, false),
+        (Some(100), 0, false),
+        (None, 2000, false),
+    ] {
+        let mut model = run_model();
+        delay_credit(&mut model, 20);
+        model.handover_limit.block_interval_ms = block_interval_ms;
+        let Stamp { height, unix_ms } = model.events[1].last().unwrap().stamp;
+        let create_seal = |(height, sealed_unix_ms)| BlockSummary {
+            height,
+            sealed_unix_ms,
+            ..Default::default()
+        };
+        let seals = [(height, unix_ms + 50), (height + 1, unix_ms + 150 + stall_ms)];
+        model.states[1].blocks = seals.map(create_seal).into();
+        let is_credit = |it: &&Event| it.stamp.height == height && it.record.kind == Credit;
+        model.states[1].blocks[0].credited =
+            model.events[1].iter().filter(is_credit).count() as u64;
+        let violations = model.create_report().violations;
+        assert_eq!(violations.is_empty(), is_accepted, "after {stall_ms} ms: {violations:?}");
+    }
+}
+
+#[test]
 fn excess_fees_and_refused_transfers_are_detected() {
     assert_detected(&[
         (P5, "more than max_fee", |model| get_record(model, Debit).fee = 5),

@@ -1,0 +1,13 @@
+# The benchmark's checker counted a receipt's delay from before its commit
+
+- **Found by:** CI, at a load average of about 350, in `demo_settles_payday_outside_the_checkout`.
+- **Showed as:** `bursa demo` exited with 1, and reported 25 violations of P4. The listed receipts all came from one shard, and were 12 or 13 blocks late against a bound of 11.
+  With 14 to 18 busy loops on each of its cores, the old check failed 2 of 7 further runs, and none of 2 with 10 loops.
+- **Cause:** P4 counts from the save. The checker counted from the debit's stamp plus 2 s, but the stamp is the time of the proposal. In the run that was instrumented, the sampled sources took 11 to 18 s
+  to seal their next block. The logs of the run in CI were not kept, so its cause is inferred.
+- **Fix:** A leader builds no entry until its last seal is committed, so the next block bounds the commit. If that block is more than an interval late, the receipt is allowed as much longer.
+  With it, none of that run's 506 findings remained.
+- **Options:** A larger fixed allowance would weaken the check on every machine, and still depend on speed. The time of the client's answer is no bound for transfers that wait for their credit.
+- **Cost:** On real nodes, the benchmark no longer reports a source that commits a debit, and then neither seals nor delivers. The simulator's check is unchanged, and does. A machine that starves only
+  a link or a destination for over 7 s can still fail the benchmark's check.
+- **Test:** `a_delay_passes_only_as_far_as_its_source_has_stalled`, whose last case is the former check.
