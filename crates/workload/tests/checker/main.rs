@@ -256,6 +256,8 @@ fn a_delay_passes_only_as_far_as_its_source_has_stalled() {
         let is_credit = |it: &&Event| it.stamp.height == height && it.record.kind == Credit;
         model.states[1].blocks[0].credited =
             model.events[1].iter().filter(is_credit).count() as u64;
+        let idle_seals = (1..20).map(|index| (height + index, unix_ms + 100 * index));
+        model.states[0].blocks.splice(..0, idle_seals.map(create_seal));
         let violations = model.create_report().violations;
         assert_eq!(violations.is_empty(), is_accepted, "after {stall_ms} ms: {violations:?}");
     }
