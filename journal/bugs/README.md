@@ -18,7 +18,7 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | K2 | [The cluster stayed late after a surge](K2-overload-outlasts-surge.md) | Narrowed. Resends without a wait: **tried and failed**. Starved payroll shards: **not reached**. |
 | K2 | [TLS handshakes of HTTP resends kept a node overloaded](K2-handshakes-sustain-overload.md) | Narrowed; the rest: **tried and failed** |
 | VT1 | [Clients without X25519 still sustained the overload](VT1-nist-clients-sustain-overload.md) | Fixed |
-| VT2 | [A client with a P-256 key share needed a second `ClientHello`](VT2-new-hello-retries.md) | Fixed |
+| VT2 | [A client with a P-256 key share needed a second `ClientHello`](VT2-new-hello-retries.md) | Fixed; the retry after a P-384 key share and the missing alerts remain as costs |
 | K3 | [Congestion or a catch-up delayed transfers to other shards](K3-congestion-and-catch-up-delay-others.md) | Narrowed; the rest: **not reached** |
 | K4 | [A shard served its old state after a rollback of disk images](K4-image-rollback-serves-old-state.md) | Narrowed; the rest: **shown unfixable** |
 | K5 | [A recovery silently replaced what another history confirmed after it](K5-recoveries-ordered-by-clock.md) | Narrowed; the rest: **shown unfixable** |
@@ -396,6 +396,9 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | UZ1 | [A reconciling shard hid a later pending recovery](UZ1-reconciling-shard-hides-pending-recovery.md) | Fixed, with the limits of UR1 (**not reached**) and UR4 (**tried and failed**, **shown unfixable**) |
 | UZ2 | [`recover-shard` joined the earlier of two pending recoveries, and exited with 0](UZ2-joined-recovery-hides-later-one.md) | Fixed, with the limits of UR1 (**not reached**) and UR4 (**tried and failed**, **shown unfixable**) |
 | VO1 | [A pending recovery that `recover-shard` had listed won later, by its clock](VO1-listed-pending-recovery-wins-by-clock.md) | Fixed; a pending recovery that completes out of the leader's reach still stops the shard: **not reached** |
+| VX1 | [An epoch that was raised above a pending recovery outlives its wrong clock](VX1-raised-epoch-outlives-wrong-clock.md) | Open: **not reached** |
+| VX2 | [Two commands that listed the same pending recovery got one epoch](VX2-listed-pending-recovery-ties-epochs.md) | Fixed |
+| VX3 | [A snapshot write of over 8 s makes a recovery command exit with 4](VX3-slow-write-exceeds-default-timeout.md) | No bug: a documented cost of [VR2](VR2-leader-wait-too-short.md) |
 | VR1 | [A delayed recovery aborted a later one whose further commits were not events](VR1-containment-check-ignores-other-changes.md) | Fixed, except for an external id: **not reached** |
 | VR2 | [A written recovery stopped waiting for a leader too early (VR2, VR3)](VR2-leader-wait-too-short.md) | Fixed; the rest is [UR4](UR4-repeat-refuses-committed-recovery.md): **shown unfixable** |
 |  | [A recovery without space for the WAL was never aborted](full-wal-never-aborts-recovery.md) | Fixed |

@@ -30,6 +30,7 @@
 
 - **What remains:** A pending recovery that completes out of the leader's reach stops the shard when they meet, also with correct clocks. Both histories are intact, and the next `recover-shard` defaults to the later one.
   A pending node that the command does not reach is still ordered by its clock.
+- **Regressions:** [VX2](VX2-listed-pending-recovery-ties-epochs.md), which is fixed, and [VX1](VX1-raised-epoch-outlives-wrong-clock.md), which is open and says why this fix stays.
 - **Test:** `a_recovery_supersedes_a_surveyed_pending_one_whatever_the_clocks_say`. Without the fix it fails with `the pending recovery won; offsets_ms is (60000, 0, 0)`.
   Its first version required the pending node to rejoin by itself, which correct clocks do not give either.
   `known_issue_a_superseded_recovery_that_completes_in_isolation_stops_the_shard` shows the stop that remains.

@@ -121,7 +121,7 @@ pub struct LogEnd {
     /// vote. Above `last_entry` for a compared copy, a log with a gap, or a pending recovery.
     pub vote_floor: Option<LogPosition>,
     /// The node's wall clock when it reported this. With a pending recovery, the earliest
-    /// [`RecoveryPlan::unix_ms`] that supersedes that recovery.
+    /// [`RecoveryPlan::unix_ms`] that supersedes that recovery, plus the time since its request.
     pub observed_unix_ms: u64,
 }
 

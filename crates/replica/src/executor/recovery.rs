@@ -46,6 +46,8 @@ pub struct PendingRecovery {
     requests: Vec<RequestId>,
     /// The first term of the new recovery epoch.
     term: u64,
+    /// The monotonic time of the first request.
+    request_time: Duration,
     /// The latest recovery epoch that the survey or the replica knew of at the request.
     known_epoch: u64,
     rewind: Arc<Rewind>,
@@ -107,6 +109,13 @@ impl PendingRecovery {
         }
     }
 
+    /// Returns a wall clock whose epoch exceeds that of `term`. It advances with the monotonic
+    /// time `now`, so that two recoveries that supersede this one are ordered by their surveys.
+    fn get_observed_unix_ms(&self, now: Duration) -> u64 {
+        let elapsed_ms = now.saturating_sub(self.request_time).as_millis() as u64;
+        get_superseding_unix_ms(self.term) + elapsed_ms
+    }
+
     fn is_expired(&self, now: Duration) -> bool {
         self.plan_expiry.is_some_and(|expiry| now >= expiry)
     }
@@ -166,6 +175,7 @@ impl ShardExecutor {
         self.files.recovery_request = Some(PendingRecovery {
             requests: Vec::from_iter(request),
             term: draw_recovery_epoch_start(highest_term, rewind.plan_time, &mut self.rng),
+            request_time: context.get_time(),
             known_epoch: get_recovery_epoch(highest_term),
             rewind: Arc::new(rewind),
             is_retention_due: has_omitted_events
@@ -357,7 +367,7 @@ impl ShardExecutor {
                     .get_vote_floor(self.consensus.raft.get_promised_position()),
             },
             observed_unix_ms: live_pending
-                .map_or(context.now.unix_ms, |it| get_superseding_unix_ms(it.term)),
+                .map_or(context.now.unix_ms, |it| it.get_observed_unix_ms(context.get_time())),
         })
     }
 

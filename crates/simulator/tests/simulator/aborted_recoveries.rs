@@ -10,6 +10,7 @@ use bursa_replica::get_recovery_epoch;
 use bursa_simulator::{Harness, Loss, Stop};
 use bursa_storage::read_file;
 
+use crate::forks::{recover_beside_majority, settle_through};
 use crate::membership::update_map;
 use crate::scenario::{Scenario, TIMEOUT};
 
@@ -404,6 +405,79 @@ fn a_recovery_supersedes_a_surveyed_pending_one_whatever_the_clocks_say() {
         }
         scenario.assert_replayed(&missed_transfers);
     }
+}
+
+/// Returns an outage whose survivor has a pending recovery, and a clock that is `offset_ms` ahead.
+fn create_pending_recovery(offset_ms: i64) -> Outage {
+    let mut outage = Outage::new();
+    outage.scenario.expect_loss([0], Loss::Overridden).unwrap();
+    outage.scenario.cluster.jump_clocks(outage.survivor, offset_ms, Duration::ZERO);
+    outage.scenario.advance(Duration::from_secs(1));
+    outage.send_request_with_fault(DiskFault::StalledSnapshot);
+    outage
+}
+
+/// Starts `node`, and recovers from it after a survey that lists `pending_node`. Leaves `node`
+/// isolated, so that the pending recovery hears no leader. Returns the new epoch.
+fn supersede_pending_recovery(scenario: &mut Scenario, pending_node: NodeId, node: NodeId) -> u64 {
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.cluster.start_node(node);
+    scenario.advance(Duration::from_secs(3));
+    let (chosen_node, plan) = scenario.plan_recovery(0, &[pending_node, node]).unwrap();
+    assert_eq!(chosen_node, node);
+    scenario.cluster.set_isolated(node, true);
+    let request = Request::RecoverShard { shard: 0, plan: plan.into() };
+    let response = scenario.request_node(node, request).unwrap();
+    assert!(matches!(response, Response::ShardRecovered(_)), "{response:?}");
+    scenario.advance(Duration::from_secs(2));
+    get_recovery_epoch(scenario.get_replica(node, 0).term)
+}
+
+#[test]
+fn two_recoveries_that_supersede_the_same_pending_one_are_ordered_by_their_surveys() {
+    for offset_ms in [0, 3_600_000] {
+        let Outage { mut scenario, survivor, stopped_nodes, .. } =
+            create_pending_recovery(offset_ms);
+        let [earlier_epoch, later_epoch] = stopped_nodes.map(|node| {
+            let epoch = supersede_pending_recovery(&mut scenario, survivor, node);
+            scenario.cluster.stop_node(node, Stop::Kill);
+            epoch
+        });
+        assert!(
+            earlier_epoch < later_epoch,
+            "later_epoch does not exceed earlier_epoch; offset_ms is {offset_ms}"
+        );
+    }
+}
+
+/// Whether a majority's transfer survives a recovery that misses it, or stops the shard. Every clock
+/// is correct by then, but that of a superseded pending recovery was `offset_ms` ahead.
+fn is_majority_safe_after_pending_recovery(offset_ms: i64) -> bool {
+    let Outage { mut scenario, survivor, stopped_nodes: [lost_node, later_node], .. } =
+        create_pending_recovery(offset_ms);
+    supersede_pending_recovery(&mut scenario, survivor, later_node);
+    scenario.cluster.stop_node(survivor, Stop::Kill);
+    scenario.cluster.set_disk_stalled(survivor, false);
+    scenario.cluster.get_disk(survivor).wipe();
+    scenario.cluster.jump_clocks(survivor, -offset_ms, Duration::ZERO);
+    scenario.cluster.set_isolated(later_node, false);
+    [survivor, lost_node].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(20));
+
+    let expected_balance = scenario.get_balance(2) + 1;
+    let [leader, recovered_node] = recover_beside_majority(&mut scenario);
+    settle_through(&mut scenario, leader);
+    scenario.cluster.set_isolated(recovered_node, false);
+    scenario.advance(Duration::from_secs(10));
+    scenario.cluster.find_leader(0).is_none() || scenario.get_balance(2) == expected_balance
+}
+
+#[test]
+#[should_panic(expected = "the recovery replaced a later transfer of the majority")]
+fn known_issue_an_epoch_raised_above_a_pending_recovery_outlives_its_wrong_clock() {
+    assert!(is_majority_safe_after_pending_recovery(0), "the control lost a transfer");
+    let is_safe = is_majority_safe_after_pending_recovery(3_600_000);
+    assert!(is_safe, "the recovery replaced a later transfer of the majority");
 }
 
 #[test]
