@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{
-    ArchiveConfig, ClusterMap, Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary,
+    ArchiveConfig, ClusterMap, Event, MapRevision, NodeId, ReplicaStatus, Role, ShardId,
+    ShardSummary,
 };
 use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
@@ -52,6 +53,8 @@ pub struct MapTrace {
     archives: Vec<(ArchiveConfig, u64)>,
     /// By node, the boot count and the map version at which it last had an archive.
     archive_holders: BTreeMap<NodeId, (u64, u64)>,
+    /// By node and boot count, the revision of the last map.
+    revisions: BTreeMap<(NodeId, u64), MapRevision>,
 }
 
 impl MapTrace {
@@ -66,6 +69,9 @@ impl MapTrace {
         let had_archive = self.archive_holders.get(&node) == Some(&(boot_count, map.version));
         let is_kept = map.archive.is_some() || !had_archive;
         require!(is_kept, "replica equality", "node {node} dropped the archive from {map:?}");
+        let previous = self.revisions.insert((node, boot_count), map.get_revision());
+        let is_monotonic = previous.is_none_or(|revision| revision <= map.get_revision());
+        require!(is_monotonic, "replica equality", "node {node} went from {previous:?} to {map:?}");
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();
         let is_equal = *map == expected
             || self.is_archive_merge(map, &expected)
@@ -370,6 +376,20 @@ mod tests {
             let [original, merged] =
                 [[false; 2], revocations].map(|it| create_token_map(version, it));
             assert_eq!(find_violation([source, original, merged]), violation_index);
+        }
+    }
+
+    #[test]
+    fn a_node_may_drop_a_merged_revocation_only_in_a_restart() {
+        for (boot_count, is_accepted) in [(0, false), (1, true)] {
+            let mut trace = MapTrace::default();
+            let maps = [(1, 3, true), (2, RECOVERED_VERSION, false), (0, RECOVERED_VERSION, true)];
+            for (node, version, is_revoked) in maps {
+                let map = Arc::new(create_token_map(version, [is_revoked, false]));
+                trace.observe_map(node, 0, &map).unwrap();
+            }
+            let map = Arc::new(create_token_map(RECOVERED_VERSION, [false; 2]));
+            assert_eq!(trace.observe_map(0, boot_count, &map).is_ok(), is_accepted);
         }
     }
 }
