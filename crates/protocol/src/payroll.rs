@@ -86,8 +86,8 @@ pub enum PayrollAction {
         /// changed, a row may be paid under another id, and is refused with `BatchNotOpen`.
         expected_restored_count: u64,
     },
-    /// Marks the batch as fully paid, if its digest has the first [`PAYMENT_DIGEST_BYTES`] of
-    /// `digest`. Answered with `Done`.
+    /// Marks the batch as fully paid, if its content has `digest`. If it has paid exactly its
+    /// `row_count`, the first [`PAYMENT_DIGEST_BYTES`] suffice. Answered with `Done`.
     Complete { digest: ContentDigest },
     /// Stores a chunk of the file with `digest`, which has no effect until `Open`. Answered with
     /// `Done`.

@@ -190,8 +190,12 @@ pub fn plan_request(
             vec![BatchUpdate::ClaimRestoredDebits { debits }]
         }
         // A concurrent run may have opened the batch with the same payments under other ids.
+        // If the batch has paid more rows than the file has, those ids may be a second payout.
         PayrollAction::Complete { digest } => {
-            let current = find_current_digest(ledger, header, &key)
+            let paid_count = batches.get_record(&key).map(|record| record.batch.paid.count);
+            let current = find_current_content(ledger, header, &key)
+                .filter(|content| Some(content.row_count) == paid_count)
+                .map(|content| content.digest)
                 .filter(|current| current.starts_with(&digest[..PAYMENT_DIGEST_BYTES]));
             vec![BatchUpdate::Complete { digest: current.unwrap_or(digest) }]
         }
@@ -237,16 +241,20 @@ fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {
     ledger.payroll.get_cutoffs(now, ledger.config.block_interval_ms.into())
 }
 
-/// Returns the digest of the batch's last opening, including those in `header`.
-fn find_current_digest(ledger: &Ledger, header: &Header, key: &BatchKey) -> Option<ContentDigest> {
+/// Returns the content of the batch's last opening, including those in `header`.
+fn find_current_content(
+    ledger: &Ledger,
+    header: &Header,
+    key: &BatchKey,
+) -> Option<PayrollContent> {
     let planned = header.account_updates.iter().rev().find_map(|update| match update {
         AccountUpdate::PayrollBatch(other_key, update) if other_key == key => match &**update {
-            BatchUpdate::Open(opening) => Some(opening.content.digest),
+            BatchUpdate::Open(opening) => Some(opening.content),
             _ => None,
         },
         _ => None,
     });
-    planned.or_else(|| Some(ledger.payroll.get_record(key)?.batch.content.digest))
+    planned.or_else(|| Some(ledger.payroll.get_record(key)?.batch.content))
 }
 
 /// Compares `opening` with the payer's other batches, including those that `header` opens.

@@ -700,6 +700,36 @@ fn a_delayed_opening_does_not_replace_a_later_file_or_completion() {
     }
 }
 
+/// Returns the batch after a file with one paid row is completed. Before that, a second file with
+/// the same payee and amount under another id has opened the batch and paid `second_rows`.
+fn complete_replaced_file(second_rows: &[(u64, AccountId)]) -> PayrollBatch {
+    let mut cluster = Cluster::new(2, 100);
+    assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+    cluster.execute(0, create_payment("a", &[(1, 2)], true, 0));
+    let mut second_opening = create_opening("a", 1);
+    second_opening.content.digest[PAYMENT_DIGEST_BYTES..].fill(2);
+    assert_eq!(cluster.open_batch("a", second_opening), []);
+    for &row in second_rows {
+        cluster.execute(0, create_payment("a", &[row], true, 0));
+    }
+    cluster.execute(0, create_operation("a", PayrollAction::Complete { digest: [1; 32] }));
+    let batch = cluster.list_batches().remove(0);
+    assert_eq!(batch.paid.count, 1 + second_rows.len() as u64);
+    batch
+}
+
+#[test]
+fn a_completion_does_not_apply_to_a_second_file_that_has_paid_rows_of_its_own() {
+    assert!(!complete_replaced_file(&[(2, 2)]).is_complete, "the second file is complete");
+}
+
+/// The shard cannot tell this file from that of a rerun whose rows a retry has paid.
+#[test]
+#[should_panic(expected = "the unpaid second file is complete")]
+fn known_issue_a_completion_applies_to_a_second_file_that_has_paid_nothing() {
+    assert!(!complete_replaced_file(&[]).is_complete, "the unpaid second file is complete");
+}
+
 #[test]
 fn a_name_without_its_separators_is_similar() {
     let mut cluster = Cluster::new(2, 100);
