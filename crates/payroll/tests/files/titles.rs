@@ -85,3 +85,21 @@ fn known_issue_an_amount_that_resembles_a_year_above_the_header_is_skipped() {
         "an amount that resembles a year is skipped as a title"
     );
 }
+
+#[test]
+#[should_panic(expected = "amounts beside a year are skipped as titles")]
+fn known_issue_an_amount_of_another_form_beside_a_year_is_skipped() {
+    let cells = "12 000 kr (mai 2027)|5'000.00 (Mai 2027)|1500.500 (May 2027)|May 2027-1500|\
+                 20251 (May 2027)";
+    let is_cell_checked = |cell| is_title_checked(&format!("Ann Lee,4,{cell}"));
+    assert!(cells.split('|').any(is_cell_checked), "amounts beside a year are skipped as titles");
+}
+
+#[test]
+#[should_panic(expected = "periods and times are taken for amounts")]
+fn known_issue_a_period_or_a_time_of_another_form_is_taken_for_an_amount() {
+    let cells = "Payroll 2027.14|Week 2027.52|2027-01-28 14:30:00,123|28 Jan 2027 1430|\
+                 Thu Jan 28 2027 14:30:00 GMT+1000";
+    let is_cell_checked = |cell| is_title_checked(&format!("Department,4,\"{cell}\""));
+    assert!(!cells.split('|').all(is_cell_checked), "periods and times are taken for amounts");
+}

@@ -226,6 +226,50 @@ fn the_fill_of_a_rule_with_both_colors_is_compared_with_the_color_of_the_number_
 }
 
 #[test]
+fn the_color_of_the_text_section_of_a_number_format_applies_only_to_text() {
+    // C4 is text, and D5 is a number.
+    let create_workbook = |(row, column), color: &str, has_rule| {
+        let format = Format::new().set_num_format(format!("0.00;-0.00;0;[{color}]@"));
+        edit_workbook(|sheet| {
+            if has_rule {
+                sheet.add_conditional_format(
+                    row,
+                    column,
+                    row,
+                    column,
+                    &create_white_on_red_rule(),
+                )?;
+            }
+            sheet.set_cell_format(row, column, &format)
+        })
+    };
+    assert_refused(create_workbook((3, 2), "Red", true), "line 4: cell C4", "one of the colors");
+    assert_refused(
+        create_workbook((3, 2), "White", false),
+        "line 4: cell C4",
+        "hidden by its color",
+    );
+    for (color, has_rule) in [("Red", false), ("Black", true)] {
+        assert_unchanged(&create_workbook((3, 2), color, has_rule));
+    }
+    for (color, has_rule) in [("Red", true), ("White", false)] {
+        assert_unchanged(&create_workbook((4, 3), color, has_rule));
+    }
+}
+
+/// The conditions of a number format are not evaluated for its colors.
+#[test]
+#[should_panic(expected = "the color of an unused section is refused")]
+fn known_issue_a_highlight_is_refused_for_the_color_of_an_unused_section() {
+    let bytes = edit_workbook(|sheet| {
+        sheet.add_conditional_format(4, 3, 4, 3, &create_white_on_red_rule())?;
+        sheet.set_cell_format(4, 3, &Format::new().set_num_format("[Red][<0]-0.00;0.00"))
+    });
+    let result = read_amounts(bytes, &OPTIONS);
+    assert!(result.is_ok(), "the color of an unused section is refused: {result:?}");
+}
+
+#[test]
 fn the_fill_of_a_rule_with_both_colors_is_compared_with_the_runs_of_rich_text() {
     let create_workbook = |color| {
         let runs = [(&Format::new().set_font_color(color), "00"), (&Format::new(), "123")];

@@ -64,16 +64,13 @@ impl NumberFormat {
 
     /// Returns `None` if the format has no section for text.
     pub fn format_text(&self, text: &str) -> Option<String> {
-        let Self::Custom(format) = self else { return None };
-        let last_section = format.sections().last()?;
+        let parts = &self.get_text_section()?.parts;
         let format_part = |part| match part {
             &FormatPart::TextPlaceholder => text,
             FormatPart::Literal(literal) | FormatPart::EscapedLiteral(literal) => literal,
             _ => "",
         };
-        (format.sections().len() == 4 || last_section.has_text_placeholder()).then(|| {
-            replace_markers(&String::from_iter(last_section.parts.iter().map(format_part)), text)
-        })
+        Some(replace_markers(&String::from_iter(parts.iter().map(format_part)), text))
     }
 
     /// Returns the locale id of the format's currency symbol, such as 0x409 for `[$$-409]`.
@@ -89,19 +86,33 @@ impl NumberFormat {
     pub fn get_color_indexes(&self) -> Vec<usize> {
         let Self::Custom(format) = self else { return Vec::new() };
         let section_count = if format.has_condition() { 3 } else { 1 };
-        let get_index = |color| match color {
-            Color::Named(NamedColor::Black) => 0,
-            Color::Named(NamedColor::White) => 1,
-            Color::Named(NamedColor::Red) => 2,
-            Color::Named(NamedColor::Green) => 3,
-            Color::Named(NamedColor::Blue) => 4,
-            Color::Named(NamedColor::Yellow) => 5,
-            Color::Named(NamedColor::Magenta) => 6,
-            Color::Named(NamedColor::Cyan) => 7,
-            Color::Indexed(number) => usize::from(number) + 7,
-        };
         let sections = format.sections().iter().take(section_count);
-        sections.filter_map(|section| section.color).map(get_index).collect()
+        sections.filter_map(|section| section.color).map(get_palette_index).collect()
+    }
+
+    /// Returns the palette index of the color of the section for text.
+    pub fn get_text_color_index(&self) -> Option<usize> {
+        self.get_text_section()?.color.map(get_palette_index)
+    }
+
+    fn get_text_section(&self) -> Option<&Section> {
+        let Self::Custom(format) = self else { return None };
+        let sections = format.sections();
+        sections.last().filter(|last| sections.len() == 4 || last.has_text_placeholder())
+    }
+}
+
+fn get_palette_index(color: Color) -> usize {
+    match color {
+        Color::Named(NamedColor::Black) => 0,
+        Color::Named(NamedColor::White) => 1,
+        Color::Named(NamedColor::Red) => 2,
+        Color::Named(NamedColor::Green) => 3,
+        Color::Named(NamedColor::Blue) => 4,
+        Color::Named(NamedColor::Yellow) => 5,
+        Color::Named(NamedColor::Magenta) => 6,
+        Color::Named(NamedColor::Cyan) => 7,
+        Color::Indexed(number) => usize::from(number) + 7,
     }
 }
 

@@ -36,6 +36,8 @@ pub struct CellStyle {
     pub alignment: Alignment,
     /// Those of the number format, followed by that of the font.
     pub text_colors: Vec<Rgb>,
+    /// The color that the number format gives a value that is text.
+    pub text_section_color: Option<Rgb>,
     pub background: Vec<Gradient>,
 }
 
@@ -174,7 +176,17 @@ impl CellStyle {
         let defect =
             font.find_defect().or(fill.find_defect()).or(is_hidden.then_some(Defect::Invisible));
         let alignment = Alignment::default();
-        Self { number_format, defect, font_scale, alignment, text_colors, background }
+        let text_section_color =
+            number_format.get_text_color_index().and_then(|it| theme.get_palette_color(it));
+        Self {
+            number_format,
+            defect,
+            font_scale,
+            alignment,
+            text_colors,
+            text_section_color,
+            background,
+        }
     }
 
     pub fn get_number_format_colors(&self) -> &[Rgb] {

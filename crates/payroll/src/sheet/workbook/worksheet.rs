@@ -242,7 +242,10 @@ fn find_color_defect(
         None => (&[BLACK][..], &[Gradient(WHITE, WHITE)][..]),
     };
     let text = if let Value::Text(text) = value { text } else { Text::default() };
-    let text_colors = text_colors.iter().copied().chain(shared.strings.get_run_colors(text));
+    let section_color =
+        style.filter(|_| matches!(value, Value::Text(_))).and_then(|it| it.text_section_color);
+    let value_colors = shared.strings.get_run_colors(text).chain(section_color);
+    let text_colors = text_colors.iter().copied().chain(value_colors.clone());
     if has_unreadable_pair(text_colors.clone(), background.iter().copied()) {
         return Some(Defect::Invisible);
     }
@@ -266,7 +269,7 @@ fn find_color_defect(
         .chain(single_color_rules.clone().filter_map(|it| it.0.background));
     // No rule replaces the colors of a number format or of a run.
     let format_colors = style.map_or(&[][..], CellStyle::get_number_format_colors);
-    let fixed_colors = format_colors.iter().copied().chain(shared.strings.get_run_colors(text));
+    let fixed_colors = format_colors.iter().copied().chain(value_colors);
     // A rule with both colors replaces those of the cell, but an earlier rule can replace either.
     let is_pair_hidden = |(pair, priority): (RuleColors, u32)| {
         if has_unreadable_pair(fixed_colors.clone(), pair.background.into_iter()) {
