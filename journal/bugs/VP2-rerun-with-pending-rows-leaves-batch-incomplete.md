@@ -13,7 +13,8 @@ a concurrent run has completed its payees and amounts completes the batch again.
 **Options.** Comparing half of the digest in `BatchRecord::complete` would make replicas of two versions differ.
 
 **Risks.** A completion pays nothing, and only makes `--reopen` necessary. A different file must not be completed, which the second test checks.
-A concurrent run that pays the same payees and amounts again under new references shows as complete early. A rerun that dies between its opening and its completion
+A concurrent run that pays the same payees and amounts again under new references was marked complete, which [VZ1](VZ1-completion-marks-unpaid-second-file-complete.md) narrows.
+Since then, the leader substitutes no digest in a batch that has also paid other rows. A rerun that dies between its opening and its completion
 leaves the batch `incomplete` until the next run.
 
 **Cost.** One more read and one more write for a run that loses this race.

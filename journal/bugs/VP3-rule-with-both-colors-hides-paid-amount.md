@@ -4,6 +4,7 @@
 - **Showed as:** Under a white-on-red rule, an amount was invisible if it had the format `[Red]0.00`, red rich text, or a white color scale of lower priority. It was paid.
 - **Cause:** A rule with both colors was taken to replace every color of its cell.
 - **Fix:** Its fill is compared with the colors of the runs, and with those that the number format gives a positive number.
+  If the format has a condition, those are the colors of three sections ([VZ3](VZ3-unused-red-section-refuses-highlight.md)).
 - **Risk:** No value is read differently. A legible workbook could be refused, so the tests have `0.00;[Red]-0.00` and legible runs.
 - **Cost:** Rich text with a black run is refused under a rule with a dark fill.
 - **Open:** LibreOffice draws a color scale over the rule's fill at any priority. Comparing the two would refuse every white-on-red highlight over a scale that has white, with no remedy
