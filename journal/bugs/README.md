@@ -418,10 +418,15 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | VL2 | [A plain rerun during `--retry-rejected` left the paid batch `incomplete`](VL2-rerun-during-retry-leaves-batch-incomplete.md) | Fixed |
 | VL3 | [Each `--retry-rejected` stores the unchanged file again](VL3-retries-exhaust-payroll-memory.md) | Open: **not reached** |
 | VP1 | [Another opening of its batch hid later batches from an interrupted retry](VP1-reopening-hides-later-batch-from-retry.md) | Fixed, except beside a concurrent run: **not reached** |
-| VP2 | [A rerun with a pending row during a retry left the paid batch `incomplete`](VP2-rerun-with-pending-rows-leaves-batch-incomplete.md) | Fixed |
+| VP2 | [A rerun with a pending row during a retry left the paid batch `incomplete`](VP2-rerun-with-pending-rows-leaves-batch-incomplete.md) | Narrowed; the rest is [VZ1](VZ1-completion-marks-unpaid-second-file-complete.md): **not reached** |
 | VP3 | [Payroll paid an amount that a rule with both colors hid](VP3-rule-with-both-colors-hides-paid-amount.md) | Fixed, except under a color scale: **not reached** |
 | VP4 | [A year in its amount cell made a payment above the header a title](VP4-amount-from-2020-to-2099-skipped-as-title.md) | Fixed, except for amounts that have the form of a date: **not reached** |
 | VP5 | [A legible highlight below another conditional rule is refused](VP5-legible-highlights-are-refused.md) | Open, with the remedy in the message: **not reached** |
+| VZ1 | [One file's completion left a batch `complete` whose second file was mostly unpaid](VZ1-completion-marks-unpaid-second-file-complete.md) | Narrowed. A second file that has paid nothing, and VP2 in a batch with other paid rows: **not reached**. |
+| VZ2 | [While the shard's clock stands still, a resumed retry is refused because of an earlier batch](VZ2-stalled-shard-clock-refuses-resumed-retry.md) | Documentation corrected |
+| VZ3 | [A legible highlight is refused for the color of an unused section of its number format](VZ3-unused-red-section-refuses-highlight.md) | Open: **not reached** |
+| VZ4 | [Beside a year, some amounts are skipped, and some periods and times are refused](VZ4-amounts-and-titles-beside-a-year.md) | Open: **not reached** |
+| VZ5 | [Payroll paid an amount that the color of its format's text section hid](VZ5-text-section-color-hides-paid-amount.md) | Fixed |
 | UL5 | [Payroll dropped an existing payee as a title or a signature](UL5-payee-skipped-as-title.md) | Fixed, except for a row without an amount: **not reached** |
 |  | [Payroll took an amount such as `R50` for the code of a title](amount-with-currency-letter-skipped-as-title.md) | Fixed, except for an amount that equals a code: **not reached** |
 |  | [Payroll paid a row that one conditional rule hid on the fill of another](rule-hides-text-on-fill-of-another-rule.md) | Fixed |

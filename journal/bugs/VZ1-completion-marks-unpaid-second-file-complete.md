@@ -11,4 +11,5 @@
   The leader cannot tell it from VP2's rerun, since the second half of a digest covers the ids, which both change. A digest of the references would change the stored layout, and was not tried.
 - **Real nodes:** With the fix, the tester's scripts for this bug, VP2 and VL2 each passed 2 of 2 times.
 - **Tests:** `a_completion_does_not_apply_to_a_second_file_that_has_paid_rows_of_its_own` in `crates/ledger/tests/ledger/payroll.rs` failed without the fix, with `the second file is complete`.
-  `known_issue_a_completion_applies_to_a_second_file_that_has_paid_nothing` shows the rest.
+  `known_issue_a_completion_applies_to_a_second_file_that_has_paid_nothing` shows the rest, and
+  `known_issue_a_rerun_during_a_retry_leaves_a_batch_with_other_paid_rows_incomplete` the cost.

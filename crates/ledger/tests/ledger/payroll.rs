@@ -701,7 +701,7 @@ fn a_delayed_opening_does_not_replace_a_later_file_or_completion() {
 }
 
 /// Returns the batch after a file with one paid row is completed. Before that, a second file with
-/// the same payee and amount under another id has opened the batch and paid `second_rows`.
+/// the same payee and amount under another id has opened the batch, which then paid `second_rows`.
 fn complete_replaced_file(second_rows: &[(u64, AccountId)]) -> PayrollBatch {
     let mut cluster = Cluster::new(2, 100);
     assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
@@ -728,6 +728,13 @@ fn a_completion_does_not_apply_to_a_second_file_that_has_paid_rows_of_its_own() 
 #[should_panic(expected = "the unpaid second file is complete")]
 fn known_issue_a_completion_applies_to_a_second_file_that_has_paid_nothing() {
     assert!(!complete_replaced_file(&[]).is_complete, "the unpaid second file is complete");
+}
+
+/// The second file is a rerun's, and the row for account 4 belongs to neither file.
+#[test]
+#[should_panic(expected = "the paid batch is incomplete")]
+fn known_issue_a_rerun_during_a_retry_leaves_a_batch_with_other_paid_rows_incomplete() {
+    assert!(complete_replaced_file(&[(2, 4)]).is_complete, "the paid batch is incomplete");
 }
 
 #[test]
