@@ -5,11 +5,11 @@
   The original resumes beside the third voter. They served a balance of 1,000 and paid it again, in 3 of 3 runs.
 - **Cause:** The image could not write its node file, so it ran and reported with the original's boot epoch. After 5 s those reports cancelled its own query.
   Once the write succeeded, the epoch rose without a query, which is how a witness [recognizes a drill](TS1-resumed-original-votes.md).
-- **Fix:** A node whose raised epoch becomes durable while it is already running queries each witness again, and reports to it only after its answer. No message or stored layout changes.
+- **Fix:** A node whose raised epoch becomes durable while it is already running queries each witness again before each report, until it answers. No message or stored layout changes.
 - **Options, not built:** Without reports from a full disk, the witnesses would miss a rollback of what that node acknowledges meanwhile. A query with every report
   would make its peers handle a restart at every tick, which resets their check of its leadership.
-- **How it could do harm:** Nothing changes until the write succeeds, and only reports wait for the answer, so a restart on a full disk serves as before. A witness that cannot answer gets no newer
-  watermark, as after any start. A drill's image that gets its inodes back while it reaches the live nodes counts as real, which can cost the wait of [VW3](VW3-stray-query-stops-two-live-voters.md).
+- **How it could do harm:** Nothing changes until the write succeeds, and nothing waits for the answer, so a restart on a full disk serves as before. The first version withheld the reports until then,
+  which [lost a payment](VN1-requery-withholds-watermarks.md). A drill's image that gets its inodes back while it reaches the live nodes counts as real, which can cost the wait of [VW3](VW3-stray-query-stops-two-live-voters.md).
 - **Cost:** One more query for each witness, after such a start only.
 - **What remains:** An image that cannot write its node file for its whole run still confirms payments, under the original's boot epoch. The resumed original then votes, and the payment is lost, on real nodes too.
   No fix was tried. Denying such a node its vote would stop an ordinary restart on a full disk. End the original's process before you start the image.

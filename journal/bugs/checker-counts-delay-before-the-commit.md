@@ -8,6 +8,7 @@
 - **Fix:** A leader builds no entry until its last seal is committed, so the next block bounds the commit. If that block is more than an interval late, the receipt is allowed as much longer.
   With it, none of that run's 506 findings remained.
 - **Options:** A larger fixed allowance would weaken the check on every machine, and still depend on speed. The time of the client's answer is no bound for transfers that wait for their credit.
-- **Cost:** On real nodes, the benchmark no longer reports a source that commits a debit, and then neither seals nor delivers. The simulator's check is unchanged, and does. A machine that starves only
+- **Cost:** On real nodes, the benchmark no longer reports a late receipt whose source sealed as late, even if the debit was committed at once. That includes a failed delivery by the followers of a source
+  that stays leaderless for over 10 s after a fault. The simulator's check and the destinations' own are unchanged. A machine that starves only
   a link or a destination for over 7 s can still fail the benchmark's check.
 - **Test:** `a_delay_passes_only_as_far_as_its_source_has_stalled`, whose last case is the former check.

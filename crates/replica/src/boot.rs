@@ -200,7 +200,7 @@ impl Boot {
 
     fn send_watermark(&self, peer: NodeId, host: &mut Host) {
         let is_raised = matches!(self.phase, Phase::Announcing { .. } | Phase::Running);
-        if !is_raised || !self.can_report_to(peer) || self.peers_to_requery.contains(&peer) {
+        if !is_raised || !self.can_report_to(peer) {
             return;
         }
         // Until a replica acts on the copy, the operator may return to the original.
@@ -449,6 +449,8 @@ impl Boot {
         self.write_failures.clear();
         if self.is_running() && file.boot_epoch > self.durable.1 {
             self.peers_to_requery = self.witnesses.clone();
+            // Each report of the raised epoch must follow a query.
+            self.witnesses.iter().for_each(|&peer| self.send_query(peer, host));
         }
         self.durable = (file.disk_incarnation, file.boot_epoch);
         let old_checks = std::mem::replace(&mut self.stored_checks, file.start_checks);

@@ -263,6 +263,27 @@ fn two_voters_that_restart_on_full_disks_serve_before_and_after_space_returns() 
     scenario.assert_convergence();
 }
 
+#[test]
+fn a_witness_that_cannot_answer_detects_the_rollback_of_a_disk_that_was_full() {
+    let mut scenario = Scenario::new(1, 3);
+    let [leader, follower, witness] = scenario.get_replica_nodes(0);
+    scenario.advance(REPORT_TIME);
+    start_full_disk_image(&mut scenario, follower);
+    let links = [(witness, follower), (witness, leader), (leader, witness)];
+    links.iter().for_each(|&(from, to)| scenario.cluster.network.set_blocked(from, to, true));
+    scenario.cluster.get_disk(follower).set_failing_prefix(None);
+    scenario.advance(REPORT_TIME);
+    let image = scenario.cluster.get_disk(follower).get_image();
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.advance(REPORT_TIME);
+    stop_nodes(&mut scenario, &[leader, follower]);
+
+    links.iter().for_each(|&(from, to)| scenario.cluster.network.set_blocked(from, to, false));
+    scenario.cluster.get_disk(follower).restore_image(image);
+    scenario.cluster.start_node(follower);
+    assert_eq!(read_payee_balance(&mut scenario.cluster), None, "a rolled-back shard has a leader");
+}
+
 /// No witness records a higher boot epoch.
 #[test]
 #[should_panic(expected = "a rolled-back shard has a leader")]
