@@ -99,7 +99,7 @@ That node stays the target until it has repaired the file, as after a flip in an
 | Concurrent recoveries in the checker | The one commanded later may replace the other | Documented. It is allowed once, on the commanded node. |
 | A recovery that is later in fact, but earlier by the clocks | An earlier recovery may replace it | [Documented](bugs/K5-recoveries-ordered-by-clock.md). Only if a machine's clock is wrong, and only an epoch that had taken effect before the command and exceeds both the command's clock and every term that it saw. That epoch's history must then survive, as its first running replica has it, and the last-copy check still requires the loser's. |
 | Maps of one version are equal, in the simulator | After a recovery of shard 0, one may lack the other's archive, if a map of a lower version had that archive | Nodes [merge it](bugs/recovery-reverts-map-changes.md) from a superseded map. All archives of one version, and all other fields, must be equal. A model tester gave the first version a second reading: it accepted two different archives, the removal of an assigned node, and an archive or removal that no earlier map had. A unit test now requires a violation for two archives, an unknown archive and a removal. No second model has read the tightened check. |
-| Maps of one version are equal, in the simulator | One may be the other plus exactly the revocations of an observed map of an earlier recovery epoch | The product has always merged those, and no run had reached it. The check computes the merge itself. A unit test requires a violation for an extra revocation, and for a source of the same or a later epoch. The looser form of `cc365a7` is [undone](bugs/UM2-majority-ignores-recovered-revocation.md). No second model has read it. |
+| Maps of one version are equal, in the simulator | One may be the other plus exactly the revocations of an observed map of an earlier recovery epoch | The product has always merged those, and no run had reached it. The check computes the merge itself. A unit test requires a violation for an extra revocation, and for a source of the same or a later epoch. The looser form of `cc365a7` is [undone](bugs/UM2-majority-ignores-recovered-revocation.md). A second model found it slightly looser, and justified. It noted that a refused drill's map of an earlier epoch passes as a source too. On its advice, `678febf` also requires that a running node's map revision never decreases. |
 | A frozen payer is never debited | A closing account may be swept | The closure rules require an admin's request |
 | Schemathesis | Three more patterns of 400 are accepted | The schema cannot express these rules of new fields |
 
@@ -207,9 +207,12 @@ A model that wrote none of them read every removed or altered line of an existin
 | `a2c3507`, `6b55ad8`, `cac372e`, `f62733c` | The expected failures of the retired store, the burn's cancel, the barely too wide number and the foreign cursor | Ordinary tests with more cases and exact results | Stricter |
 | `400ca3a` | The two expected failures of a closed shard 0 in `recovered_map.rs`, and their control | They required a closed shard to answer an audit, which `set-archive` no longer needs. The two `a_closed_map_shard_*` tests run the steps without a cut, and `crates/cli/tests/backup/recovery.rs` runs the command. | As strict, by another reader; see below |
 | `36dbaa3`, `6540b1b`, `ef6f3fb` | `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Its case "an image in a drill, after a stray query" required a vote to count after a query, the original's report and a higher boot epoch with no time between them. That sequence lost a payment on real nodes, so the vote must now be ignored. `a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended` requires it to count once 5 s have passed. Three expected failures (UX1, UX3, UX4) became tests with the same steps and further assertions. That of UX3 is an expected failure again, since `032050e` undid its fix. | A model tester read it. That test is weaker by exactly this case, which is the outage [VW3](bugs/VW3-stray-query-stops-two-live-voters.md) and now an expected failure. The three former expected failures are stricter. |
-| `032050e` | `a_resumed_original_of_two_voters_catches_up_while_the_other_still_leads`, `one_of_two_voters_that_lacks_a_commit_resumes_only_beside_an_intact_one` | The fix of UX3 lost a payment ([VW1](bugs/VW1-voter-serves-without-announced-commit.md)) and was undone. The first is again the expected failure that it was before `ef6f3fb`. The second was removed with `mark_suspect`, which it tested. | Only its author has read it. |
-| The fix of [VP1](bugs/VP1-reopening-hides-later-batch-from-retry.md) | `an_interrupted_retry_is_resumed_without_its_override` | No assertion changed. It waits for the shard's clock to advance between its two files, since files of the same millisecond are compared. | Only its author has read it. |
-| The fix of [VR2](bugs/VR2-leader-wait-too-short.md) | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | It kept a node isolated for 1 s, so that its delayed recovery would complete before it heard a leader. That recovery now waits 2 s, so the node stays isolated until it has completed. | The assertions are unchanged. Only its author has read it. |
+| `032050e` | `a_resumed_original_of_two_voters_catches_up_while_the_other_still_leads`, `one_of_two_voters_that_lacks_a_commit_resumes_only_beside_an_intact_one` | The fix of UX3 lost a payment ([VW1](bugs/VW1-voter-serves-without-announced-commit.md)) and was undone. The first is again the expected failure that it was before `ef6f3fb`. The second was removed with `mark_suspect`, which it tested. | A second model found it as strict as before `ef6f3fb`. It no longer requires the catch-up of UX3, which is open. |
+| The fix of [VP1](bugs/VP1-reopening-hides-later-batch-from-retry.md) | `an_interrupted_retry_is_resumed_without_its_override` | No assertion changed. It waits for the shard's clock to advance between its two files, since files of the same millisecond are compared. | A second model found it slightly narrower: it leaves out equal timestamps, which is the cost VZ2. |
+| The fix of [VR2](bugs/VR2-leader-wait-too-short.md) | `two_recoveries_that_share_an_epoch_stop_the_shard_although_one_is_outside_the_placement` | It kept a node isolated for 1 s, so that its delayed recovery would complete before it heard a leader. That recovery now waits 2 s, so the node stays isolated until it has completed. | As strict, by a second model, which saw it fail without the fix of tied recoveries. |
+| `35618e8` | Three runs of the benchmark's tests | Their drain timeout is 20 s again, instead of 120 s. | Stricter, by a second model |
+| `7ed7850` | The promise check's required end of the events | If only that case is missing a minute after the faults, [the other clients stop](bugs/test-never-reads-the-end-of-the-events.md). | A second model found it **slightly weaker,** in that fallback alone: it no longer requires an empty page while writers run. The old check depended on the machine's speed. |
+| `bc6654c` | The benchmark's check of P4 from event stamps | A source that seals late [is allowed as much longer](bugs/checker-counts-delay-before-the-commit.md). | A second model found the old check wrong, since it counted from before the save, and the new one **weaker:** it misses any late receipt that coincides with a late seal of its source. The simulator's check is unchanged. |
 
 Another model, which wrote none of them, read these:
 

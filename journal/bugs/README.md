@@ -219,10 +219,10 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | VC1 | [Splits that one shard refused congested their other destinations](VC1-refused-splits-congest-idle-shard.md) | Fixed |
 | VC2 | [Splits with equal bids did not take turns by payer](VC2-equal-split-bids-ignore-payer-turns.md) | Narrowed; a full queue of legs: **not reached** |
 | VC3 | [Splits that bid 0 displaced transfers with higher bids](VC3-zero-bid-splits-displace-higher-bids.md) | Fixed |
-| VC4 | [Under a steady flood, congestion ended in every other block](VC4-congestion-flaps-under-steady-flood.md) | Fixed |
+| VC4 | [Under a steady flood, congestion ended in every other block](VC4-congestion-flaps-under-steady-flood.md) | Narrowed; the rest is probably [the swing of a flooder's window](lead-flooder-window-swings.md) |
 | VC5 | [After one burst, a source within its share stayed charged](VC5-light-source-stays-charged-after-burst.md) | Fixed |
 | VF1 | [Bids that their payer could not fund starved splits](VF1-unfunded-bids-starve-splits.md) | Fixed |
-| VF2 | [A split's whole surplus counted as its bid at each destination](VF2-split-surplus-counts-at-each-destination.md) | Fixed |
+| VF2 | [A split's whole surplus counted as its bid at each destination](VF2-split-surplus-counts-at-each-destination.md) | Narrowed; the fees that real nodes still charge: **not reached** |
 |  | [A resent refund got `unknown` with `timeout` after 0.19 s](lead-early-unknown-for-a-resend.md) | No bug: it breaks no promise |
 |  | [A flooding source's window swings around its share](lead-flooder-window-swings.md) | Open, as a lead: **not reached** |
 |  | [Single blocks credited half of the quota](lead-half-quota-blocks.md) | A lead that the simulator did not reproduce; its cause: **not reached** |
@@ -251,6 +251,7 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | UX3 | [On two nodes, a resumed original can lose its replica](UX3-resumed-original-of-two-loses-replica.md) | Open: **tried and failed** |
 | VW1 | [One of two voters served without a commit that a heartbeat had announced](VW1-voter-serves-without-announced-commit.md) | Fixed by undoing its cause; the rest is [TS1](TS1-resumed-original-votes.md): **tried and failed** |
 | VW2 | [An image that started with no free inode passed for a drill's](VW2-image-without-inodes-passes-for-drill.md) | Narrowed; an image that never writes its node file: **not reached** |
+| VN1 | [The repeated query withheld the watermarks that would have revealed a rollback](VN1-requery-withholds-watermarks.md) | Fixed |
 | VW3 | [A drill that reaches the live nodes within 5 s of its stray query stops two intact voters](VW3-stray-query-stops-two-live-voters.md) | Open: **tried and failed** |
 | UX4 | [On two nodes, a move of files deadlocks on an uncommitted membership entry](UX4-two-node-move-deadlocks.md) | Narrowed; the rest: **not reached** |
 |  | [The late refusal of a drill's map kept the drill's tokens](late-refusal-keeps-drill-tokens.md) | Narrowed; the rest: **not reached** |
@@ -356,6 +357,8 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 |  | [`recover-shard --node` rewound a working shard during a leadership transfer](recovery-during-leadership-transfer.md) | Fixed |
 |  | [Tests paid with random ids that could collide with archived ones](test-ids-collide-with-archived-ones.md) | Fixed |
 |  | [A test took one page of the feed for the whole feed](test-reads-one-feed-page.md) | Fixed |
+|  | [On a slow machine, the promise check never read the end of the events](test-never-reads-the-end-of-the-events.md) | Fixed |
+|  | [The benchmark's checker counted a receipt's delay from before its commit](checker-counts-delay-before-the-commit.md) | Fixed |
 |  | [A test's HTTP load filled the generator's pool during a slow failover](test-http-load-fills-the-pool.md) | Fixed |
 |  | [A test required an overload by HTTP resends to end on any machine](test-requires-a-resend-storm-to-end.md) | Node fixed in part, and test replaced; the rest is [K2](K2-handshakes-sustain-overload.md): **tried and failed** |
 |  | [Tests assumed that a load leaves the preferred leader unchanged](tests-assume-a-fixed-preferred-leader.md) | Fixed |
