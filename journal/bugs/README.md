@@ -219,12 +219,12 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | VC1 | [Splits that one shard refused congested their other destinations](VC1-refused-splits-congest-idle-shard.md) | Fixed |
 | VC2 | [Splits with equal bids did not take turns by payer](VC2-equal-split-bids-ignore-payer-turns.md) | Narrowed; a full queue of legs: **not reached** |
 | VC3 | [Splits that bid 0 displaced transfers with higher bids](VC3-zero-bid-splits-displace-higher-bids.md) | Fixed |
-| VC4 | [Under a steady flood, congestion ended in every other block](VC4-congestion-flaps-under-steady-flood.md) | Narrowed; the rest is probably [the swing of a flooder's window](lead-flooder-window-swings.md) |
+| VC4 | [Under a steady flood, congestion ended in every other block](VC4-congestion-flaps-under-steady-flood.md) | Narrowed; the fees outside a flood's steady blocks: **not reached** |
 | VC5 | [After one burst, a source within its share stayed charged](VC5-light-source-stays-charged-after-burst.md) | Fixed |
 | VF1 | [Bids that their payer could not fund starved splits](VF1-unfunded-bids-starve-splits.md) | Fixed |
 | VF2 | [A split's whole surplus counted as its bid at each destination](VF2-split-surplus-counts-at-each-destination.md) | Narrowed; the fees that real nodes still charge: **not reached** |
 |  | [A resent refund got `unknown` with `timeout` after 0.19 s](lead-early-unknown-for-a-resend.md) | No bug: it breaks no promise |
-|  | [A flooding source's window swings around its share](lead-flooder-window-swings.md) | Open, as a lead: **not reached** |
+|  | [A flooding source's window swings around its share](lead-flooder-window-swings.md) | Open. A minimum round trip: **tried and failed**. Smoothed grants: **not reached** |
 |  | [Single blocks credited half of the quota](lead-half-quota-blocks.md) | A lead that the simulator did not reproduce; its cause: **not reached** |
 |  | [A truncated object counted as an outage](lead-truncated-object-is-outage.md) | Fixed |
 |  | [An existing account was not replayed on a full disk](lead-account-replay-on-a-full-disk.md) | Fixed |

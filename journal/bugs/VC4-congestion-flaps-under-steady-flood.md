@@ -10,3 +10,4 @@
 - **Cost:** A charged pair exchanges messages per entry instead of per block, as an uncharged one does. A simulated flood of 2 Q from 64 shards took 58% more packets and 33% more bytes. The CPU time was not measured.
 - **Risks:** Reports are hints, and no entry is applied differently, so no payment can be lost or repeated. Earlier reports also carry earlier requests for window, which could skew the grants. The simulator's backpressure targets check the quota, fairness and delay.
 - **Test:** `high_bids_within_the_quota_pay_nothing_beside_a_flood_of_zero_bids` in the ledger's `steady_floods.rs`. Without the fix it failed with `requests that were charged or refused`, for 1,309 of 2,100. On real nodes, the fee changed 0 times in 29 steady blocks instead of 28. Outside those blocks, 196 and 438 of a run's 5,600 high bids still paid 100.
+- **What remains:** The cause of those fees is not established, and no test shows them. [The swing of the window](lead-flooder-window-swings.md) needs a second source, which this workload lacks.

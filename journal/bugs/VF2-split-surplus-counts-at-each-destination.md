@@ -8,5 +8,6 @@
 - **Cost:** Legs to idle shards take a share too. To outbid the transfers to one congested shard, a wide split needs the margin on each cross-shard leg.
 - **Risks:** The change only adds a reason to wait, so it can neither pay twice nor exceed a window. It could starve a wide split, so `a_wide_split_that_bids_the_fee_of_its_congested_destination_is_saved` checks one beside a flood of equal bids.
 - **Test:** `a_split_divides_its_bid_among_its_destinations` in the ledger's `steady_floods.rs`. Without the fix it failed with `requests that were charged or refused`, for 652 to 970 of 2,100. On real nodes, all 7,840 transfers were free in its author's run.
-- **What remains:** In a model tester's six runs on a loaded machine, some transfers still paid their whole bid in four, and the script's limit was exceeded in one. The cause is not established, and may be
-  [the swing of the window](lead-flooder-window-swings.md). Splits also sometimes paid 1,000 while transfers paid 0 or 1, as before the fix. No test shows either.
+- **What remains:** In a model tester's six runs on a loaded machine, some transfers still paid their whole bid in four, and the script's limit was exceeded in one. The cause is not established.
+  [The swing of the window](lead-flooder-window-swings.md) needs a second source, which this workload lacks. With message delays of 1 to 3 ticks, the ledger's harness charged none of its transfers or splits.
+  Splits also sometimes paid 1,000 while transfers paid 0 or 1, as before the fix. No test shows either.

@@ -54,8 +54,17 @@ fn submit_batch(cluster: &mut Cluster, stream: &Stream, ids: Range<u64>) -> Requ
 /// Returns each stream's results for `MEASURED_BLOCKS`, once for each of several ranges of a
 /// block's ticks in which its requests arrive. Checks that shard 0 uses its quota.
 fn run_streams(streams: &[Stream]) -> [Vec<Vec<TransferResult>>; 4] {
+    run_streams_with_delay(streams, 1)
+}
+
+/// Like [`run_streams`], but each message takes a seeded random 1 to `delay_ticks_max` ticks.
+fn run_streams_with_delay(
+    streams: &[Stream],
+    delay_ticks_max: u64,
+) -> [Vec<Vec<TransferResult>>; 4] {
     [0..2, 4..6, 3..8, 0..TICKS_PER_BLOCK].map(|active_ticks| {
         let mut cluster = Cluster::new(SHARD_COUNT as u32, QUOTA);
+        cluster.network.delay_ticks_max = delay_ticks_max;
         cluster.run_blocks(10);
         let (mut requests, mut credit_counts) = (vec![Vec::new(); streams.len()], Vec::new());
         for tick in 0..BLOCK_COUNT * TICKS_PER_BLOCK {
@@ -194,4 +203,33 @@ fn known_issue_one_payer_fills_the_waiting_legs_of_a_congested_destination() {
     ];
     let counts = run_streams(&streams).map(|results| count_outcome(&results[1], "congested"));
     assert_eq!(counts, [0; 4], "splits of the second payer that were congested, by active_ticks");
+}
+
+/// Shard 1 floods shard 0, and shard 2 offers `light_count` per block. Returns how many high bids
+/// from shard 1, which offers `QUOTA / 2` per block, paid `HIGH_BID`, by `active_ticks`.
+fn count_fully_charged_bids(light_count: u64, delay_ticks_max: u64) -> [usize; 4] {
+    let mut streams = vec![
+        create_transfer_stream(1, 0, 3 * QUOTA, 0),
+        create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA / 2, HIGH_BID),
+    ];
+    streams.extend((light_count > 0).then(|| create_transfer_stream(2, 0, light_count, 0)));
+    let is_charged = |result: &&_| matches!(result, TransferResult::Saved { fee: HIGH_BID, .. });
+    run_streams_with_delay(&streams, delay_ticks_max)
+        .map(|results| results[1].iter().filter(is_charged).count())
+}
+
+/// The controls of the next test, which needs both the light source and the jitter to fail.
+#[test]
+fn high_bids_within_the_share_are_not_fully_charged_with_only_a_light_source_or_only_jitter() {
+    assert_eq!(count_fully_charged_bids(70, 1), [0; 4], "light_count is 70, without jitter");
+    assert_eq!(count_fully_charged_bids(0, 2), [0; 4], "light_count is 0, with jitter");
+}
+
+/// Jitter moves shard 2's measured round trip between 0 and 1 blocks, and so its request by 70.
+/// Its grant then lowers that of shard 1, whose share is 130, below the 100 high bids.
+#[test]
+#[should_panic(expected = "high bids within the share that paid max_fee")]
+fn known_issue_round_trip_jitter_of_a_light_source_raises_the_fee_of_a_flooding_source() {
+    let counts = count_fully_charged_bids(70, 2);
+    assert_eq!(counts, [0; 4], "high bids within the share that paid max_fee, by active_ticks");
 }
