@@ -440,3 +440,12 @@ By the same method, in two further alternations:
 | The same, in alternation | 0.2.0 | 3 | **Sustained in none.** 2,689,000 to 2,700,000/s were credited, at 413,000 to 499,000 per CPU-second, with 11 to 22 elections |
 
 No node logged a step-down or an unfit link in the payday runs of `af9cd2a` or `3248659`. By elimination, their further elections are the [balancer's handovers](placement.md).
+
+## The comparison with `3248659`
+
+| Workload | Version | Runs | Result |
+|---|---|---|---|
+| Payday at 2,700,000/s | `3248659`, of 0.3.0 | 3 | **Sustained in one**. The others credited 2,693,000/s and 2,497,000/s, and their worst streams were 98.87% and 77.27% on time; the host withheld 138 CPU-seconds during the last. 439,000 to 499,000 per CPU-second, with 72 to 138 elections |
+| The same, in alternation | 0.2.0 | 3 | **Sustained in two**; the other's worst stream was 95.65% on time. 465,000 to 481,000 per CPU-second, with 11 to 22 elections |
+| Normal day | `3248659`, of 0.3.0 | 3 | 26,900 to 33,400 per CPU-second, with a p99 of 34.8 to 50.4 ms |
+| The same, in alternation | 0.2.0 | 3 | 31,700 to 35,000 per CPU-second, with a p99 of 27.3 to 37.4 ms |

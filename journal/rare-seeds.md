@@ -213,3 +213,12 @@ Each now has a fix in the product and a scripted test, and no check changed. The
 | 10029000..10040000 | `93d6e6a` |
 | 10040000..10056000 | `34f8515` |
 | 10056000..10071000 | `c1c38b4` |
+
+## Two known issues at `b9ed40a`
+
+Both seeds fail in the same way at `3248659`. Their causes are read from the traces, and neither lost a commit.
+
+| Seed | Violation | Cause |
+|---|---|---|
+| 12330268 | Shard 0 stays leaderless | Damage took the only entry of the last term from both logs that had it. That is [the remainder of K14](bugs/K14-repaired-log-stays-leaderless.md). |
+| 12343302 | Shard 1 stays leaderless, and shard 0 waits for it | A node's clock had jumped back, so both of its recoveries [passed for a clone's](bugs/N68-recovered-clone-fences-live-cluster.md). |

@@ -430,6 +430,8 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 | VZ3 | [A legible highlight is refused for the color of an unused section of its number format](VZ3-unused-red-section-refuses-highlight.md) | Open: **not reached** |
 | VZ4 | [Beside a year, some amounts are skipped, and some periods and times are refused](VZ4-amounts-and-titles-beside-a-year.md) | Open: **not reached** |
 | VZ5 | [Payroll paid an amount that the color of its format's text section hid](VZ5-text-section-color-hides-paid-amount.md) | Fixed |
+| VQ1 | [A second file whose rows were all rejected shows as `complete`](VQ1-rejected-second-file-is-complete.md) | Open, as VZ1: **not reached** |
+| VQ2 | [A row is paid although a rule and a number format hide its name](VQ2-doubly-hidden-name-is-paid.md) | Open: **not reached** |
 | UL5 | [Payroll dropped an existing payee as a title or a signature](UL5-payee-skipped-as-title.md) | Fixed, except for a row without an amount: **not reached** |
 |  | [Payroll took an amount such as `R50` for the code of a title](amount-with-currency-letter-skipped-as-title.md) | Fixed, except for an amount that equals a code: **not reached** |
 |  | [Payroll paid a row that one conditional rule hid on the fill of another](rule-hides-text-on-fill-of-another-rule.md) | Fixed |

@@ -257,6 +257,24 @@ fn the_color_of_the_text_section_of_a_number_format_applies_only_to_text() {
     }
 }
 
+#[test]
+#[should_panic(expected = "a name that a rule hides is paid")]
+fn known_issue_a_name_that_a_rule_and_its_number_format_hide_is_paid() {
+    let is_refused = |number_format| {
+        let format = Format::new().set_font_color(Color::White);
+        let rule = ConditionalFormatFormula::new().set_rule("=$E5=40").set_format(format);
+        let bytes = edit_workbook(|sheet| {
+            sheet.write(2, 4, "name")?;
+            sheet.write(3, 4, "Ann Lee")?;
+            sheet.add_conditional_format(4, 4, 4, 4, &rule)?;
+            sheet.write_with_format(4, 4, "Bo Ek", &Format::new().set_num_format(number_format))
+        });
+        read_amounts(bytes, &OPTIONS).is_err_and(|message| message.contains("cell E5"))
+    };
+    assert!(is_refused("0;-0;0;@"));
+    assert!(is_refused("0;-0;0;[White]@"), "a name that a rule hides is paid");
+}
+
 /// The conditions of a number format are not evaluated for its colors.
 #[test]
 #[should_panic(expected = "the color of an unused section is refused")]
