@@ -216,7 +216,7 @@ Each now has a fix in the product and a scripted test, and no check changed. The
 
 ## Two known issues at `b9ed40a`
 
-Both seeds fail in the same way at `3248659`. Their causes are read from the traces, and neither lost a commit.
+The seeds 12200000..12272500 passed at `3248659`, and 12300000..12310000 at `bc6654c`. Two of 12310000..12410000 failed at `b9ed40a`, and both fail in the same way at `3248659`. Their causes are read from the traces, and neither lost a commit.
 
 | Seed | Violation | Cause |
 |---|---|---|
