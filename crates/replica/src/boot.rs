@@ -325,12 +325,6 @@ impl Boot {
         self.write_at = Some(self.write_at.map_or(time, |earlier| earlier.min(time)));
     }
 
-    /// A clone's peers were copies too, and by their watermarks each original was rolled back.
-    pub fn forget_peer_watermarks(&mut self, host: &Host) {
-        self.file.watermarks.retain(|&node, _| node == host.context.node);
-        self.write_at = Some(host.get_time());
-    }
-
     /// Persists each recovery epoch that the router has newly heard of. A recovery from a replica
     /// that missed it must know of it, whichever nodes have restarted by then.
     pub fn record_recovery_terms(&mut self, host: &Host) {

@@ -44,7 +44,7 @@ use crate::message::{Report, ShardMessage};
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogPosition, ReplicaId};
-use crate::recovery::{AcceptedLoss, StateLossEvidence};
+use crate::recovery::StateLossEvidence;
 use crate::shard_pipeline::{PipelineOutcome, ShardPipeline};
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
@@ -70,9 +70,6 @@ pub struct ShardExecutor {
     machine: Option<StateMachine>,
     peer_check: PeerCheck,
     leader_check: Option<LeaderCheck>,
-    /// Its recovery epoch was refused, so a leader of an earlier epoch succeeds it.
-    is_refused_clone: bool,
-    accepted_loss: AcceptedLoss,
     next_retry: Duration,
     standby: Standby,
     files: Files,
@@ -253,8 +250,6 @@ impl ShardExecutor {
             ),
             peer_check: PeerCheck::default(),
             leader_check: None,
-            is_refused_clone: false,
-            accepted_loss: AcceptedLoss::default(),
             machine,
             rng,
             next_retry: Duration::ZERO,
@@ -374,7 +369,7 @@ impl ShardExecutor {
             ShardMessage::MembershipQuery(query) => self.answer_query(peer, query, context),
             ShardMessage::MembershipReply(reply) => self.receive_membership_reply(reply, context),
             ShardMessage::ContainmentQuery { nonce, tail } => {
-                self.answer_containment_query(peer, nonce, tail, context)
+                self.answer_containment_query(peer, nonce, tail)
             }
             ShardMessage::ContainmentReply { nonce, containment } => {
                 self.complete_containment_check(peer, nonce, containment);

@@ -5,19 +5,16 @@ use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response,
-    ShardId,
+    ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response, ShardId,
 };
 use rand::rngs::SmallRng;
 
 use crate::bulk::{BulkPacer, CongestionDetector};
-use crate::clone_detector::CloneDetector;
 use crate::context::NodeContext;
 use crate::io::Outcome;
 use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
-use crate::raft_types::{get_map_epoch, get_recovery_epoch};
 use crate::wal_queue::WalQueue;
 use crate::{Effect, Job, JobClass, Lane};
 
@@ -36,15 +33,12 @@ pub struct Host {
     pub credit_latency: LatencyHistogram,
     pub congestion: CongestionDetector,
     pub bulk_pacer: BulkPacer,
-    pub clone_detector: CloneDetector,
     pub rng: SmallRng,
     /// The node started without state and has not compared its map with a peer's, so the map may
     /// list tokens that were revoked.
     pub is_map_unverified: bool,
     /// Set by [`Action::RecordResumedCopy`], until the next tick.
     pub has_resumed_copy: bool,
-    /// The permanent changes from before the current map's epoch, which outlast that epoch's refusal.
-    pub earlier_epoch_map: Option<Arc<ClusterMap>>,
 }
 
 impl Host {
@@ -114,32 +108,13 @@ impl Host {
     /// Continues with the newer of `map` and the current one, and with the permanent changes of both.
     /// Only committed maps circulate, so the highest version wins.
     pub fn adopt_map(&mut self, map: &Arc<ClusterMap>) {
-        let is_refused = |epoch| self.clone_detector.is_refused(CLUSTER_MAP_SHARD, epoch);
         let current = &self.context.map;
-        if get_map_epoch(map.version).is_some_and(is_refused)
-            || map.cluster_id != current.cluster_id
-        {
+        if map.cluster_id != current.cluster_id {
             return;
         }
-        let (newer, older) = order_maps(current, map);
-        // A superseding version shows the refusal to a node that has missed it.
-        let is_superseded = |epoch| {
-            get_map_epoch(newer.version).is_none() && get_recovery_epoch(newer.version) == epoch
-        };
-        let is_dropped = |map: &ClusterMap| {
-            get_map_epoch(map.version)
-                .is_some_and(|epoch| is_refused(epoch) || is_superseded(epoch))
-        };
-        let earlier = self.earlier_epoch_map.as_ref().filter(|it| !is_dropped(it));
-        let merged = match is_dropped(older) {
-            true => merge_maps(newer, earlier),
-            false => merge_maps(newer, Some(older)),
-        };
-        if !is_dropped(older)
-            && get_recovery_epoch(older.version) < get_recovery_epoch(newer.version)
-        {
-            self.earlier_epoch_map = Some(merge_maps(older, earlier));
-        }
+        let (newer, older) =
+            if map.version > current.version { (map, current) } else { (current, map) };
+        let merged = newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new);
         if merged.get_revision() > current.get_revision() {
             self.context.router.update_map(&merged);
             self.context.map = merged.clone();
@@ -168,13 +143,6 @@ impl Host {
     }
 
     fn enqueue_on_lane(&mut self, peer: NodeId, lane: Lane, message: Message, is_urgent: bool) {
-        // A peer that was down has missed the refusal, and would give way to this clone's epoch.
-        if let Message::Shard { shard, message } = &message
-            && let Some(term) = message.get_term()
-            && self.clone_detector.is_refused(*shard, get_recovery_epoch(term))
-        {
-            return;
-        }
         if peer != self.context.node && self.context.map.is_member(peer) {
             self.outbox.push(peer, lane, message, is_urgent);
         }
@@ -248,19 +216,4 @@ impl Host {
             self.leader_changes.push(shard);
         }
     }
-}
-
-/// Returns the map with the higher version first, or `first` if the versions are equal.
-fn order_maps<'a>(
-    first: &'a Arc<ClusterMap>,
-    second: &'a Arc<ClusterMap>,
-) -> (&'a Arc<ClusterMap>, &'a Arc<ClusterMap>) {
-    if second.version > first.version { (second, first) } else { (first, second) }
-}
-
-/// Returns the newer of the maps, with the permanent changes of both.
-fn merge_maps(first: &Arc<ClusterMap>, second: Option<&Arc<ClusterMap>>) -> Arc<ClusterMap> {
-    let Some(second) = second else { return first.clone() };
-    let (newer, older) = order_maps(first, second);
-    newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new)
 }

@@ -7,7 +7,6 @@
 mod boot;
 mod bulk;
 mod checkpoint;
-mod clone_detector;
 mod consensus_replica;
 mod context;
 mod controller;

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
-use crate::clone_detector::EpochReport;
 use crate::event_tail::EventTail;
 use crate::log_fragments::{LinkedEntry, LogGap};
 use crate::raft_group::LogPromise;
@@ -115,7 +114,6 @@ pub enum Message {
         boot_epoch: u64,
     },
     ClusterMap(Arc<ClusterMap>),
-    EpochReports(Vec<EpochReport>),
     /// Asks whether the peer's store at `url` has the probe `nonce`, which the sender has written.
     ArchiveQuery {
         url: String,
@@ -329,11 +327,6 @@ pub enum RoutedMessage {
         shard: ShardId,
         origin: NodeId,
     },
-    /// The recovery that started `epoch` was run on a copy of a working replica.
-    EpochRefused {
-        shard: ShardId,
-        epoch: u64,
-    },
     Report(Report),
     ReportReceived,
     /// Tests the path from `origin` that starts with `first_hop`. The reply retraces it.
@@ -391,19 +384,6 @@ pub struct ShardReport {
     pub is_converged: bool,
 }
 
-impl ShardMessage {
-    /// Returns the term by which the message would move its receiver to another recovery epoch.
-    pub fn get_term(&self) -> Option<u64> {
-        match self {
-            Self::Raft(RaftMessage { term, .. })
-            | Self::MembershipReply(MembershipReply { term, .. })
-            | Self::SnapshotOffer(SnapshotOffer { term, .. })
-            | Self::Divergence { term } => Some(*term),
-            _ => None,
-        }
-    }
-}
-
 impl RoutedMessage {
     pub fn get_direction(&self) -> Direction {
         match self {
@@ -416,7 +396,6 @@ impl RoutedMessage {
             | Self::Leader { .. }
             | Self::ReportReceived
             | Self::PathReply { .. } => Direction::Reply,
-            Self::EpochRefused { .. } => Direction::Reply,
         }
     }
 
@@ -428,11 +407,9 @@ impl RoutedMessage {
             }
             Self::FindLeader { origin, .. } => Some(*origin),
             Self::Report(report) => Some(report.node),
-            Self::Pair(_)
-            | Self::Leader { .. }
-            | Self::EpochRefused { .. }
-            | Self::Arrival { .. }
-            | Self::ReportReceived => None,
+            Self::Pair(_) | Self::Leader { .. } | Self::Arrival { .. } | Self::ReportReceived => {
+                None
+            }
             // A probe must not redirect the replies to other requests.
             Self::PathProbe { .. } | Self::PathReply { .. } => None,
         }

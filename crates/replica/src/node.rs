@@ -1,7 +1,6 @@
 //! One node: its replicas and everything that they share.
 
 mod archive_probe;
-mod epochs;
 mod history;
 mod load;
 mod maintenance;
@@ -33,7 +32,6 @@ use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::Message;
 use crate::pacer::Pacer;
-use crate::raft_types::advance_to_epoch;
 use crate::write_failures::WriteFailures;
 
 use crate::slot::ExecutorSlot;
@@ -59,10 +57,6 @@ pub struct Node {
     stored_map_revision: MapRevision,
     /// The revision of the map that was last pushed to the Raft peers.
     pushed_map_revision: MapRevision,
-    /// Extended whenever the leader of the map's shard answers a report.
-    map_shard_working_until: Duration,
-    /// By recovery epoch, when its map is adopted unless it has been refused.
-    map_refusal_deadlines: BTreeMap<u64, Duration>,
     is_writing_map: bool,
     map_write_failures: WriteFailures,
     is_measuring_disk: bool,
@@ -210,9 +204,7 @@ impl Node {
                     "node {node} has no replica of shard {shard}"
                 )));
             }
-            Request::RecoverShard { shard, mut plan } => {
-                let epoch = self.host.clone_detector.get_period_end(shard, self.host.context.node);
-                plan.unix_ms = advance_to_epoch(plan.unix_ms, epoch);
+            Request::RecoverShard { shard, plan } => {
                 tracing::info!(shard, action = "recover the shard", "admin action");
                 self.dispatch(shard, ShardInput::Recover { id, plan })
             }

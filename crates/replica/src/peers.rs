@@ -24,8 +24,6 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// Has only the nodes with an id index that is not complete.
     id_indexes: BTreeMap<NodeId, Vec<(ShardId, IdIndexState)>>,
-    /// What each replica that shares a shard with this node has last reported.
-    recovery_epochs: BTreeMap<(NodeId, ShardId), u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -89,14 +87,6 @@ impl Peers {
             true => self.id_indexes.remove(&node),
             false => self.id_indexes.insert(node, health.id_indexes),
         };
-    }
-
-    pub fn record_recovery_epoch(&mut self, node: NodeId, shard: ShardId, recovery_epoch: u64) {
-        self.recovery_epochs.insert((node, shard), recovery_epoch);
-    }
-
-    pub fn get_recovery_epoch(&self, node: NodeId, shard: ShardId) -> Option<u64> {
-        self.recovery_epochs.get(&(node, shard)).copied()
     }
 
     pub fn get_id_index_state(&self, node: NodeId, shard: ShardId) -> IdIndexState {

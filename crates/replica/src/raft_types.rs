@@ -56,22 +56,6 @@ pub const fn get_superseding_unix_ms(term: u64) -> u64 {
     RECOVERY_CLOCK_ORIGIN_UNIX_MS + (get_recovery_epoch(term) + 1) * EPOCH_CLOCK_STEP_MS
 }
 
-/// Returns `unix_ms`, moved forward if its clock epoch is below `epoch`.
-pub fn advance_to_epoch(unix_ms: u64, epoch: u64) -> u64 {
-    let step_count = epoch.saturating_sub(get_clock_epoch(Time { unix_ms, ..Time::default() }));
-    unix_ms.saturating_add(step_count * EPOCH_CLOCK_STEP_MS)
-}
-
-/// Returns the map version that supersedes the maps of a refused `epoch`: the middle of its range.
-pub const fn get_superseding_map_version(epoch: u64) -> u64 {
-    epoch << ELECTION_BITS | 1 << (ELECTION_BITS - 1)
-}
-
-/// Returns the epoch of the recovery that a map of `version` descends from, unless it supersedes it.
-pub fn get_map_epoch(version: u64) -> Option<u64> {
-    Some(get_recovery_epoch(version)).filter(|&epoch| version < get_superseding_map_version(epoch))
-}
-
 /// Returns the first term of an epoch after that of `known_term`.
 ///
 /// Two recoveries may know nothing of each other. The clock makes their epochs differ, and lets the

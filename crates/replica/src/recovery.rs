@@ -12,7 +12,6 @@
 //! A running replica compares its log too if a copy of its node may have voted in its place. It does not
 //! wait for the operator, since a drill's clones can cast that doubt on every intact replica at once.
 
-mod accepted_loss;
 mod decision;
 mod disposal;
 mod evidence;
@@ -24,7 +23,6 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
-pub use self::accepted_loss::{AcceptedLoss, FormerTail};
 pub use self::decision::RecoveryDecision;
 pub use self::disposal::{Containment, Disposal, DisposalStep, Successor};
 pub use self::evidence::StateLossEvidence;

@@ -12,7 +12,6 @@ pub use self::paths::Direction;
 use self::paths::Paths;
 use crate::Routing;
 use crate::message::LeaderHint;
-use crate::raft_types::get_recovery_epoch;
 
 /// A shard that has not answered for this long may have another leader, or a blocked path.
 const DIRECT_ANSWER_TIMEOUT: Duration = Duration::from_millis(900);
@@ -93,14 +92,6 @@ impl Router {
         let is_new = (hint.node, hint.term) != (route.leader.node, route.adopted_term);
         (route.leader, route.adopted_term) = (hint, hint.term);
         is_new
-    }
-
-    /// Lets any hint replace one of `epoch`.
-    pub fn forget_leader(&mut self, shard: ShardId, epoch: u64) {
-        let leader = &mut self.routes[shard as usize].leader;
-        if get_recovery_epoch(leader.term) == epoch {
-            leader.term = 0;
-        }
     }
 
     pub fn record_answer(&mut self, shard: ShardId) {

@@ -12,8 +12,8 @@ use crate::context::NodeContext;
 use crate::event_tail::EventTail;
 use crate::history_maintainer::read_view;
 use crate::message::ShardMessage;
-use crate::raft_types::{EntryKind, LogEntry, get_first_term, get_recovery_epoch};
-use crate::recovery::{Containment, DisposalStep, FormerTail, StateLossEvidence, Successor};
+use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
+use crate::recovery::{Containment, DisposalStep, StateLossEvidence, Successor};
 use crate::retained::write_retained_history;
 use crate::state_machine::StateMachine;
 
@@ -94,10 +94,6 @@ impl ShardExecutor {
             DisposalStep::Query { node, nonce, tail } => {
                 self.output.send(node, ShardMessage::ContainmentQuery { nonce, tail })
             }
-            DisposalStep::StopSuccessor { node, recovery_epoch } => {
-                let term = get_first_term(recovery_epoch);
-                self.output.send(node, ShardMessage::Divergence { term })
-            }
             DisposalStep::Wait | DisposalStep::ReadTail | DisposalStep::Discard => {}
         }
     }
@@ -108,14 +104,7 @@ impl ShardExecutor {
         peer: NodeId,
         nonce: u64,
         expected: EventTail,
-        context: &NodeContext,
     ) {
-        let former = (context.peers.get_recovery_epoch(peer, self.shard))
-            .map(|recovery_epoch| FormerTail { recovery_epoch, tail: expected });
-        if let Some(former) = former.filter(|_| self.files.recovery_request.is_none()) {
-            self.accepted_loss.record_query(peer, former);
-        }
-        let is_loss_accepted = former.is_some_and(|it| self.accepted_loss.covers_tail(it));
         let is_serving = self.get_leader().is_some();
         let Some(machine) = self.machine.as_ref().filter(|_| is_serving) else { return };
         if machine.history.get_event_count() < expected.event_count
@@ -129,7 +118,6 @@ impl ShardExecutor {
             let containment = match result {
                 Ok(tail) if tail == expected => Containment::Contained,
                 Ok(_) if is_planted(PlantedBug::HistoryNotRetained) => Containment::Contained,
-                Ok(_) if is_loss_accepted => Containment::Unknown,
                 Ok(_) => Containment::Missing,
                 Err(_) => Containment::Unknown,
             };
@@ -172,17 +160,7 @@ impl ShardExecutor {
         containment: Containment,
         context: &NodeContext,
     ) {
-        let own_epoch = self.consensus.get_recovery_epoch();
-        let disposal = self.consensus.state.get_disposal_mut();
-        if containment == Containment::Missing
-            && disposal.is_some_and(|it| it.record_late_events(nonce, own_epoch, context.now))
-        {
-            tracing::error!(
-                shard = self.shard,
-                "this replica has commits from after the shard's recovery, so the shard stops: \
-                 choose a history with `bursa cluster recover-shard --node`"
-            );
-        } else if self.consensus.state.record_containment(nonce, containment) {
+        if self.consensus.state.record_containment(nonce, containment) {
             self.leave_consensus(StateLossEvidence::ConflictingCommits, context);
         }
     }

@@ -20,9 +20,9 @@ use crate::event_tail::EventTail;
 use crate::message::ShardMessage;
 use crate::raft_types::{
     EntryKind, LogEntry, LogPosition, Membership, draw_recovery_epoch_start, get_recovery_epoch,
-    get_superseding_map_version, get_superseding_unix_ms,
+    get_superseding_unix_ms,
 };
-use crate::recovery::{Containment, RecoveryDecision, Rewind, StateLossEvidence};
+use crate::recovery::{Containment, RecoveryDecision, Rewind};
 use crate::snapshot::{SnapshotHeader, read_snapshot_header, write_snapshot_if};
 use crate::state_machine::StateMachine;
 use crate::wal_record::{DurableState, ReplicaValidity};
@@ -310,19 +310,6 @@ impl ShardExecutor {
         last_entry.map_or(self.consensus.raft.get_applied_position(), |entry| entry.position)
     }
 
-    /// Ends a replica of `epoch`. The leader of the map's shard instead supersedes that epoch's map,
-    /// which any node may have adopted.
-    pub fn handle_refused_epoch(&mut self, epoch: u64, context: &NodeContext) {
-        if epoch == self.consensus.get_recovery_epoch() {
-            self.is_refused_clone = true;
-            self.record_evidence(StateLossEvidence::RecoveredClone, context);
-        } else if self.shard == CLUSTER_MAP_SHARD {
-            self.run_pipeline(context, |pipeline, context| {
-                pipeline.raise_map_version(get_superseding_map_version(epoch), context)
-            });
-        }
-    }
-
     /// Keeps a shard that resumed without loss closed while it would save on one disk only.
     pub(super) fn can_reopen(&self, context: &NodeContext) -> bool {
         let is_alone = self.consensus.raft.get_membership().voters.len() == 1
@@ -481,9 +468,7 @@ impl ShardExecutor {
             promise: None,
             log_repair: LogRepair::default(),
         };
-        let accepted_loss = std::mem::take(&mut self.accepted_loss).accept_queried_tails();
         self.replace_replica(stored, context);
-        self.accepted_loss = accepted_loss;
         // A later recovery may have completed while this one waited for the disk.
         self.check_recovery_epoch(context.router.get_highest_term(self.shard), context);
         self.start(context);

@@ -12,7 +12,7 @@ use crate::context::NodeContext;
 use crate::message::{MembershipQuery, MembershipReply, ShardMessage};
 use crate::output::Action;
 use crate::raft_types::{RaftMessage, ReplicaId, get_first_term, get_node, get_recovery_epoch};
-use crate::recovery::{AcceptedLoss, ComparisonResult, FormerTail, OwnLog, StateLossEvidence};
+use crate::recovery::{ComparisonResult, OwnLog, StateLossEvidence};
 use crate::wal_record::ReplicaValidity;
 
 /// A voter that has no leader for this long asks whether it is still a member.
@@ -26,12 +26,7 @@ impl ShardExecutor {
         if self.consensus.state.get_new_id() == Some(to)
             && self.advance_disposal(get_node(from), term, context)
         {
-            let recovery_epoch = self.consensus.get_recovery_epoch();
-            let tail =
-                self.consensus.state.get_disposal_mut().and_then(|it| it.get_accepted_tail());
             self.replace_replica(StoredReplica::create_empty(to, context), context);
-            self.accepted_loss =
-                AcceptedLoss::from_own_tail(tail.map(|tail| FormerTail { recovery_epoch, tail }));
         }
     }
 
@@ -217,12 +212,6 @@ impl ShardExecutor {
         {
             return;
         }
-        let peer_epoch = get_recovery_epoch(reply.last_entry.term);
-        if peer_epoch > self.consensus.get_recovery_epoch()
-            && let Some(disposal) = self.consensus.state.get_disposal_mut()
-        {
-            disposal.record_peer_epoch(reply.replica, peer_epoch, reply.membership.get_members());
-        }
         let is_same_epoch = self.check_recovery_epoch(reply.last_entry.term, context);
         let membership = self.consensus.raft.get_membership();
         let is_sole_voter =
@@ -233,8 +222,7 @@ impl ShardExecutor {
             true if is_sole_voter && !context.is_assigned(self.shard) => true,
             true => reply.applied_index >= self.consensus.get_known_commit_index(),
             false => {
-                self.is_refused_clone
-                    || self.is_abandoned_recovery(context)
+                self.is_abandoned_recovery(context)
                     || reply.last_entry > self.consensus.raft.get_log().get_last()
             }
         };

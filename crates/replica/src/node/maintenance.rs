@@ -45,7 +45,6 @@ impl Node {
         for shard in self.boot.list_unconfirmable_shards(summaries, self.host.get_time()) {
             self.dispatch(shard, ShardInput::Supersession);
         }
-        self.tick_epochs(summaries);
         self.host.context.is_missing_appends = summaries.iter().any(|it| it.is_missing_appends);
         self.send_health(summaries);
         self.store_map();
@@ -62,7 +61,6 @@ impl Node {
         self.tick_history(summaries);
         if self.tick_count.is_multiple_of(TICKS_PER_REPORT) {
             self.send_report(summaries);
-            self.send_discarded_reports();
             self.measure_growth(summaries);
         }
     }

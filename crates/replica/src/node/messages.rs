@@ -5,7 +5,6 @@ use std::time::Duration;
 use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, MapRevision, NodeId, ShardId};
 
 use super::Node;
-use super::epochs::REPORT_ANSWER_TIMEOUT;
 use super::sharing_check::answer_archive_query;
 use crate::context::NodeContext;
 use crate::executor::ShardInput;
@@ -38,9 +37,6 @@ impl Node {
         let host = &mut self.host;
         match message {
             Message::Shard { shard, message } => {
-                if message.get_term().is_some_and(|term| !self.admit_term(shard, term, peer)) {
-                    return;
-                }
                 if self.boot.is_running() && !self.boot.is_awaiting(peer, shard) {
                     self.dispatch(shard, ShardInput::Message { peer, message });
                 }
@@ -83,9 +79,6 @@ impl Node {
             Message::WatermarkPersisted { disk_incarnation, boot_epoch } => {
                 self.boot.receive_persisted(peer, disk_incarnation, boot_epoch)
             }
-            Message::EpochReports(reports) => {
-                reports.iter().for_each(|report| self.receive_epoch_report(peer, report))
-            }
             Message::ArchiveQuery { url, nonce } => {
                 // An earlier message may have changed the map.
                 self.update_archive();
@@ -95,10 +88,8 @@ impl Node {
                 self.history.probe.sharing_check.receive_reply(peer, nonce, is_found, host)
             }
             Message::ClusterMap(map) => {
-                if self.admit_map(peer, &map) {
-                    self.host.adopt_map(&map);
-                    self.host.is_map_unverified = false;
-                }
+                self.host.adopt_map(&map);
+                self.host.is_map_unverified = false;
             }
         }
     }
@@ -159,14 +150,9 @@ impl Node {
                     && is_valid(envelope.destination)
                     && envelope.source != envelope.destination =>
             {
-                if self.admit_term(envelope.source, envelope.origin.term, envelope.origin.node) {
-                    self.receive_pair_envelope(envelope);
-                }
+                self.receive_pair_envelope(envelope)
             }
             RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
-                if !self.admit_term(shard, hint.term, hint.node) {
-                    return;
-                }
                 let is_repeated = self.host.context.router.get_leader(shard) == hint;
                 if is_repeated && self.boot.is_running() && self.replicas.contains_key(&shard) {
                     self.dispatch(shard, ShardInput::LeaderChange(shard));
@@ -179,15 +165,11 @@ impl Node {
                     self.host.send_routed(origin, RoutedMessage::Leader { shard, hint });
                 }
             }
-            RoutedMessage::EpochRefused { shard, epoch } if is_valid(shard) => {
-                self.refuse_epoch(shard, epoch)
-            }
             RoutedMessage::Arrival { source, destination, arrived_end } if is_valid(source) => {
                 self.dispatch(source, ShardInput::Arrival { destination, arrived_end })
             }
             RoutedMessage::Report(report) => self.receive_report(report),
             RoutedMessage::ReportReceived => {
-                self.map_shard_working_until = self.host.get_time() + REPORT_ANSWER_TIMEOUT;
                 self.host.context.router.record_answer(CLUSTER_MAP_SHARD)
             }
             RoutedMessage::PathProbe { origin, first_hop } => {
@@ -232,7 +214,6 @@ impl Node {
     }
 
     fn receive_report(&mut self, report: Report) {
-        self.refuse_drill_map(report.node, report.map_version);
         if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ExecutorSlot::is_leading) {
             self.host.send_routed(report.node, RoutedMessage::ReportReceived);
             self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(report));

@@ -151,12 +151,10 @@ impl Node {
             save_latency: LatencyHistogram::default(),
             congestion: Default::default(),
             bulk_pacer,
-            clone_detector: Default::default(),
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
             is_map_unverified: false,
             has_resumed_copy: false,
-            earlier_epoch_map: None,
         };
 
         let validity = match (recover, origin.is_restored) {
@@ -185,8 +183,6 @@ impl Node {
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,
-            map_shard_working_until: Duration::ZERO,
-            map_refusal_deadlines: BTreeMap::new(),
             is_writing_map: false,
             map_write_failures: Default::default(),
             is_measuring_disk: false,

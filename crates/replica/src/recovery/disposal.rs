@@ -1,26 +1,18 @@
 //! The only path on which a replica's state is discarded: the history that succeeds it holds its
 //! last events, and so all of them, or else it is retained first.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Time};
+use bursa_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::event_tail::EventTail;
-use crate::raft_types::{ReplicaId, get_clock_epoch};
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Disposal {
     /// It was a working member until a leader replaced it, so that leader must hold its commits.
     was_active: bool,
-    /// It does so only once, since a wrong clock could otherwise stop every recovery.
-    has_stopped_successor: bool,
-    /// The first later epoch in which each peer has answered since this replica left consensus.
-    first_peer_epochs: BTreeMap<ReplicaId, u64>,
-    /// The epochs whose recoveries are known to follow this replica's last event, whatever the clocks say.
-    subsequent_epochs: BTreeSet<u64>,
     check: Option<Check>,
 }
 
@@ -44,12 +36,8 @@ struct Check {
 #[derive(Clone, Copy)]
 enum Stage {
     ReadingTail,
-    Querying {
-        next_query: Duration,
-    },
+    Querying { next_query: Duration },
     Contained,
-    /// It lacks events from after its recovery, whose loss the operator cannot have accepted.
-    Conflicting,
     Retaining,
     Retained,
 }
@@ -58,7 +46,7 @@ enum Stage {
 pub enum Containment {
     Contained,
     Missing,
-    /// One side cannot read the events, or the operator has accepted their loss.
+    /// One side cannot read the events.
     Unknown,
 }
 
@@ -73,45 +61,12 @@ pub enum DisposalStep {
         nonce: u64,
         tail: EventTail,
     },
-    /// Tell `node` that the shard has diverged in its `recovery_epoch`.
-    StopSuccessor {
-        node: NodeId,
-        recovery_epoch: u64,
-    },
     Discard,
 }
 
 impl Disposal {
     pub(super) fn new(was_active: bool) -> Self {
-        Self {
-            was_active,
-            has_stopped_successor: false,
-            first_peer_epochs: BTreeMap::new(),
-            subsequent_epochs: BTreeSet::new(),
-            check: None,
-        }
-    }
-
-    /// Takes the answer of `peer`, of a later `recovery_epoch`, to a query that this replica sent
-    /// after it left consensus. Only the replica that a recovery runs on keeps its id, so one of
-    /// `members` that has answered in an earlier epoch was recovered since.
-    pub fn record_peer_epoch(
-        &mut self,
-        peer: ReplicaId,
-        recovery_epoch: u64,
-        mut members: impl Iterator<Item = ReplicaId>,
-    ) {
-        self.first_peer_epochs.entry(peer).or_insert(recovery_epoch);
-        if members.any(|id| self.first_peer_epochs.get(&id).is_some_and(|&it| it < recovery_epoch))
-        {
-            self.subsequent_epochs.insert(recovery_epoch);
-        }
-    }
-
-    /// Returns the replica's tail if it is known to precede the successor's recovery.
-    pub fn get_accepted_tail(&self) -> Option<EventTail> {
-        let check = self.check.as_ref()?;
-        check.tail.filter(|_| self.subsequent_epochs.contains(&check.successor.recovery_epoch))
+        Self { was_active, check: None }
     }
 
     /// Call it for each message of `successor`. A new check gets `unused_nonce`.
@@ -134,10 +89,6 @@ impl Disposal {
         check.successor = successor;
         match check.stage {
             Stage::Contained | Stage::Retained => DisposalStep::Discard,
-            Stage::Conflicting => DisposalStep::StopSuccessor {
-                node: successor.node,
-                recovery_epoch: successor.recovery_epoch,
-            },
             _ => check.take_query(now),
         }
     }
@@ -151,24 +102,6 @@ impl Disposal {
         let Some(check) = self.find_pending_check(nonce) else { return DisposalStep::Wait };
         (check.stage, check.tail) = (Stage::Querying { next_query: now }, Some(tail));
         check.take_query(now)
-    }
-
-    /// Takes the verdict that the successor of check `nonce` lacks events of `own_epoch`. Returns
-    /// whether the last of them followed the successor's recovery, which must then stop.
-    pub fn record_late_events(&mut self, nonce: u64, own_epoch: u64, now: Time) -> bool {
-        let may_stop = !self.has_stopped_successor && self.get_accepted_tail().is_none();
-        let Some(check) = self.find_pending_check(nonce).filter(|_| may_stop) else { return false };
-        let Some(tail) = check.tail else { return false };
-        let event_epoch = get_clock_epoch(Time { unix_ms: tail.unix_ms, ..Time::default() });
-        // A time in the future comes from a clock jump, and says nothing about the order.
-        if tail.unix_ms > now.unix_ms
-            || !(own_epoch + 1..event_epoch).contains(&check.successor.recovery_epoch)
-        {
-            return false;
-        }
-        check.stage = Stage::Conflicting;
-        self.has_stopped_successor = true;
-        true
     }
 
     /// Returns whether the verdict shows two conflicting histories of one epoch.

@@ -16,8 +16,6 @@ pub enum StateLossEvidence {
     MissingEntries,
     /// The shard was recovered from another replica, and has reached `term`.
     LaterEpoch { term: u64 },
-    /// It was recovered from a copy of a replica that kept working.
-    RecoveredClone,
     /// A leader has committed a membership without it, or with its new id.
     Replaced,
     /// It is a learner, and the leader lacks its commits.

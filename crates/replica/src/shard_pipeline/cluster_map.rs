@@ -9,27 +9,10 @@ use bursa_protocol::{ClusterMap, RequestError};
 
 use super::{PipelineContext, ShardPipeline};
 use crate::message::Report;
-use crate::raft_types::get_recovery_epoch;
-use crate::state_machine::MapAdoption;
 
 impl PipelineContext<'_> {
     pub(super) fn get_map(&self) -> &Arc<ClusterMap> {
         self.machine.get_newer_map(&self.node.map)
-    }
-
-    /// Returns the committed map without what it took from the epoch of `refused`, if that is known.
-    /// After a commit in that epoch only the tokens are reverted, since a later change can depend on
-    /// the nodes, the placement or the archive.
-    fn revert_adoption(&self, refused: &ClusterMap) -> ClusterMap {
-        let initial_map = &self.node.initial_map;
-        let committed = self.machine.map.as_ref().unwrap_or(initial_map);
-        let epoch = get_recovery_epoch(refused.version);
-        let adoption = self.machine.map_adoption.as_ref();
-        let adoption = adoption.filter(|it| get_recovery_epoch(it.adopted.version) == epoch);
-        let reverted = adoption.and_then(|MapAdoption { previous, adopted }| {
-            committed.revert_token_changes(previous.as_ref().unwrap_or(initial_map), adopted)
-        });
-        reverted.unwrap_or_else(|| ClusterMap::clone(committed))
     }
 
     /// Returns the entry's index. A leader that is handing over proposes nothing.
@@ -70,21 +53,6 @@ impl ShardPipeline {
             && let Err(error) = self.propose_next_map(&Arc::new(map), None, context)
         {
             tracing::debug!(%error, "a placement change was not proposed");
-        }
-    }
-
-    /// Proposes the current map again as `version`, unless it has reached that.
-    pub fn raise_map_version(&mut self, version: u64, context: &mut PipelineContext) {
-        let current = context.get_map();
-        if self.leader.is_some() && self.map_proposal.is_none() && current.version < version {
-            // This node may have adopted the refused map before it led.
-            let is_refused = get_recovery_epoch(current.version) == get_recovery_epoch(version);
-            let source = match is_refused {
-                true => context.revert_adoption(current),
-                false => ClusterMap::clone(current),
-            };
-            let map = Arc::new(ClusterMap { version, ..source });
-            self.map_proposal = context.propose_map(&map).map(|index| (index, None));
         }
     }
 
