@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{ClusterMap, NodeId, ShardId, Time};
-use bursa_storage::Archive;
+use bursa_storage::{Archive, Continuity};
 
 use crate::NodeOptions;
 use crate::bulk::BulkBudget;
@@ -59,6 +59,10 @@ pub struct NodeContext {
     /// Whether a peer has shown that it reaches the same store.
     pub is_archive_confirmed: bool,
     pub wal: WalStatus,
+    /// The verdict of this start. Later starts get no better one until the first append is durable.
+    pub continuity: Continuity,
+    /// Changes at every start that is not [`Continuity::Continued`].
+    pub wal_nonce: u64,
     pub peers: Peers,
     pub router: Router,
     /// Absent until it has been measured.

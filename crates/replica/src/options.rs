@@ -6,7 +6,7 @@ use std::{fmt, io};
 
 use bursa_ledger::LeaderOptions;
 use bursa_protocol::{ClusterMap, NodeId};
-use bursa_storage::{HistoryOptions, ObjectStore, WalOptions};
+use bursa_storage::{HistoryOptions, ObjectStore, RuntimeStore, WalOptions};
 
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,8 @@ pub struct NodeOptions {
     pub dead_node_timeout: Duration,
     pub scrub: ScrubOptions,
     pub open_store: OpenStore,
+    /// Without one, every start counts as a reboot.
+    pub runtime_store: Option<Arc<dyn RuntimeStore>>,
 }
 
 /// The rates are per node, and zero turns that scrubbing off.
@@ -111,6 +113,7 @@ impl Default for NodeOptions {
             dead_node_timeout: Duration::from_secs(300),
             scrub: ScrubOptions::default(),
             open_store: OpenStore(Arc::new(|_| Err(io::ErrorKind::Unsupported.into()))),
+            runtime_store: None,
         }
     }
 }

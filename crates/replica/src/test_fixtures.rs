@@ -53,6 +53,8 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         archive: None,
         is_archive_confirmed: true,
         wal: Default::default(),
+        continuity: bursa_storage::Continuity::Continued,
+        wal_nonce: 0,
         peers: Default::default(),
         router: Router::new(0, options.routing, &map),
         disk_free_bytes: Some(u64::MAX),

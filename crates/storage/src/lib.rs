@@ -29,7 +29,10 @@ pub use object_store::{
     list_objects, put_object,
 };
 pub use reserved_space::{adjust_reserved_space, upgrade_reserved_space};
-pub use wal::{Wal, WalDamage, WalLayout, WalOptions, WalRecord, WalRecovery, WalSummary};
+pub use wal::{
+    Continuity, MemoryRuntimeStore, RuntimeStore, Wal, WalDamage, WalLayout, WalOptions, WalRecord,
+    WalRecovery, WalSummary,
+};
 
 /// The version of a checksummed file without a digest.
 pub const FORMAT_VERSION: u32 = 1;

@@ -9,8 +9,8 @@ use bursa_ledger::{PlantedBug, is_planted};
 use bursa_protocol::wire::encode_value;
 use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
-    Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery, read_file,
-    remove_temporary_files, upgrade_reserved_space, write_file,
+    Continuity, Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery,
+    read_file, remove_temporary_files, upgrade_reserved_space, write_file,
 };
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -37,7 +37,7 @@ use crate::wal_queue::WalQueue;
 use crate::wal_record::{
     DurableState, ReplicaValidity, append_records, encode_genesis, encode_state,
 };
-use crate::{Effect, NodeConfig};
+use crate::{Effect, NodeConfig, NodeOptions};
 
 const MAP_FILE: &str = "cluster-map";
 
@@ -109,8 +109,15 @@ impl Node {
             .filter(|map| map.version > initial_map.version)
             .unwrap_or_else(|| initial_map.clone());
         remove_temporary_files(&*disk)?;
-        let (wal, recovery) = open_wal(&disk, options.wal)?;
+        let (mut wal, recovery) = open_wal(&disk, &options)?;
         let origin = read_origin(&*disk, file, wal.get_position(), &recovery, recover)?;
+        let continuity = match recovery.continuity {
+            Continuity::Unproven if origin.is_restored => Continuity::Stale,
+            continuity => continuity,
+        };
+        wal.record_start(continuity, seed)?;
+        let wal_nonce = wal.get_nonce();
+        tracing::info!(?continuity, "opened the WAL");
         upgrade_reserved_space(&*disk)?;
         // `remove-node` trusts the first status, which can precede the end of the boot.
         let retained_ids = list_retained_histories(&*disk)?;
@@ -130,6 +137,8 @@ impl Node {
             archive: None,
             is_archive_confirmed: false,
             wal: wal.get_status(),
+            continuity,
+            wal_nonce,
             peers: Peers::default(),
             router: Router::new(node, options.routing, &map),
             disk_free_bytes: None,
@@ -238,8 +247,13 @@ fn read_map(disk: &dyn Disk, cluster_id: Uuid) -> Result<Option<Arc<ClusterMap>>
 }
 
 /// Starts a new WAL if nothing is left of an earlier one.
-fn open_wal(disk: &Arc<dyn Disk>, options: WalOptions) -> Result<(Wal, WalRecovery), StorageError> {
-    match Wal::open(disk.clone(), options) {
+fn open_wal(
+    disk: &Arc<dyn Disk>,
+    options: &NodeOptions,
+) -> Result<(Wal, WalRecovery), StorageError> {
+    let open =
+        || Wal::open_with_runtime_store(disk.clone(), options.wal, options.runtime_store.clone());
+    match open() {
         Ok((_, recovery))
             if recovery.damage_end > 0 && is_planted(PlantedBug::DeleteDamagedWal) => {}
         Ok((wal, recovery)) => {
@@ -255,6 +269,7 @@ fn open_wal(disk: &Arc<dyn Disk>, options: WalOptions) -> Result<(Wal, WalRecove
         }
         Err(error) => return Err(error),
     }
-    let recovery = WalRecovery { is_end_unknown: true, ..WalRecovery::default() };
-    Ok((Wal::create(disk.clone(), options)?, recovery))
+    Wal::create_files(&**disk)?;
+    let continuity = Continuity::Stale;
+    Ok((open()?.0, WalRecovery { is_end_unknown: true, continuity, ..WalRecovery::default() }))
 }

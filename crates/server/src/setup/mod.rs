@@ -5,6 +5,7 @@ mod host;
 mod init;
 mod node_directory;
 mod provisioner;
+mod runtime_file;
 mod settings;
 mod tls_names;
 
@@ -26,6 +27,7 @@ pub use node_directory::{NodeDirectory, get_state_directory};
 pub use provisioner::{
     NodeProvisioner, clear_node_removal, issue_operator_credentials, record_removed_nodes,
 };
+pub use runtime_file::RUNTIME_DIRECTORY_VARIABLE;
 pub use settings::{LogFormat, Tuning, write_tuning};
 pub use tls_names::TlsNames;
 

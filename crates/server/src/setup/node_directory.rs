@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo};
-use bursa_storage::{Disk, OsDisk};
+use bursa_storage::{Disk, OsDisk, RuntimeStore};
 use serde::{Deserialize, Serialize};
 
 use super::certificates::{Authority, Credentials};
 use super::host::get_loopback_address;
+use super::runtime_file::RuntimeFile;
 use super::settings::{SETTINGS_FILE, Settings};
 use super::*;
 
@@ -57,6 +58,7 @@ impl NodeDirectory {
             listen_address: get_listen_address(host),
             client_tls,
             log_format: LogFormat::default(),
+            runtime_directory: None,
             tuning: Tuning::default(),
         };
         let map_file = MapFile { format: FORMAT, map: Arc::clone(map) };
@@ -101,6 +103,15 @@ impl NodeDirectory {
     /// because an operator may replace any file in it.
     pub fn acquire_lock(&self) -> anyhow::Result<File> {
         lock_directory(&self.path)
+    }
+
+    /// Returns `None` if this process can keep no runtime record.
+    pub fn open_runtime_store(&self) -> anyhow::Result<Option<Arc<dyn RuntimeStore>>> {
+        let variable = std::env::var_os(RUNTIME_DIRECTORY_VARIABLE).filter(|it| !it.is_empty());
+        let directory = variable.map(PathBuf::from).or(self.settings.runtime_directory.clone());
+        let (cluster_id, node) = (self.initial_map.cluster_id, self.settings.node);
+        let file = RuntimeFile::open(directory.as_deref(), cluster_id, node, &self.path)?;
+        Ok(file.map(|file| Arc::new(file) as _))
     }
 
     /// Opens the state directory, and creates it if it is missing. The node's directory may have

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +25,8 @@ pub struct Settings {
     pub client_tls: bool,
     #[serde(default)]
     pub log_format: LogFormat,
+    /// Holds the runtime record. Absent for the default on tmpfs.
+    pub runtime_directory: Option<PathBuf>,
     #[serde(default)]
     pub tuning: Tuning,
 }

@@ -64,7 +64,10 @@ impl Cluster {
             initial_map: machine.initial_map.clone(),
             recover,
             seed: self.rng.random(),
-            options: self.options.node.clone(),
+            options: NodeOptions {
+                runtime_store: Some(Arc::new(machine.runtime_store.clone())),
+                ..self.options.node.clone()
+            },
         };
         let disk = (self.options.mount_disk)(&machine.disk, node, &machine.initial_map);
         match Node::open(config, disk, machine.get_local_time(self.now)) {
@@ -84,6 +87,7 @@ impl Cluster {
         machine.disk.clear_failure();
         if stop == Stop::PowerLoss {
             machine.is_powered = false;
+            machine.runtime_store.clear();
             machine.disk.crash(self.rng.random());
         } else if let Some(process) = process {
             process.open_requests.into_iter().for_each(|id| self.fail_request(id));
@@ -93,6 +97,13 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    /// Makes the next start of `node`, which must be stopped, follow a reboot.
+    pub fn clear_runtime_store(&mut self, node: NodeId) {
+        let machine = &self.machines[node as usize];
+        assert!(machine.process.is_none(), "node {node} is running");
+        machine.runtime_store.clear();
     }
 
     /// Has the node hand its leaderships over, as on SIGTERM.

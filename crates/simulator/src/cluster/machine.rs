@@ -7,7 +7,7 @@ use std::time::Duration;
 use bursa_ledger::RequestId;
 use bursa_protocol::{ClusterMap, Time};
 use bursa_replica::{JobClass, Node};
-use bursa_storage::MemoryDisk;
+use bursa_storage::{MemoryDisk, MemoryRuntimeStore};
 
 use super::costs::SerialResource;
 use super::ingress::Ingress;
@@ -16,6 +16,7 @@ use crate::checker::MountedDisk;
 
 pub struct Machine {
     pub disk: MemoryDisk,
+    pub runtime_store: MemoryRuntimeStore,
     /// The map in the node's configuration.
     pub initial_map: Arc<ClusterMap>,
     pub process: Option<Process>,
@@ -53,6 +54,7 @@ impl Machine {
     pub fn new(initial_map: Arc<ClusterMap>) -> Self {
         Self {
             disk: MemoryDisk::new(),
+            runtime_store: MemoryRuntimeStore::default(),
             initial_map,
             process: None,
             boot_count: 0,

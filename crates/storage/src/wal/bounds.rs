@@ -9,6 +9,7 @@ use std::ops::Range;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
+use super::continuity::Discontinuity;
 use super::summary::WalSummary;
 use crate::checksum::Checksummed;
 use crate::disk::AlignedBuffer;
@@ -24,8 +25,8 @@ const MAGIC: [u8; 4] = *b"BRSW";
 const STATE_VERSION: u32 = 6;
 
 const COPY_BYTES: usize = BLOCK_BYTES / 2;
-const SUMMARY_OFFSET: usize = Checksummed::<SlotCopy>::BYTES;
-const SUMMARY_PART_BYTES: usize = COPY_BYTES - SUMMARY_OFFSET;
+const PAYLOAD_OFFSET: usize = Checksummed::<SlotCopy>::BYTES;
+const PAYLOAD_BYTES: usize = COPY_BYTES - PAYLOAD_OFFSET;
 const END_SLOTS: [usize; 2] = [0, 1];
 const START_SLOTS: [usize; 2] = [2, 3];
 const SLOT_COUNT: usize = 4;
@@ -39,6 +40,7 @@ pub struct BoundsFile {
     identity: u128,
     buffer: AlignedBuffer,
     slots: Slots,
+    discontinuity: Option<Discontinuity>,
 }
 
 /// What is left of the file.
@@ -55,6 +57,8 @@ pub struct Bounds {
     /// The summary was written to another inode.
     pub is_copy: bool,
     pub summary: WalSummary,
+    /// Absent before format 7, and if both start slots are lost.
+    pub discontinuity: Option<Discontinuity>,
     slots: Slots,
     is_upgraded: bool,
 }
@@ -91,6 +95,10 @@ impl Bounds {
         bounds.end = ends[0].max(ends[1]);
         bounds.has_lost_slot = ends.contains(&None);
 
+        let start_copies = bytes.chunks(COPY_BYTES).skip(2 * START_SLOTS[0]);
+        bounds.discontinuity =
+            start_copies.filter_map(|copy| Checksummed::decode(&copy[PAYLOAD_OFFSET..])).next();
+
         let summaries = bytes.chunks(BLOCK_BYTES).take(END_SLOTS.len()).filter_map(decode_summary);
         let summaries = summaries.filter(|summary| summary.position > 0);
         if let Some(summary) = summaries.max_by_key(|summary| summary.position) {
@@ -112,22 +120,28 @@ impl BoundsFile {
     pub fn create(
         disk: &dyn Disk,
         Range { start, end }: Range<u64>,
+        discontinuity: Option<Discontinuity>,
         get_summary: impl FnOnce(u128) -> WalSummary,
     ) -> io::Result<Self> {
         replace_file_with(disk, BOUNDS_FILE, |temporary_name, file| {
             let summary = get_summary(disk.get_file_identity(temporary_name)?);
             let (end_slot, start_slot) =
-                (encode_slot(end, Some(&summary)), encode_slot(start, None));
+                (encode_end_slot(end, &summary), encode_start_slot(start, discontinuity));
             write_parts(file, &[&end_slot, &end_slot, &start_slot, &start_slot])
         })?;
-        Self::open_with_slots(disk, [end, end, start, start].map(|position| [Some(position); 2]))
+        let slots = [end, end, start, start].map(|position| [Some(position); 2]);
+        Self::open_with_slots(disk, slots, discontinuity)
     }
 
     /// Writes the bounds to a new file. `summary` must be that of the last append.
     pub fn replace(&mut self, disk: &dyn Disk, summary: &WalSummary) -> io::Result<()> {
-        let start = get_position(&self.slots, START_SLOTS[0]).expect("recovery wrote both slots");
         let get_summary = |file_identity| WalSummary { file_identity, ..summary.clone() };
-        *self = Self::create(disk, start..summary.position, get_summary)?;
+        *self = Self::create(
+            disk,
+            self.get_start()..summary.position,
+            self.discontinuity,
+            get_summary,
+        )?;
         Ok(())
     }
 
@@ -146,17 +160,19 @@ impl BoundsFile {
                 file_identity: if is_restored { 0 } else { identity },
                 ..bounds.summary.clone()
             };
-            match Self::create(disk, bounds.start..end, get_summary).map_err(StorageError::from) {
+            match Self::create(disk, bounds.start..end, bounds.discontinuity, get_summary)
+                .map_err(StorageError::from)
+            {
                 Err(error) if error.is_disk_full() && bounds.is_usable() => {}
                 result => return result,
             }
         }
-        let mut file = Self::open_with_slots(disk, bounds.slots)?;
+        let mut file = Self::open_with_slots(disk, bounds.slots, bounds.discontinuity)?;
         // The previous process may have ended between a write and its sync.
         file.file.sync()?;
         if !bounds.is_upgraded {
             for slot in file.sort_slots(START_SLOTS) {
-                file.write_slot(slot, bounds.start, None)?;
+                file.write_start_slot(slot, bounds.start)?;
             }
         }
         file.set_start(bounds.start)?;
@@ -164,10 +180,14 @@ impl BoundsFile {
         Ok(file)
     }
 
-    fn open_with_slots(disk: &dyn Disk, slots: Slots) -> io::Result<Self> {
+    fn open_with_slots(
+        disk: &dyn Disk,
+        slots: Slots,
+        discontinuity: Option<Discontinuity>,
+    ) -> io::Result<Self> {
         let file = disk.open_file(BOUNDS_FILE, OpenMode::Direct)?;
         let identity = disk.get_file_identity(BOUNDS_FILE)?;
-        Ok(Self { file, identity, buffer: AlignedBuffer::default(), slots })
+        Ok(Self { file, identity, buffer: AlignedBuffer::default(), slots, discontinuity })
     }
 
     /// Fails if the file is missing or unreadable, or if both start slots are damaged. The WAL
@@ -195,17 +215,33 @@ impl BoundsFile {
         }
         let [older, newer] = self.sort_slots(END_SLOTS);
         let is_half_written = get_position(&self.slots, newer) == Some(end);
-        self.write_slot(if is_half_written { newer } else { older }, end, Some(summary))
+        self.write_slot(
+            if is_half_written { newer } else { older },
+            end,
+            &encode_end_slot(end, summary),
+        )
     }
 
     /// Records `start` in both slots, so that neither refers to files that are reused afterwards.
     pub fn set_start(&mut self, start: u64) -> io::Result<()> {
         for slot in self.sort_slots(START_SLOTS) {
             if self.slots[slot] != [Some(start); 2] {
-                self.write_slot(slot, start, None)?;
+                self.write_start_slot(slot, start)?;
             }
         }
         Ok(())
+    }
+
+    /// Records `discontinuity` in both start slots. After a disk-full error the call can be retried,
+    /// since the slots are written in the same order.
+    pub fn set_discontinuity(&mut self, discontinuity: Discontinuity) -> io::Result<()> {
+        self.discontinuity = Some(discontinuity);
+        let bytes = encode_start_slot(self.get_start(), self.discontinuity);
+        START_SLOTS.into_iter().try_for_each(|slot| self.write_block(slot, &bytes))
+    }
+
+    fn get_start(&self) -> u64 {
+        get_position(&self.slots, START_SLOTS[0]).expect("recovery wrote both slots")
     }
 
     fn sort_slots(&self, mut slots: [usize; 2]) -> [usize; 2] {
@@ -213,20 +249,20 @@ impl BoundsFile {
         slots
     }
 
-    fn write_slot(
-        &mut self,
-        slot: usize,
-        position: u64,
-        summary: Option<&WalSummary>,
-    ) -> io::Result<()> {
-        let offset = (slot * BLOCK_BYTES) as u64;
+    fn write_start_slot(&mut self, slot: usize, start: u64) -> io::Result<()> {
+        self.write_slot(slot, start, &encode_start_slot(start, self.discontinuity))
+    }
+
+    fn write_slot(&mut self, slot: usize, position: u64, bytes: &[u8]) -> io::Result<()> {
         // The slot may have changed, so not even a disk-full error can be retried.
-        self.buffer
-            .write_parts(&*self.file, offset, &[&encode_slot(position, summary)])
-            .map_err(io::Error::other)?;
-        self.file.sync()?;
+        self.write_block(slot, bytes).map_err(io::Error::other)?;
         self.slots[slot] = [Some(position); 2];
         Ok(())
+    }
+
+    fn write_block(&mut self, slot: usize, bytes: &[u8]) -> io::Result<()> {
+        self.buffer.write_parts(&*self.file, (slot * BLOCK_BYTES) as u64, &[bytes])?;
+        self.file.sync()
     }
 }
 
@@ -234,23 +270,33 @@ fn get_position(slots: &Slots, slot: usize) -> Option<u64> {
     slots[slot][0].max(slots[slot][1])
 }
 
-/// Each half of a slot holds a copy of the position, and then a half of the summary.
-fn encode_slot(position: u64, summary: Option<&WalSummary>) -> [u8; BLOCK_BYTES] {
+fn encode_start_slot(start: u64, discontinuity: Option<Discontinuity>) -> [u8; BLOCK_BYTES] {
+    let payload = discontinuity.map(Checksummed::new);
+    encode_slot(start, payload.iter().map(IntoBytes::as_bytes).cycle())
+}
+
+fn encode_end_slot(end: u64, summary: &WalSummary) -> [u8; BLOCK_BYTES] {
+    encode_slot(end, summary.encode(2 * PAYLOAD_BYTES).chunks(PAYLOAD_BYTES))
+}
+
+/// Each half of a slot holds a copy of the position, and then the next of `payloads`.
+fn encode_slot<'a>(
+    position: u64,
+    mut payloads: impl Iterator<Item = &'a [u8]>,
+) -> [u8; BLOCK_BYTES] {
     let copy = SlotCopy { magic: MAGIC, version: STATE_VERSION.into(), position: position.into() };
     let copy = Checksummed::new(copy);
-    let summary = summary.map_or(Vec::new(), |summary| summary.encode(2 * SUMMARY_PART_BYTES));
-    let mut summary_parts = summary.chunks(SUMMARY_PART_BYTES);
     let mut slot = [0; BLOCK_BYTES];
     for half in slot.chunks_mut(COPY_BYTES) {
-        let part = summary_parts.next().unwrap_or_default();
-        half[..SUMMARY_OFFSET].copy_from_slice(copy.as_bytes());
-        half[SUMMARY_OFFSET..][..part.len()].copy_from_slice(part);
+        let payload = payloads.next().unwrap_or_default();
+        half[..PAYLOAD_OFFSET].copy_from_slice(copy.as_bytes());
+        half[PAYLOAD_OFFSET..][..payload.len()].copy_from_slice(payload);
     }
     slot
 }
 
 fn decode_summary(slot: &[u8]) -> Option<WalSummary> {
-    let parts: Vec<_> = slot.chunks(COPY_BYTES).map(|half| &half[SUMMARY_OFFSET..]).collect();
+    let parts: Vec<_> = slot.chunks(COPY_BYTES).map(|half| &half[PAYLOAD_OFFSET..]).collect();
     WalSummary::decode(&parts.concat())
 }
 

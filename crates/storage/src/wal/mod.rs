@@ -6,6 +6,7 @@
 
 mod append;
 mod bounds;
+mod continuity;
 mod markers;
 mod pool;
 mod recovery;
@@ -21,6 +22,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::bounds::{BOUNDS_FILE, Bounds, BoundsFile};
+pub use self::continuity::{Continuity, MemoryRuntimeStore, RuntimeStore};
+use self::continuity::{Discontinuity, RuntimeRecord};
 use self::markers::{Extent, Markers, is_marker_file};
 use self::pool::{DataFile, FilePool};
 pub use self::scrub::WalLayout;
@@ -34,6 +37,10 @@ pub struct Wal {
     bounds: BoundsFile,
     summary: WalSummary,
     markers: Markers,
+    runtime_store: Option<Arc<dyn RuntimeStore>>,
+    nonce: u64,
+    /// Set while a full disk keeps the bounds file from storing it.
+    unwritten_discontinuity: Option<Discontinuity>,
     pool: FilePool,
     /// In log order.
     live_files: VecDeque<LiveFile>,
@@ -66,6 +73,8 @@ pub struct WalRecovery {
     pub summary: WalSummary,
     /// The files come from a copy, so they may be old. The next append erases the evidence.
     pub is_restored: bool,
+    /// What the runtime record and the WAL's own files show.
+    pub continuity: Continuity,
 }
 
 /// Synced records that are lost.
@@ -107,6 +116,12 @@ fn get_extent<'a>(live_files: impl Iterator<Item = &'a LiveFile>, end: u64) -> E
 impl Wal {
     /// Creates an empty log at position 0, and discards any earlier one.
     pub fn create(disk: Arc<dyn Disk>, options: WalOptions) -> Result<Self, StorageError> {
+        Self::create_files(&*disk)?;
+        Ok(Self::open(disk, options)?.0)
+    }
+
+    /// Like [`Self::create`], but does not open the log.
+    pub fn create_files(disk: &dyn Disk) -> Result<(), StorageError> {
         // The earlier log must be gone for good before the new one exists, in any crash.
         for name in disk.list_files()? {
             if name == BOUNDS_FILE
@@ -117,8 +132,8 @@ impl Wal {
             }
         }
         disk.sync_directory()?;
-        BoundsFile::create(&*disk, 0..0, |_| WalSummary::default())?;
-        Ok(Self::open(disk, options)?.0)
+        BoundsFile::create(disk, 0..0, None, |_| WalSummary::default())?;
+        Ok(())
     }
 
     /// Opens the log and returns its readable contents, which are durable. Leaves damaged files as
@@ -127,7 +142,18 @@ impl Wal {
         disk: Arc<dyn Disk>,
         options: WalOptions,
     ) -> Result<(Self, WalRecovery), StorageError> {
+        Self::open_with_runtime_store(disk, options, None)
+    }
+
+    /// Like [`Self::open`], but compares the log with the record in `runtime_store`. The caller must
+    /// call [`Self::record_start`] next.
+    pub fn open_with_runtime_store(
+        disk: Arc<dyn Disk>,
+        options: WalOptions,
+        runtime_store: Option<Arc<dyn RuntimeStore>>,
+    ) -> Result<(Self, WalRecovery), StorageError> {
         disk.sync_directory()?;
+        let record = runtime_store.as_deref().map(RuntimeRecord::read).transpose()?.flatten();
         let bounds = Bounds::read(&*disk)?;
         let mut markers = Markers::open(disk.clone())?;
         let marker_ends = markers.get_stored_ends();
@@ -138,6 +164,7 @@ impl Wal {
         // The bounds of a longer, abandoned log match every marker, and their summary would replace
         // the states that this log ends with.
         log.recovery.is_restored |= bounds.is_copy && !log.is_end_marked(&marker_ends.positions);
+        log.recovery.continuity = log.check_continuity(&bounds, record);
         let bounds_file = BoundsFile::recover(&*disk, &bounds, log.end, log.recovery.is_restored)?;
         log.recovery.summary = bounds.summary;
 
@@ -152,6 +179,9 @@ impl Wal {
             bounds: bounds_file,
             summary: WalSummary::default(),
             markers,
+            runtime_store,
+            nonce: bounds.discontinuity.map_or(0, |discontinuity| discontinuity.nonce.get()),
+            unwritten_discontinuity: None,
             pool,
             live_files: log.live_files,
             current_file,
@@ -162,12 +192,53 @@ impl Wal {
         Ok((wal, log.recovery))
     }
 
+    /// Writes the runtime record. Unless `continuity` is `Continued`, first replaces the nonce with
+    /// `new_nonce`, and later starts get no better verdict until an append has followed.
+    pub fn record_start(
+        &mut self,
+        continuity: Continuity,
+        new_nonce: u64,
+    ) -> Result<(), StorageError> {
+        if continuity != Continuity::Continued {
+            self.nonce = new_nonce;
+            self.unwritten_discontinuity =
+                Some(Discontinuity::new(new_nonce, self.position, continuity));
+        }
+        match self.write_discontinuity() {
+            // The earlier record stays, so the next start reaches the same verdict.
+            Err(error) if error.is_disk_full() => Ok(()),
+            result => result.and_then(|()| self.write_runtime_record(0)),
+        }
+    }
+
+    /// Returns a value that changes at every start that is not [`Continuity::Continued`].
+    pub fn get_nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    fn write_discontinuity(&mut self) -> Result<(), StorageError> {
+        if let Some(discontinuity) = self.unwritten_discontinuity {
+            self.bounds.set_discontinuity(discontinuity)?;
+            self.unwritten_discontinuity = None;
+        }
+        Ok(())
+    }
+
+    /// Records the extent of the live files from `first_index` on, which must be durable.
+    fn write_runtime_record(&self, first_index: usize) -> Result<(), StorageError> {
+        let Some(store) = &self.runtime_store else { return Ok(()) };
+        let record =
+            RuntimeRecord { nonce: self.nonce.into(), extent: self.get_extent_from(first_index) };
+        Ok(record.write(&**store)?)
+    }
+
     /// Appends `records` atomically and durably. After a disk-full error the call can be retried;
     /// after any other error the log must be opened again.
     pub fn append(&mut self, records: &[WalRecord]) -> Result<(), StorageError> {
         if records.is_empty() {
             return Ok(());
         }
+        self.write_discontinuity()?;
         let prefix = append::encode_prefix(self.position, records);
         let mut parts = vec![&prefix[..]];
         parts.extend(records.iter().flat_map(|record| [&record.header[..], &record.body[..]]));
@@ -183,6 +254,7 @@ impl Wal {
         self.position += length;
         let live = self.live_files.back_mut().expect("a range was reserved");
         live.fingerprint += append::get_fingerprint(&prefix);
+        self.write_runtime_record(0)?;
         self.markers.record_extent(self.get_extent_from(0))
     }
 
@@ -227,6 +299,7 @@ impl Wal {
         let next_files = self.live_files.iter().skip(1);
         let released_count = next_files.take_while(|next| next.start <= position).count();
         if released_count > 0 {
+            self.write_runtime_record(released_count)?;
             self.markers.prepare_release(self.get_extent_from(released_count))?;
             self.bounds.set_start(self.live_files[released_count].start)?;
             for live in self.live_files.drain(..released_count) {

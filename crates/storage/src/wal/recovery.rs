@@ -6,6 +6,7 @@ use std::num::Wrapping;
 
 use super::append::Append;
 use super::bounds::{BOUNDS_FILE, Bounds};
+use super::continuity::{Continuity, RuntimeRecord};
 use super::markers::{Extent, MARKER_FILES, MarkerEnds};
 use super::pool::DataFile;
 use super::scan::Scan;
@@ -40,6 +41,23 @@ impl RecoveredLog {
         (self.gap_end > 0 || extent.fingerprint == Extent::UNKNOWN_FINGERPRINT)
             && extent.start >= self.extents[0].start
             && extent.end.get() <= self.end
+    }
+
+    pub fn check_continuity(&self, bounds: &Bounds, record: Option<RuntimeRecord>) -> Continuity {
+        let nonce = bounds.discontinuity.map(|discontinuity| discontinuity.nonce);
+        let verdict = match record {
+            Some(record) if nonce == Some(record.nonce) => {
+                let is_in_log = self.contains_extent(record.extent)
+                    || !self.recovery.is_restored && self.may_contain_extent(record.extent);
+                if is_in_log { Continuity::Continued } else { Continuity::Stale }
+            }
+            // Under another nonce, the log may have been continued and released on another machine.
+            Some(record) if self.end < record.extent.end.get() => Continuity::Stale,
+            _ if self.recovery.is_restored => Continuity::Stale,
+            _ => Continuity::Unproven,
+        };
+        let pending = bounds.discontinuity.map(|start| start.get_pending_verdict(self.end));
+        verdict.max(pending.unwrap_or(verdict))
     }
 
     /// Whether the log has no gap, and ends in a file with an append that a marker covers.

@@ -1,0 +1,194 @@
+//! The file on tmpfs that holds a node's runtime record, and the directory that holds such files.
+
+use std::ffi::OsStr;
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bursa_protocol::NodeId;
+use bursa_storage::{BLOCK_BYTES, Disk, OsDisk, RuntimeStore};
+use rustix::fs::OFlags;
+use rustix::process::geteuid;
+use uuid::Uuid;
+
+use super::SECRET_MODE;
+
+/// Overrides the setting `runtime_directory`.
+pub const RUNTIME_DIRECTORY_VARIABLE: &str = "BURSA_RUNTIME_DIR";
+
+/// Only root can write to the first. `XDG_RUNTIME_DIR` would differ between a login and cron.
+const DEFAULT_PARENTS: [&str; 2] = ["/run", "/dev/shm"];
+
+const EXTENSION: &str = "record";
+const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
+
+/// The record's page, which one write replaces whole, is followed by the header.
+const HEADER_OFFSET: usize = BLOCK_BYTES;
+
+/// A node's directory may be missing for a while during a restore.
+const ORPHAN_AGE_MIN: Duration = Duration::from_secs(3600);
+
+#[derive(Debug)]
+pub struct RuntimeFile {
+    file: File,
+    path: PathBuf,
+}
+
+impl RuntimeFile {
+    /// Locks the file of the node in `node_directory`. Returns `None` if there is no default for
+    /// `directory`, or if another process has the lock. The start then counts as a reboot.
+    pub fn open(
+        directory: Option<&Path>,
+        cluster_id: Uuid,
+        node: NodeId,
+        node_directory: &Path,
+    ) -> anyhow::Result<Option<Self>> {
+        let node_directory = fs::canonicalize(node_directory)?;
+        let directory = match directory {
+            Some(directory) => Some(prepare_configured_directory(directory, &node_directory)?),
+            None => find_default_directory(DEFAULT_PARENTS.map(Path::new)),
+        };
+        let (Some(directory), Ok(boot_id)) = (directory, fs::read_to_string(BOOT_ID_PATH)) else {
+            tracing::warn!(
+                "there is no private directory on tmpfs or no boot id, so every start counts as a \
+                 reboot; set runtime_directory"
+            );
+            return Ok(None);
+        };
+        remove_orphans(&directory, ORPHAN_AGE_MIN);
+        let path_digest = crc32fast::hash(node_directory.as_os_str().as_bytes());
+        let name = format!("{cluster_id}-{node}-{path_digest:08x}.{EXTENSION}");
+        match Self::open_locked(&directory, &name, boot_id.trim(), &node_directory) {
+            Ok(file) => Ok(Some(file)),
+            Err(error) if is_unavailable(&error) => {
+                tracing::warn!(%error, name, "the runtime record is locked or has no space, so this start counts as a reboot");
+                Ok(None)
+            }
+            Err(error) => Err(error)
+                .with_context(|| format!("cannot open {}", directory.join(name).display())),
+        }
+    }
+
+    /// Discards a record from another boot, and a copy of one. Allocates all of the file's space.
+    fn open_locked(
+        directory: &Path,
+        name: &str,
+        boot_id: &str,
+        node_directory: &Path,
+    ) -> io::Result<Self> {
+        let path = directory.join(name);
+        let mut options = File::options();
+        options.read(true).write(true).create(true).mode(SECRET_MODE);
+        let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(&path)?;
+        file.try_lock()?;
+        let identity = OsDisk::open(directory)?.get_file_identity(name)?;
+        let mut header = format!("{boot_id} {identity}\n").into_bytes();
+        header.extend(node_directory.as_os_str().as_bytes());
+        if fs::read(&path)?.get(HEADER_OFFSET..) != Some(&header) {
+            file.set_len(0)?;
+            file.write_all_at(&[&[0; HEADER_OFFSET][..], &header].concat(), 0)?;
+        }
+        Ok(Self { file, path })
+    }
+}
+
+impl RuntimeStore for RuntimeFile {
+    fn read_record(&self) -> io::Result<Vec<u8>> {
+        let mut record = vec![0; HEADER_OFFSET];
+        self.file.read_exact_at(&mut record, 0)?;
+        Ok(record)
+    }
+
+    fn write_record(&self, record: &[u8]) -> io::Result<()> {
+        assert!(record.len() <= HEADER_OFFSET, "a record of {} bytes is too long", record.len());
+        // Only a copy-on-write file system can lack space for this. An outdated record must not stay.
+        self.file.write_all_at(record, 0).or_else(|_| self.file.set_len(0)).map_err(|error| {
+            io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
+        })
+    }
+}
+
+fn is_unavailable(error: &io::Error) -> bool {
+    use io::ErrorKind::{QuotaExceeded, StorageFull, WouldBlock};
+    matches!(error.kind(), WouldBlock | StorageFull | QuotaExceeded)
+}
+
+fn prepare_configured_directory(
+    directory: &Path,
+    node_directory: &Path,
+) -> anyhow::Result<PathBuf> {
+    let describe = || format!("the runtime directory {} is unusable", directory.display());
+    ensure!(directory.is_absolute(), "{}: the path must be absolute", describe());
+    DirBuilder::new().recursive(true).mode(0o700).create(directory).with_context(describe)?;
+    let directory = fs::canonicalize(directory).with_context(describe)?;
+    check_owner(&directory).with_context(describe)?;
+    if !is_tmpfs(&directory) {
+        if directory.starts_with(node_directory) {
+            bail!("{}: a restore of {} would restore it too", describe(), node_directory.display());
+        }
+        tracing::warn!(
+            directory = %directory.display(),
+            "the runtime directory is not on tmpfs, and must never be restored together with the node's directory"
+        );
+    }
+    Ok(directory)
+}
+
+fn find_default_directory<'a>(parents: impl IntoIterator<Item = &'a Path>) -> Option<PathBuf> {
+    let name = format!("bursa-{}", geteuid().as_raw());
+    parents.into_iter().map(|parent| parent.join(&name)).find(|directory| {
+        if directory.parent().is_some_and(is_tmpfs) {
+            // The check below also covers a directory that exists.
+            let _ = DirBuilder::new().mode(0o700).create(directory);
+        }
+        is_tmpfs(directory) && check_owner(directory).is_ok()
+    })
+}
+
+/// Whoever can replace a record can make an old disk pass for a current one.
+fn check_owner(directory: &Path) -> anyhow::Result<()> {
+    let (metadata, user) = (fs::symlink_metadata(directory)?, geteuid().as_raw());
+    ensure!(metadata.is_dir(), "it is not a directory");
+    ensure!(metadata.uid() == user, "it belongs to user {}, not {user}", metadata.uid());
+    let mode = metadata.mode() & 0o7777;
+    ensure!(mode & 0o002 == 0, "its mode {mode:o} lets every user write to it");
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+fn is_tmpfs(path: &Path) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::statfs(path).is_ok_and(|statistics| statistics.f_type == TMPFS_MAGIC)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_tmpfs(_path: &Path) -> bool {
+    false
+}
+
+/// Frees the memory of deleted nodes' records. A mistake makes one start count as a reboot.
+fn remove_orphans(directory: &Path, age_min: Duration) {
+    let remove_if_orphan = |path: &Path| -> io::Result<()> {
+        if fs::metadata(path)?.modified()?.elapsed().unwrap_or_default() < age_min {
+            return Ok(());
+        }
+        let bytes = fs::read(path)?;
+        let mut lines =
+            bytes.get(HEADER_OFFSET..).unwrap_or_default().splitn(2, |&byte| byte == b'\n');
+        let Some(node_directory) = lines.nth(1) else { return Ok(()) };
+        if !fs::exists(OsStr::from_bytes(node_directory))? {
+            let file = File::open(path)?;
+            file.try_lock()?;
+            fs::remove_file(path)?;
+        }
+        Ok(())
+    };
+    let paths = fs::read_dir(directory).into_iter().flatten().flatten().map(|entry| entry.path());
+    for path in paths.filter(|path| path.extension() == Some(EXTENSION.as_ref())) {
+        let _ = remove_if_orphan(&path);
+    }
+}
