@@ -160,6 +160,16 @@ pub struct ReplicaStatus {
     pub id_index: IdIndexState,
     /// On the leader only, once it has applied the earlier terms and serves requests.
     pub load: Option<ShardLoad>,
+    /// Present while the replica does not vote, because it has yet to prove its disk current.
+    pub verification: Option<VerificationStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VerificationStatus {
+    /// The nodes that have yet to answer. With five voters, not all of them are needed.
+    pub awaited_nodes: Vec<NodeId>,
+    /// A majority of the voters is stale or has no state, so no answer can end the verification.
+    pub is_blocked: bool,
 }
 
 /// How well a replica could check ids that are not time-ordered. Ordered from best to worst.

@@ -47,6 +47,7 @@ impl ShardExecutor {
                 .get_leader()
                 .zip(machine)
                 .map(|(leader, machine)| leader.get_load(&machine.ledger)),
+            verification: None,
         }
     }
 
