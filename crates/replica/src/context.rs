@@ -9,6 +9,7 @@ use bursa_storage::{Archive, Continuity};
 use crate::NodeOptions;
 use crate::bulk::BulkBudget;
 use crate::consensus_replica::StallBackoff;
+use crate::node::archive_peers::ArchiveHandovers;
 use crate::peers::Peers;
 use crate::permits::Permits;
 use crate::router::Router;
@@ -56,8 +57,7 @@ pub struct NodeContext {
     pub store: StateStore,
     /// Absent if the cluster has none, or if this node cannot open it.
     pub archive: Option<Arc<Archive>>,
-    /// Whether a peer has shown that it reaches the same store.
-    pub is_archive_confirmed: bool,
+    pub archive_handovers: ArchiveHandovers,
     pub wal: WalStatus,
     /// The verdict of this start. Later starts get no better one until the first append is durable.
     pub continuity: Continuity,
@@ -118,12 +118,6 @@ impl Default for SharedLimits {
 }
 
 impl NodeContext {
-    /// While false, the node uploads and deletes no segment. The exemption of the only member is
-    /// not stored: a cluster can grow, and an erased node starts on the map of `init`.
-    pub fn is_archive_shared(&self) -> bool {
-        self.is_archive_confirmed || self.map.get_members().all(|(node, _)| node == self.node)
-    }
-
     pub fn get_time(&self) -> Duration {
         self.now.monotonic
     }

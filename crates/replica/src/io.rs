@@ -145,9 +145,7 @@ pub(crate) enum Outcome {
     ArchiveProbed(Result<Option<u128>, StorageError>),
     ArchiveQueried {
         peer: bursa_protocol::NodeId,
-        nonce: u128,
-        /// Absent if the store failed.
-        is_found: Option<bool>,
+        reply: Option<crate::node::archive_peers::ArchiveMessage>,
     },
     FreeSpaceMeasured(std::io::Result<u64>),
     Shard {

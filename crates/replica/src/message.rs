@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::Lane;
 use crate::event_tail::EventTail;
 use crate::log_fragments::{LinkedEntry, LogGap};
+use crate::node::archive_peers::ArchiveMessage;
 use crate::raft_group::LogPromise;
 use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId};
 use crate::recovery::Containment;
@@ -114,15 +115,7 @@ pub enum Message {
         boot_epoch: u64,
     },
     ClusterMap(Arc<ClusterMap>),
-    /// Asks whether the peer's store at `url` has the probe `nonce`, which the sender has written.
-    ArchiveQuery {
-        url: String,
-        nonce: u128,
-    },
-    ArchiveReply {
-        nonce: u128,
-        is_found: bool,
-    },
+    Archive(ArchiveMessage),
 }
 
 /// How far a node's disk has come. A disk behind its own earlier watermark was rolled back.
@@ -440,6 +433,7 @@ impl Message {
             }
             | Self::Routed { .. }
             | Self::ClusterMap(_) => Lane::Data,
+            Self::Archive(ArchiveMessage::Object { .. }) => Lane::Bulk,
             _ => Lane::Control,
         }
     }
@@ -458,6 +452,7 @@ impl Message {
                 Self::Routed { message: RoutedMessage::Pair(envelope), .. } => {
                     envelope.message.get_size_hint()
                 }
+                Self::Archive(ArchiveMessage::Object { contents, .. }) => contents.len(),
                 Self::ClusterMap(map) => map.nodes.len() * HEADER_BYTES,
                 _ => 0,
             }

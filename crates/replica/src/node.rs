@@ -1,5 +1,6 @@
 //! One node: its replicas and everything that they share.
 
+pub(crate) mod archive_peers;
 mod archive_probe;
 mod history;
 mod load;
@@ -8,7 +9,6 @@ mod messages;
 mod open;
 mod retained;
 mod scheduler;
-mod sharing_check;
 mod wal_maintenance;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -252,10 +252,8 @@ impl Node {
                 self.history.retained.copies.insert(id, progress);
             }
             Outcome::ArchiveProbed(result) => self.history.probe.record_result(result, host),
-            Outcome::ArchiveQueried { peer, nonce, is_found } => {
-                if let Some(is_found) = is_found {
-                    host.send(peer, Message::ArchiveReply { nonce, is_found });
-                }
+            Outcome::ArchiveQueried { peer, reply } => {
+                reply.into_iter().for_each(|reply| host.send(peer, Message::Archive(reply)))
             }
             Outcome::FreeSpaceMeasured(result) => {
                 self.is_measuring_disk = false;

@@ -51,7 +51,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
             ledger_config: map.ledger,
         },
         archive: None,
-        is_archive_confirmed: true,
+        archive_handovers: Default::default(),
         wal: Default::default(),
         continuity: bursa_storage::Continuity::Continued,
         wal_nonce: 0,

@@ -1,5 +1,6 @@
 //! Nodes and commands detect that one URL leads them to different stores.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
@@ -141,30 +142,105 @@ fn the_erased_first_node_of_a_grown_cluster_checks_its_store() {
     wait_for_private_copy_error(&cluster, 0);
 }
 
-/// The drains make node 3 one of the two active nodes with the lowest ids.
+#[track_caller]
+fn wait_for_archived_segment(store: &Store) {
+    wait_until("the store has the segment", || store.list_objects("segments").len() == 1);
+}
+
+fn fetch_voter_nodes(cluster: &TestCluster) -> Vec<NodeId> {
+    let statuses = cluster.block_on(cluster.client.get_node_statuses());
+    let replicas = statuses.into_iter().flat_map(|it| it.1).flat_map(|status| status.replicas);
+    let members = replicas.flat_map(|replica| replica.members).filter(|member| member.voter);
+    BTreeSet::from_iter(members.map(|member| member.node)).into_iter().collect()
+}
+
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "only the wrong copy has the evicted segment")]
-fn known_issue_two_nodes_that_replace_older_ones_evict_history_to_their_wrong_copy() {
+fn nodes_that_share_a_wrong_copy_replace_no_voter_until_they_mount_the_store() {
     let volume = Store::create();
     let mut cluster = start_cluster_with_linked_store(3, &volume);
     let copy = create_marker_copy(&volume);
     (3..5).for_each(|node| add_node_with_store(&mut cluster, node, &copy));
-    for node in [1, 2] {
-        drain_node(&cluster, node);
+    (1..3).for_each(|node| start_drain(&cluster, node));
+    wait_until("a replica is placed on an added node", || {
+        fetch_replica_nodes(&cluster).iter().any(|&node| node >= 3)
+    });
+    wait_until("the cluster is degraded", || {
+        let status = cluster.run_command("status").stdout;
+        status.contains("degraded") && status.contains("private copy")
+    });
+    let transfers = send_credited_transfers(&cluster, 140_000);
+    wait_until("the segment is evicted", || (0..3).all(|node| cluster.has_evicted(node, 1)));
+    wait_for_archived_segment(&volume);
+    for node in 1..3 {
+        let output = cluster.run_command(&format!("cluster drain-node {node} --timeout 3s"));
+        assert_ne!(output.code, 0, "node {node} was drained");
     }
-    // The leader uploads, so it must be an added node.
-    cluster.nodes.kill_node(0).unwrap();
+    assert_eq!(fetch_voter_nodes(&cluster), [0, 1, 2]);
+
+    // As if the volume were mounted over the copy.
+    (3..5).for_each(|node| link_store(&cluster, node, &volume));
+    (1..3).for_each(|node| drain_node(&cluster, node));
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_eq!(fetch_voter_nodes(&cluster), [0, 3, 4]);
+    drop(copy);
+    assert_history(&cluster, &transfers);
+}
+
+/// Returns a cluster whose voters are node 0 on `volume`, and nodes 1 and 2 on `copy`.
+fn start_cluster_with_two_wrong_voters(volume: &Store, copy: &Store) -> TestCluster {
+    let mut cluster = start_cluster_with_linked_store(1, volume);
+    volume.copy_objects("markers", copy);
+    (1..3).for_each(|node| add_node_with_store(&mut cluster, node, copy));
+    wait_until("the shard has three voters", || fetch_voter_nodes(&cluster) == [0, 1, 2]);
+    cluster
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn each_voter_uploads_a_segment_to_its_own_store_even_if_it_keeps_the_file() {
+    let [volume, copy] = [(); 2].map(|()| Store::create());
+    let cluster = start_cluster_with_two_wrong_voters(&volume, &copy);
+    let set_limit = cluster.client.update_map(|map| {
+        map.archive.as_mut().unwrap().local_history_mib = 100;
+        Ok(())
+    });
+    cluster.block_on(set_limit).unwrap();
     send_credited_transfers(&cluster, 140_000);
-    wait_until("the segment is evicted", || (3..5).all(|node| cluster.has_evicted(node, 1)));
-    assert_eq!(copy.list_objects("segments").len(), 1);
-    let is_in_archive = volume.0.path().join("segments").exists();
-    assert!(is_in_archive, "only the wrong copy has the evicted segment");
+    [&volume, &copy].into_iter().for_each(wait_for_archived_segment);
+    assert!((0..3).all(|node| !cluster.has_evicted(node, 1)));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_returning_voter_fetches_what_the_others_evicted_to_a_wrong_copy() {
+    let [volume, copy] = [(); 2].map(|()| Store::create());
+    let mut cluster = start_cluster_with_two_wrong_voters(&volume, &copy);
+    cluster.nodes.kill_node(0).unwrap();
+    let transfers = send_credited_transfers(&cluster, 140_000);
+    wait_until("the segment is evicted", || (1..3).all(|node| cluster.has_evicted(node, 1)));
+    assert!(volume.list_objects("segments").is_empty());
+    // The restart drops the log in memory, so node 0 gets a snapshot and never has the file.
+    for node in 1..3 {
+        cluster.nodes.stop_node(node).unwrap();
+        cluster.nodes.start_node(node).unwrap();
+    }
+    cluster.nodes.start_node(0).unwrap();
+    wait_for_archived_segment(&volume);
+    assert_eq!(
+        cluster.block_on(cluster.client.get_node_status(0)).unwrap().counters.segments_evicted,
+        0
+    );
+
+    (1..3).for_each(|node| link_store(&cluster, node, &volume));
+    drop(copy);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_history(&cluster, &transfers);
 }
 
 #[test]
 #[should_panic(expected = "the drain waits for a write to the archive")]
-fn known_issue_a_restarted_node_is_not_drained_while_the_archive_is_full() {
+fn known_issue_a_node_is_not_drained_while_the_archive_is_full() {
     let archive = Store::create();
     let mut cluster = TestCluster::start(&format!(
         "--shards 1 --accounts {ACCOUNT_COUNT} --initial-balance {BALANCE} --archive {}",
@@ -193,49 +269,6 @@ fn known_issue_a_restarted_node_is_not_drained_while_the_archive_is_full() {
     assert!(is_drained, "the drain waits for a write to the archive");
 }
 
-/// Adds `added_nodes` with one wrong copy of the store, and moves a replica to one of them.
-fn check_added_nodes_keep_history(added_nodes: &[NodeId]) {
-    let volume = Store::create();
-    let mut cluster = start_cluster_with_linked_store(3, &volume);
-    let copy = create_marker_copy(&volume);
-    added_nodes.iter().for_each(|&node| add_node_with_store(&mut cluster, node, &copy));
-    drain_node(&cluster, 2);
-    let replica_nodes = fetch_replica_nodes(&cluster);
-    let target = *added_nodes.iter().find(|node| replica_nodes.contains(node)).unwrap();
-    let transfers = send_credited_transfers(&cluster, 140_000);
-    let get_status = || cluster.block_on(cluster.client.get_node_status(target)).unwrap();
-    wait_until("the target has the segment, and reports its store", || {
-        let status = get_status();
-        assert_eq!(status.counters.segments_evicted, 0);
-        status.history.local_bytes > 0 && status.history.archive_error.is_some()
-    });
-    wait_until("the cluster is degraded", || {
-        let status = cluster.run_command("status").stdout;
-        status.contains("degraded") && status.contains("private copy")
-    });
-    assert!(!copy.0.path().join("segments").exists());
-
-    // As if the volume were mounted over the copy.
-    added_nodes.iter().for_each(|&node| link_store(&cluster, node, &volume));
-    wait_until("the segment is evicted", || {
-        replica_nodes.iter().all(|&it| cluster.has_evicted(it, 1))
-    });
-    cluster.run_command("status --wait 60s").assert_code(0);
-    assert_history(&cluster, &transfers);
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn an_added_node_deletes_nothing_while_its_store_is_a_private_copy() {
-    check_added_nodes_keep_history(&[3]);
-}
-
-#[test]
-#[cfg(target_os = "linux")]
-fn two_added_nodes_that_share_a_wrong_copy_do_not_confirm_each_other() {
-    check_added_nodes_keep_history(&[3, 4]);
-}
-
 #[test]
 fn restarted_nodes_evict_while_the_first_node_is_down() {
     let archive = Store::create();
@@ -248,18 +281,17 @@ fn restarted_nodes_evict_while_the_first_node_is_down() {
 }
 
 #[test]
-fn status_shows_that_nothing_is_uploaded_while_both_trust_anchors_are_down() {
+fn the_only_running_node_reports_no_failure_of_the_archive() {
     let archive = Store::create();
     let mut cluster = start_archived_cluster(&archive, 1, 0, 0).0;
     cluster.run_command("status --wait 60s").assert_code(0);
     (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    fs::remove_dir_all(archive.0.path().join("probes")).unwrap_or_default();
     cluster.nodes.start_node(2).unwrap();
-    wait_until("status reports the archive", || {
-        let status = cluster.run_command("status").stdout;
-        status.contains("failing") && status.contains("no other node has confirmed")
-    });
-    (0..2).for_each(|node| cluster.nodes.start_node(node).unwrap());
-    cluster.run_command("status --wait 60s").assert_code(0).assert_contains("working");
+    // The periodic write is the fifth probe, so earlier ones have reported by then.
+    wait_until("node 2 has probed the store", || archive.0.path().join("probes/2").exists());
+    let status = cluster.block_on(cluster.client.get_node_status(2)).unwrap();
+    assert_eq!(status.history.archive_error, None);
 }
 
 #[test]

@@ -172,11 +172,21 @@ impl ConsensusReplica {
         // until it has applied its admission, it may yet conclude that it was removed.
         let is_promotable =
             |&id: &ReplicaId| self.is_caught_up(id) && self.raft.is_membership_known_to(id);
-        match learners.iter().copied().find(is_promotable) {
+        // A live voter may be the last one that reaches the archive's real store.
+        let may_succeed = |node| {
+            surplus_voter.is_none_or(|voter| {
+                context.is_archive_successor(self.shard, get_node(voter), node)
+                    || !self.is_live(voter)
+                        && context.get_time() >= leadership.since + MEMBER_TIMEOUT
+            })
+        };
+        let is_full = voters.len() >= placement.len();
+        let is_accepted =
+            |&id: &ReplicaId| !is_full || has_voter(get_node(id)) || may_succeed(get_node(id));
+        match learners.iter().copied().filter(is_accepted).find(is_promotable) {
             Some(learner) => {
                 let predecessor =
                     voters.iter().copied().find(|&voter| get_node(voter) == get_node(learner));
-                let is_full = voters.len() >= placement.len();
                 let replaces = predecessor.or(surplus_voter.filter(|_| is_full));
                 // A leader that is to be replaced needs a voter to hand over to.
                 let is_successor = |&voter: &ReplicaId| {
@@ -186,9 +196,9 @@ impl ConsensusReplica {
                 (replaces.is_some() || !is_full || !voters.iter().any(is_successor))
                     .then_some(MembershipChange::Promote { learner, replaces })
             }
-            None if placement.iter().copied().all(has_voter) => {
-                surplus_voter.map(MembershipChange::Remove)
-            }
+            None if placement.iter().copied().all(has_voter) => surplus_voter
+                .filter(|_| placement.iter().copied().any(may_succeed))
+                .map(MembershipChange::Remove),
             None => None,
         }
     }

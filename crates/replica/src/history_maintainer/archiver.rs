@@ -1,5 +1,6 @@
-//! A replica's work on the archive. The leader uploads and scrubs. Every replica deletes its own
-//! files, each after the log has committed its upload and the replica has read the object back.
+//! A replica's work on the archive. The leader uploads and scrubs. No replica relies on that, since
+//! the leader may reach another copy of the store: each looks for every committed upload in its own,
+//! and reads the object back before it deletes its file. Either step uploads what is missing.
 //!
 //! A replica that finds a damaged object and cannot repair it tells the others, which may have the file.
 
@@ -32,18 +33,22 @@ const ERROR_LIFETIME: Duration = Duration::from_secs(10);
 const UPLOADED_SEGMENTS_MAX: usize = 16;
 
 const EVICTED_SEGMENTS_MAX: usize = 16;
+const CONFIRMED_SEGMENTS_MAX: usize = 16;
 const SCRUBBED_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Archiver {
     /// Indexed by [`Task`].
-    tasks: [TaskState; 4],
+    tasks: [TaskState; 5],
     /// When the store last failed a request, and how.
     last_outage: Option<(Duration, String)>,
     /// The term and log index of an update that is not applied yet.
     proposal: Option<(u64, u64)>,
     /// The segments that were not archived when the last upload started.
     backlog_length: u64,
+    /// The archived segments below this number were looked for in this node's store, or precede the
+    /// replica's start.
+    confirmed_end: Option<u64>,
     scrub_cursor: ScrubCursor,
     /// The segment that the store failed to return, and the error. It is tried until it is returned.
     unreadable_segment: Option<(u64, String)>,
@@ -62,6 +67,7 @@ pub struct Archiver {
 #[derive(Clone, Copy)]
 enum Task {
     Upload,
+    Confirm,
     Evict,
     Scrub,
     PrepareDeletion,
@@ -85,6 +91,7 @@ pub struct TaskOutcome {
 struct TaskReport {
     update: Option<ManifestUpdate>,
     deletable_end: u64,
+    confirmed_end: u64,
     verified_segments: Vec<u64>,
     unreadable_segment: Option<(u64, String)>,
     verified_bytes: usize,
@@ -154,7 +161,6 @@ impl Archiver {
             });
         }
         if context.archive.is_some()
-            && context.is_archive_shared()
             && self.proposal.is_none()
             && machine.history.get_manifest().has_pending_upload(now_unix_ms)
             && replica.leader_phase == LeaderPhase::Serving
@@ -169,6 +175,34 @@ impl Archiver {
                 Err(error) => report.errors.push(error),
             });
         }
+        self.start_confirmation(archived_count.min(segment_count), replica, context, output);
+    }
+
+    /// Looks for the objects of the segments below `end` that were archived since the last call.
+    fn start_confirmation(
+        &mut self,
+        end: u64,
+        replica: &ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) {
+        let start = self.confirmed_end.map_or(end, |number| number.min(end));
+        self.confirmed_end = Some(start);
+        // A missing object that finds no room in the list would not be fetched from a peer.
+        if start == end || !self.damaged_objects.has_capacity(CONFIRMED_SEGMENTS_MAX) {
+            return;
+        }
+        self.start_task(Task::Confirm, replica, context, output, move |view, report| {
+            for number in (start..end).take(CONFIRMED_SEGMENTS_MAX) {
+                if !view.has_archived_objects(number)
+                    && !report.verify_segment(view, number)
+                    && report.is_store_unavailable()
+                {
+                    break;
+                }
+                report.confirmed_end = number + 1;
+            }
+        });
     }
 
     pub fn get_eviction_priority(&self, history: &History, now: Duration) -> Option<(bool, usize)> {
@@ -224,7 +258,7 @@ impl Archiver {
         let (disk, shard) = (context.store.disk.clone(), replica.shard);
         let (view, options) =
             (replica.get_history().map(History::get_view), context.options.history);
-        let is_shared = context.is_archive_shared();
+        let is_handed_over = context.is_archive_handed_over(shard);
         self.start_job(Task::PrepareDeletion, replica, context, output, move |archive, report| {
             let view = view.map(|view| view.with_archive(archive.clone()));
             // The files can be ahead of a state whose log was lost, or can have no state at all.
@@ -233,7 +267,7 @@ impl Archiver {
                 _ => archive.ensure_file_archived(&*disk, (shard, number), options),
             };
             let result = list_segment_files(&*disk, shard, remaining.clone()).and_then(|numbers| {
-                if !is_shared && !numbers.is_empty() {
+                if !is_handed_over && !numbers.is_empty() {
                     return Ok(());
                 }
                 for &number in numbers.iter().take(EVICTED_SEGMENTS_MAX) {
@@ -319,6 +353,7 @@ impl Archiver {
     ) {
         let permits = match task {
             Task::Upload => &context.limits.uploads,
+            Task::Confirm => &context.limits.internal_archive_reads,
             Task::Evict | Task::PrepareDeletion => &context.limits.evictions,
             Task::Scrub => &context.limits.archive_scrubs,
         };
@@ -365,6 +400,7 @@ impl Archiver {
             repaired_count,
             errors,
             deletable_end,
+            confirmed_end,
             ..
         } = report;
         if self.damaged_objects.remove_segments(|number| verified_segments.contains(&number)) {
@@ -390,6 +426,7 @@ impl Archiver {
             Task::Upload => update
                 .into_iter()
                 .for_each(|update| output.push(MaintenanceAction::ProposeUpdate(update))),
+            Task::Confirm => self.confirmed_end = self.confirmed_end.max(Some(confirmed_end)),
             Task::Scrub => output
                 .add_count(|counters| &mut counters.archive_scrubbed_bytes, verified_bytes as u64),
             Task::PrepareDeletion => self.deletable_end = self.deletable_end.max(deletable_end),

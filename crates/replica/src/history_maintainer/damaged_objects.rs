@@ -34,6 +34,10 @@ impl DamagedObjects {
         self.names.iter().filter(move |name| parse_object_name(name).is_some_and(is_archived))
     }
 
+    pub fn has_capacity(&self, name_count: usize) -> bool {
+        self.names.len() + name_count <= OBJECT_COUNT_MAX
+    }
+
     /// Returns whether `name` was added.
     pub fn insert_name(&mut self, name: &str) -> bool {
         let is_new = self.names.len() < OBJECT_COUNT_MAX

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bursa_storage::StorageError;
 
-use super::sharing_check::SharingCheck;
+use super::archive_peers::ArchivePeers;
 use crate::JobClass;
+use crate::context::NodeContext;
 use crate::host::Host;
 use crate::io::Outcome;
 
@@ -26,28 +27,34 @@ pub struct ArchiveProbe {
     probe_count: u64,
     /// That of the last probe.
     error: Option<String>,
-    pub sharing_check: SharingCheck,
+    pub peers: ArchivePeers,
 }
 
 impl ArchiveProbe {
     pub fn get_error(&self) -> Option<String> {
-        self.error.clone().or_else(|| self.sharing_check.get_error())
+        self.error.clone().or_else(|| self.peers.get_error())
     }
 
     /// Starts over with the store of another URL.
-    pub fn restart_sharing_check(&mut self) {
-        (self.sharing_check, self.next_start) = (SharingCheck::default(), Duration::ZERO);
+    pub fn restart(&mut self, context: &mut NodeContext) {
+        (self.peers, self.next_start) = (ArchivePeers::default(), Duration::ZERO);
+        self.peers.discard_probe(context);
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.error.is_some()
     }
 
     pub fn start_if_due(&mut self, host: &mut Host) {
-        self.sharing_check.send_queries_if_due(host);
-        let is_due = !self.is_running && host.get_time() >= self.next_start;
+        let nonce = self.peers.get_pending_nonce();
+        let is_urgent = nonce.is_some() && self.error.is_none();
+        let is_due = !self.is_running && (is_urgent || host.get_time() >= self.next_start);
         let Some(archive) = host.context.archive.as_ref().filter(|_| is_due).map(Arc::clone) else {
             return;
         };
         (self.is_running, self.probe_count) = (true, self.probe_count + 1);
         let writes = self.error.is_some() || self.probe_count.is_multiple_of(PROBES_PER_WRITE);
-        let (node, nonce) = (host.context.node, self.sharing_check.get_pending_nonce(host));
+        let node = host.context.node;
         host.run_job(JobClass::Archive, move || {
             let write = |()| if writes { archive.write_probe(node) } else { Ok(()) };
             let write_shared = |()| nonce.map_or(Ok(()), |it| archive.write_shared_probe(it));
@@ -58,7 +65,7 @@ impl ArchiveProbe {
 
     pub fn record_result(&mut self, result: Result<Option<u128>, StorageError>, host: &Host) {
         if let Ok(Some(nonce)) = result {
-            self.sharing_check.record_write(nonce, host.get_time());
+            self.peers.record_write(nonce);
         }
         let error = result.err().map(|error| error.to_string());
         match &error {

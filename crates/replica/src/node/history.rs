@@ -83,8 +83,7 @@ impl Node {
             let [old_url, url] = [&self.history.archive_config, &context.map.archive]
                 .map(|config| config.as_ref().map(|config| &config.url));
             if old_url != url {
-                context.is_archive_confirmed = false;
-                self.history.probe.restart_sharing_check();
+                self.history.probe.restart(context);
             }
             self.history.archive_config = context.map.archive.clone();
             // A recovery of the map's shard can revert a move, and the former store may be deleted.
@@ -103,10 +102,12 @@ impl Node {
     pub(super) fn tick_history(&mut self, summaries: &[ExecutorSummary]) {
         self.start_retained_listing();
         self.start_scrub(ScrubTarget::Disk);
+        if self.host.context.map.archive.is_some() {
+            let is_failing = self.host.context.archive.is_none() || self.history.probe.is_failing();
+            self.history.probe.peers.tick(summaries, is_failing, &mut self.host);
+        }
         if self.host.context.archive.is_some() {
             self.history.probe.start_if_due(&mut self.host);
-        }
-        if self.host.context.archive.is_some() && self.host.context.is_archive_shared() {
             self.start_scrub(ScrubTarget::Archive);
             self.start_eviction(summaries);
         }

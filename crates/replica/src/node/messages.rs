@@ -5,7 +5,6 @@ use std::time::Duration;
 use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, MapRevision, NodeId, ShardId};
 
 use super::Node;
-use super::sharing_check::answer_archive_query;
 use crate::context::NodeContext;
 use crate::executor::ShardInput;
 use crate::message::{Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage};
@@ -79,13 +78,10 @@ impl Node {
             Message::WatermarkPersisted { disk_incarnation, boot_epoch } => {
                 self.boot.receive_persisted(peer, disk_incarnation, boot_epoch)
             }
-            Message::ArchiveQuery { url, nonce } => {
+            Message::Archive(message) => {
                 // An earlier message may have changed the map.
                 self.update_archive();
-                answer_archive_query(peer, &url, nonce, &mut self.host)
-            }
-            Message::ArchiveReply { nonce, is_found } => {
-                self.history.probe.sharing_check.receive_reply(peer, nonce, is_found, host)
+                self.history.probe.peers.receive_message(peer, message, &mut self.host)
             }
             Message::ClusterMap(map) => {
                 self.host.adopt_map(&map);

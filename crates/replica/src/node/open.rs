@@ -135,7 +135,7 @@ impl Node {
                 ledger_config: map.ledger,
             },
             archive: None,
-            is_archive_confirmed: false,
+            archive_handovers: Default::default(),
             wal: wal.get_status(),
             continuity,
             wal_nonce,

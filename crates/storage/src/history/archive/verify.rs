@@ -43,6 +43,18 @@ impl HistoryView {
         Ok((byte_count, repaired_objects))
     }
 
+    /// Returns whether the store shows the objects that [`Self::verify_archived`] would read. It reads
+    /// one byte of each.
+    pub fn has_archived_objects(&self, number: u64) -> bool {
+        let (Ok(archive), Ok(path)) = (self.get_archive(), self.get_path(number)) else {
+            return false;
+        };
+        let children = path.iter().filter(|child| child.get_segments().end == number + 1);
+        let names = Vec::from_iter(children.map(Child::get_object_name));
+        let ranges = Vec::from_iter(names.iter().map(|name| (name.as_str(), 0..1)));
+        archive.get_store().get_ranges(&ranges).iter().all(Result::is_ok)
+    }
+
     /// Succeeds once the archive has the written segment `number` intact, or the local file cannot
     /// complete it. The view need not know that the segment is archived. Returns whether it uploaded.
     pub fn ensure_archived(&self, number: u64) -> Result<bool, StorageError> {

@@ -1,0 +1,253 @@
+//! Compares this node's archive store with those of the nodes that it shares a shard with.
+//!
+//! Every copy of a store has its marker, so the node writes an object under a new name, and asks its
+//! peers to read it. No upload or eviction depends on their replies. They decide only which node may
+//! take over a replica, and what the status reports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_protocol::{NodeId, ShardId};
+use bursa_storage::{Archive, StorageError, get_object, put_object};
+use bytes::Bytes;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use crate::JobClass;
+use crate::context::NodeContext;
+use crate::executor::ExecutorSummary;
+use crate::host::Host;
+use crate::io::Outcome;
+use crate::message::Message;
+
+const QUERY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveMessage {
+    /// Asks whether the peer's store at `url` has the probe `nonce`, which the sender has written.
+    ProbeQuery {
+        url: String,
+        nonce: u128,
+    },
+    ProbeReply {
+        nonce: u128,
+        is_found: bool,
+    },
+    /// To the leader of `shard`: the nodes that may replace the sender's replica.
+    Successors {
+        shard: ShardId,
+        nodes: BTreeSet<NodeId>,
+    },
+    /// Asks for an object that the sender's store lacks.
+    ObjectQuery {
+        name: String,
+    },
+    Object {
+        name: String,
+        contents: Bytes,
+    },
+}
+
+/// What the replicas need to know of the comparison.
+#[derive(Clone, Default)]
+pub struct ArchiveHandovers {
+    /// The peers that have read this node's probe.
+    readers: BTreeSet<NodeId>,
+    /// This node's replicas that were outside the placement before that probe was written.
+    leaving_shards: BTreeSet<ShardId>,
+    /// By shard and leaving node, its last [`ArchiveMessage::Successors`].
+    successors: BTreeMap<(ShardId, NodeId), BTreeSet<NodeId>>,
+}
+
+impl NodeContext {
+    /// Whether the leader of `shard` may replace the live voter on `node` with one on `successor`.
+    pub fn is_archive_successor(&self, shard: ShardId, node: NodeId, successor: NodeId) -> bool {
+        let successors = self.archive_handovers.successors.get(&(shard, node));
+        self.map.archive.is_none() || successors.is_some_and(|nodes| nodes.contains(&successor))
+    }
+
+    /// Whether a node that keeps `shard` reads the store to which this node uploads its files.
+    pub fn is_archive_handed_over(&self, shard: ShardId) -> bool {
+        let ArchiveHandovers { readers, leaving_shards, .. } = &self.archive_handovers;
+        leaving_shards.contains(&shard)
+            && self.map.get_replica_nodes(shard).iter().any(|node| readers.contains(node))
+    }
+}
+
+#[derive(Default)]
+pub struct ArchivePeers {
+    /// Names the probe. Absent until a peer needs one.
+    nonce: Option<u128>,
+    is_written: bool,
+    next_query: Duration,
+    next_object_query: Duration,
+    /// The peers whose store has the marker and lacks the probe.
+    denying_peers: BTreeSet<NodeId>,
+}
+
+impl ArchivePeers {
+    pub fn get_error(&self) -> Option<String> {
+        self.denying_peers.first().map(|peer| {
+            format!(
+                "node {peer} does not find what this node wrote, so one of them has a private \
+                 copy of the store"
+            )
+        })
+    }
+
+    /// Returns the nonce of a probe that has yet to be written.
+    pub fn get_pending_nonce(&self) -> Option<u128> {
+        self.nonce.filter(|_| !self.is_written)
+    }
+
+    pub fn record_write(&mut self, nonce: u128) {
+        self.is_written |= self.nonce == Some(nonce);
+    }
+
+    /// Starts over with a new probe.
+    pub fn discard_probe(&mut self, context: &mut NodeContext) {
+        (self.nonce, self.is_written, self.next_query) = (None, false, Duration::ZERO);
+        context.archive_handovers.readers.clear();
+    }
+
+    /// `is_failing` tells that this node cannot use its store.
+    pub fn tick(&mut self, summaries: &[ExecutorSummary], is_failing: bool, host: &mut Host) {
+        let (now, map) = (host.get_time(), host.context.map.clone());
+        let shards = || summaries.iter().map(|summary| summary.status.shard);
+        let leaving_shards =
+            BTreeSet::from_iter(shards().filter(|&it| !host.context.is_assigned(it)));
+        // A probe of an earlier time is also in every copy that was made since.
+        if !leaving_shards.is_subset(&host.context.archive_handovers.leaving_shards) {
+            self.discard_probe(&mut host.context);
+        }
+        let handovers = &mut host.context.archive_handovers;
+        handovers.leaving_shards = leaving_shards;
+        handovers
+            .successors
+            .retain(|(shard, node), _| !map.get_replica_nodes(*shard).contains(node));
+
+        let mut peers =
+            BTreeSet::from_iter(shards().flat_map(|it| map.get_replica_nodes(it)).copied());
+        peers.remove(&host.context.node);
+        self.denying_peers.retain(|peer| peers.contains(peer));
+        peers.retain(|peer| !handovers.readers.contains(peer));
+        if self.nonce.is_none() && !peers.is_empty() {
+            self.nonce = Some(host.rng.random());
+        }
+        peers.retain(|&peer| host.context.peers.get(peer).is_reachable(now));
+        if let Some((nonce, config)) = self.nonce.zip(map.archive.as_ref())
+            && self.is_written
+            && now >= self.next_query
+        {
+            for peer in peers {
+                self.next_query = now + QUERY_INTERVAL;
+                send_message(
+                    peer,
+                    ArchiveMessage::ProbeQuery { url: config.url.clone(), nonce },
+                    host,
+                );
+            }
+        }
+        send_successors(summaries, is_failing, host);
+        if now >= self.next_object_query && query_damaged_object(summaries, host) {
+            self.next_object_query = now + QUERY_INTERVAL;
+        }
+    }
+
+    pub fn receive_message(&mut self, peer: NodeId, message: ArchiveMessage, host: &mut Host) {
+        let context = &mut host.context;
+        match message {
+            ArchiveMessage::ProbeQuery { url, nonce } => {
+                if context.map.archive.as_ref().is_some_and(|config| config.url == url) {
+                    run_archive_job(peer, host, move |archive| {
+                        archive.check_marker()?;
+                        let is_found = archive.has_shared_probe(nonce)?;
+                        Ok(Some(ArchiveMessage::ProbeReply { nonce, is_found }))
+                    });
+                }
+            }
+            ArchiveMessage::ProbeReply { nonce, .. } if self.nonce != Some(nonce) => {}
+            ArchiveMessage::ProbeReply { is_found: true, .. } => {
+                self.denying_peers.remove(&peer);
+                context.archive_handovers.readers.insert(peer);
+            }
+            ArchiveMessage::ProbeReply { is_found: false, .. } => {
+                if !context.archive_handovers.readers.contains(&peer) {
+                    self.denying_peers.insert(peer);
+                }
+            }
+            ArchiveMessage::Successors { shard, nodes } => {
+                if shard < context.map.ledger.shard_count {
+                    context.archive_handovers.successors.insert((shard, peer), nodes);
+                }
+            }
+            ArchiveMessage::ObjectQuery { name } => run_archive_job(peer, host, move |archive| {
+                let contents = get_object(archive.get_store(), &name)?;
+                Ok(Some(ArchiveMessage::Object { name, contents }))
+            }),
+            // An object is stored under its digest, so wrong contents replace nothing.
+            ArchiveMessage::Object { name, contents } => {
+                run_archive_job(peer, host, move |archive| {
+                    let Some((directory, _)) = name.rsplit_once('/') else { return Ok(None) };
+                    archive.check_marker()?;
+                    put_object(archive.get_store(), directory, contents).map(|_| None)
+                })
+            }
+        }
+    }
+}
+
+/// A node that cannot use its store, or whose disk is full, accepts any successor, since the archive
+/// must not hold up a shard. It still keeps its files.
+fn send_successors(summaries: &[ExecutorSummary], is_failing: bool, host: &mut Host) {
+    for ExecutorSummary { status, .. } in summaries {
+        let (context, shard) = (&host.context, status.shard);
+        if let Some(leader) = status.leader.filter(|_| !context.is_assigned(shard)) {
+            let readers = &context.archive_handovers.readers;
+            let is_successor =
+                |node: &_| is_failing || context.is_disk_full() || readers.contains(node);
+            let nodes = context.map.get_replica_nodes(shard).iter().copied().filter(is_successor);
+            send_message(
+                leader,
+                ArchiveMessage::Successors { shard, nodes: nodes.collect() },
+                host,
+            );
+        }
+    }
+}
+
+/// The other voters may have archived a segment through another mount while this one was down.
+/// Returns whether any object is damaged.
+fn query_damaged_object(summaries: &[ExecutorSummary], host: &mut Host) -> bool {
+    let objects = (summaries.iter().map(|summary| &summary.status))
+        .flat_map(|status| status.damaged_objects.iter().map(|name| (status.shard, name)));
+    let Some((shard, name)) = objects.choose(&mut host.rng) else { return false };
+    let context = &host.context;
+    let peers = context.map.get_replica_nodes(shard).iter().filter(|&&node| node != context.node);
+    if let Some(&peer) = peers.choose(&mut host.rng) {
+        send_message(peer, ArchiveMessage::ObjectQuery { name: name.clone() }, host);
+    }
+    true
+}
+
+fn send_message(peer: NodeId, message: ArchiveMessage, host: &mut Host) {
+    host.send(peer, Message::Archive(message));
+}
+
+/// Sends the result of `work` to `peer`. A failure has no reply, and the peer asks again.
+fn run_archive_job(
+    peer: NodeId,
+    host: &mut Host,
+    work: impl FnOnce(Arc<Archive>) -> Result<Option<ArchiveMessage>, StorageError> + Send + 'static,
+) {
+    if let Some(archive) = host.context.archive.clone()
+        && let Some(permit) = host.context.limits.internal_archive_reads.try_acquire()
+    {
+        host.run_job(JobClass::Archive, move || {
+            let _permit = permit;
+            Outcome::ArchiveQueried { peer, reply: work(archive).ok().flatten() }
+        });
+    }
+}
