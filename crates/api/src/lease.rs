@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use bursa_protocol::{RequestError, Scope, TokenInfo};
+use bursa_protocol::{RequestError, TokenInfo};
 
 const LEASE_DURATION: Duration = Duration::from_secs(10);
 
@@ -17,12 +17,10 @@ impl TokenLease {
         *self.0.lock().expect("no holder of the lock panics") = Some(Instant::now());
     }
 
-    /// The scopes that diagnose an outage are exempt: no lease can be renewed during one.
+    /// The scopes that diagnose an outage are exempt: no lease can be renewed during one. Their
+    /// revocation waits for every node instead.
     pub fn check_token(&self, token: &TokenInfo) -> Result<(), RequestError> {
-        match token.scope {
-            Scope::Admin | Scope::Metrics => Ok(()),
-            _ => self.check_lease(),
-        }
+        if token.scope.is_exempt_from_lease() { Ok(()) } else { self.check_lease() }
     }
 
     /// For a request that writes to a store or reveals history, which no scope exempts.

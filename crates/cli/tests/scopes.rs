@@ -325,7 +325,9 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
         ),
         (Request::Delegate(Query::NodeStatus { node: 0 }), METRICS),
         (Request::Delegate(Query::Audit { shard: 0, epoch: 0 }), READ_ALL),
-        (Request::Delegate(Query::CommitTokens { shard: 0, map_version: 1 }), ANY_TOKEN),
+        (Request::ConfirmRevocation { digest: [0; 32] }, ADMIN),
+        (Request::Delegate(Query::ShardRevocation { shard: 9, digest: [0; 32] }), ADMIN),
+        (Request::Delegate(Query::NodeRevocation { node: 0, digest: [0; 32] }), ADMIN),
         (Request::Delegate(Query::FindBurn { id: TransferId::nil() }), MINT_ALL),
         (Request::ProbeArchive { config, nonce: uuid::Uuid::nil(), step }, ADMIN),
         (Request::Backup { shard: 9, request: Box::new(backup) }, ADMIN),
@@ -334,7 +336,7 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
         (Operation::GetShardStatus, READ_OWN),
         (Operation::GetClusterMap, ANY_TOKEN),
         (Operation::UpdateClusterMap(map), ADMIN),
-        (Operation::CommitTokens { map_version: 1 }, ADMIN),
+        (Operation::ConfirmRevocation { digest: [0; 32] }, ADMIN),
     ];
     operations
         .extend(list_ledger_cases().into_iter().map(|(it, row)| (Operation::Ledger(it), row)));

@@ -62,6 +62,17 @@ fn create_batch(payers: &[u64]) -> Value {
     json!({"transfers": Vec::from_iter(payers.iter().map(create))})
 }
 
+/// Revokes the token `name`, until only `pending_node` has not confirmed that.
+fn wait_for_shard_confirmations(cluster: &TestCluster, name: &str, pending_node: NodeId) {
+    wait_until("only the unreachable node is pending", || {
+        let output = cluster.run_command(&format!("token revoke {name} --timeout 2 --json"));
+        assert!(matches!(output.code, 3 | 4), "exit code {}: {}", output.code, output.stdout);
+        serde_json::from_str(&output.stdout).is_ok_and(|json: Value| {
+            json["pending_shards"] == json!([]) && json["pending_nodes"] == json!([pending_node])
+        })
+    });
+}
+
 #[test]
 fn a_node_that_missed_a_revocation_accepts_no_write() {
     let mut cluster = TestCluster::start(INIT_FLAGS);
@@ -70,7 +81,7 @@ fn a_node_that_missed_a_revocation_accepts_no_write() {
         let node = round as NodeId;
         // A clean stop comes after the node has written its copy of the tokens.
         cluster.nodes.stop_node(node).unwrap();
-        cluster.run_command(&format!("token revoke {name} --timeout 60")).assert_code(0);
+        wait_for_shard_confirmations(&cluster, name, node);
         cluster.nodes.start_node(node).unwrap();
         let mut status = 0;
         while status != 401 {
@@ -113,9 +124,7 @@ fn revoke_admin_beyond_partition(cluster: &mut TestCluster) -> (String, Client) 
     let token = create_token(cluster, "former", "--scope admin");
     let client = connect_client(cluster, &token);
     cluster.nodes.partition_node(2).unwrap();
-    wait_until("the revocation is complete", || {
-        cluster.run_command("token revoke former").code == 0
-    });
+    wait_for_shard_confirmations(cluster, "former", 2);
     wait_until("the lease ends", || {
         call_node(cluster, 2, &witness, "GET /v1/cluster", Value::Null) == 503
     });
@@ -149,12 +158,33 @@ fn a_node_that_is_cut_off_uses_no_store_for_a_revoked_admin() {
 }
 
 #[test]
-#[should_panic(expected = "a revoked admin token read the metrics")]
-fn known_issue_a_node_that_is_cut_off_shows_its_status_to_a_revoked_admin() {
+fn the_revocation_of_an_admin_or_metrics_token_is_pending_until_every_node_refuses_it() {
     let mut cluster = TestCluster::start(INIT_FLAGS);
-    let (token, _) = revoke_admin_beyond_partition(&mut cluster);
-    let status = call_node(&cluster, 2, &token, "GET /metrics", Value::Null);
-    assert_ne!(status, 200, "a revoked admin token read the metrics");
+    let admin_token = cluster.nodes.get_client_config().token.clone();
+    let names = ["operator", "monitor"];
+    let tokens = [
+        create_token(&cluster, names[0], "--scope admin"),
+        create_token(&cluster, names[1], "--scope metrics"),
+    ];
+    cluster.nodes.partition_node(2).unwrap();
+    names.iter().for_each(|name| wait_for_shard_confirmations(&cluster, name, 2));
+    cluster
+        .run_command("token revoke operator --timeout 2")
+        .assert_code(4)
+        .assert_contains("these nodes have not confirmed the revocation of token \"operator\": 2");
+    let route = "DELETE /v1/tokens/monitor";
+    assert_eq!(call_node(&cluster, 0, &admin_token, route, Value::Null), 503);
+
+    cluster.nodes.heal_node(2).unwrap();
+    cluster.run_command("token revoke operator --timeout 60").assert_code(0);
+    assert_eq!(call_node(&cluster, 0, &admin_token, route, Value::Null), 204);
+
+    // A node that has confirmed refuses the tokens without any peer, also after a crash.
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    cluster.nodes.start_node(2).unwrap();
+    let get_status = |token| call_node(&cluster, 2, token, "GET /metrics", Value::Null);
+    wait_until("the node answers", || get_status(&admin_token) == 200);
+    assert_eq!(tokens.each_ref().map(|token| get_status(token)), [401; 2]);
 }
 
 #[test]

@@ -31,8 +31,11 @@ impl Client {
             Query::Audit { shard, epoch } => {
                 self.execute_ledger(shard, LedgerOperation::Audit { epoch }).await
             }
-            Query::CommitTokens { shard, map_version } => {
-                self.execute(shard, Operation::CommitTokens { map_version }).await
+            Query::ShardRevocation { shard, digest } => {
+                self.execute(shard, Operation::ConfirmRevocation { digest }).await
+            }
+            Query::NodeRevocation { node, digest } => {
+                self.request_node(node, Request::ConfirmRevocation { digest }).await
             }
             Query::FindBurn { id } => self.find_burn(id).await.map(Response::BurnFound),
         }
@@ -65,8 +68,8 @@ impl<'a> Delegation<'a> {
     /// An error is always that of the direct request, which gets the client's whole timeout.
     pub async fn run_query(&self, query: Query) -> Result<Response, ClientError> {
         let node = match query {
-            Query::NodeStatus { node } => node,
-            Query::Audit { shard, .. } | Query::CommitTokens { shard, .. } => {
+            Query::NodeStatus { node } | Query::NodeRevocation { node, .. } => node,
+            Query::Audit { shard, .. } | Query::ShardRevocation { shard, .. } => {
                 self.map.get_replica_nodes(shard)[0]
             }
             Query::FindBurn { .. } => return self.client.run_query(query).await,

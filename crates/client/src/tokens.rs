@@ -1,20 +1,25 @@
 //! Bearer tokens. The cluster stores only their digests.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, CLUSTER_MAP_SHARD, ClusterMap, Query, Request, RequestError, Response, Scope,
-    ShardId, TokenInfo, UnknownReason,
+    AccountId, CLUSTER_MAP_SHARD, ClusterMap, NodeId, Query, Request, RequestError, Response,
+    Scope, ShardId, TokenInfo, UnknownReason,
 };
 use futures::future::join_all;
 use tokio::sync::MutexGuard;
-use tokio::time::timeout_at;
+use tokio::time::{sleep, timeout_at};
 
+use crate::backoff::Backoff;
 use crate::cluster::Reversibility;
 use crate::delegation::Delegation;
 use crate::{Client, ClientError};
 
 const TOKEN_NAME_BYTES_MAX: usize = 64;
+
+/// The longest delay before a node is asked again whether it has stored a revocation.
+const CONFIRMATION_DELAY_MAX: Duration = Duration::from_millis(250);
 
 /// Returns the text of a new token with 256 random bits.
 pub fn generate_token() -> String {
@@ -35,10 +40,12 @@ pub enum Revocation {
     NotFound,
     /// Shard 0 did not answer, so nothing was sent and the token stays valid. Repeat the call.
     NotRecorded,
-    /// Every shard has committed it, and refuses the token.
+    /// Every shard has committed it, and refuses the token. So does every member node, if the scope
+    /// is `admin` or `metrics`.
     Complete,
-    /// These shards did not confirm it in time. Each commits it by itself once it has a leader.
-    Pending(Vec<ShardId>),
+    /// It is recorded, but not confirmed by all. Each shard commits it by itself once it has a leader,
+    /// and each node stores it once it is connected.
+    Pending { shards: Vec<ShardId>, nodes: Vec<NodeId> },
 }
 
 impl Client {
@@ -117,7 +124,7 @@ impl Client {
         Ok(self.fetch_admin_map().await?.get_valid_tokens().cloned().collect())
     }
 
-    /// Revokes the token named `name`, and waits until every shard has committed that. Repeat it
+    /// Revokes the token named `name`, and waits until that is [`Revocation::Complete`]. Repeat it
     /// after `NotRecorded`, `Pending` or an error.
     pub async fn revoke_token(&self, name: &str) -> Result<Revocation, ClientError> {
         self.revoke_token_at_version(name, None).await
@@ -135,40 +142,27 @@ impl Client {
             result => result?,
         };
         // A repetition must not take the name for that of a newer token.
-        let mut digests = Vec::new();
+        let mut named_tokens = Vec::new();
         let map = self.commit_map_change(current, Reversibility::Irreversible, |map| {
-            if digests.is_empty() && !name.is_empty() {
-                let named = map.tokens.iter().filter(|token| token.name == name);
-                digests.extend(named.map(|token| token.digest));
+            if named_tokens.is_empty() && !name.is_empty() {
+                named_tokens.extend(map.tokens.iter().filter(|token| token.name == name).cloned());
             }
             for token in &mut map.tokens {
-                token.is_revoked |= digests.contains(&token.digest);
+                token.is_revoked |= named_tokens.iter().any(|named| named.digest == token.digest);
             }
             Ok(())
         });
-        let map_version = map.await?.version;
+        let map = map.await?;
         drop(guard);
-        if digests.is_empty() {
+        if named_tokens.is_empty() {
             return Ok(Revocation::NotFound);
         }
-        // This node stays connected even if the token was the client's own.
-        let delegate = *self.router.subscribe_to_leader(CLUSTER_MAP_SHARD).borrow();
         let client = &self.without_caller();
-        let delegation = &Delegation::new(client);
-        let confirm_shard = |shard| async move {
-            let query = Query::CommitTokens { shard, map_version };
-            let result = match (delegation.run_query(query).await, delegate) {
-                (Err(ClientError::Request(RequestError::Unauthorized)), Some(node)) => {
-                    client.request_node(node, Request::Delegate(query)).await
-                }
-                (result, _) => result,
-            };
-            (result != Ok(Response::TokensCommitted)).then_some(shard)
-        };
-        let results = join_all((0..self.get_shard_count()).map(confirm_shard)).await;
-        let pending_shards = Vec::from_iter(results.into_iter().flatten());
-        if !pending_shards.is_empty() {
-            return Ok(Revocation::Pending(pending_shards));
+        for token in &named_tokens {
+            let revocation = client.confirm_revocation(token, &map).await;
+            if revocation != Revocation::Complete {
+                return Ok(revocation);
+            }
         }
         let forget_name = |map: &mut ClusterMap| {
             map.clear_revoked_name(name);
@@ -179,6 +173,44 @@ impl Client {
             let _ = client.commit_map_change(current, Reversibility::Reversible, forget_name).await;
         }
         Ok(Revocation::Complete)
+    }
+
+    /// `map` is the first that revokes `token`, or a later one.
+    async fn confirm_revocation(&self, token: &TokenInfo, map: &ClusterMap) -> Revocation {
+        // This node stays connected even if the token was the client's own.
+        let delegate = *self.router.subscribe_to_leader(CLUSTER_MAP_SHARD).borrow();
+        let (delegation, digest) = (&Delegation::new(self), token.digest);
+        let is_confirmed = |query| async move {
+            let result = match (delegation.run_query(query).await, delegate) {
+                (Err(ClientError::Request(RequestError::Unauthorized)), Some(node)) => {
+                    self.request_node(node, Request::Delegate(query)).await
+                }
+                (result, _) => result,
+            };
+            result == Ok(Response::RevocationConfirmed)
+        };
+        let shards = (0..self.get_shard_count()).map(|shard| async move {
+            (!is_confirmed(Query::ShardRevocation { shard, digest }).await).then_some(shard)
+        });
+        // A node that is cut off refuses the other scopes once its lease has ended.
+        let members = map.get_members().filter(|_| token.scope.is_exempt_from_lease());
+        let deadline = self.get_deadline();
+        let nodes = members.map(|(node, _)| async move {
+            let mut backoff = Backoff::new(CONFIRMATION_DELAY_MAX);
+            let confirmation = async {
+                while !is_confirmed(Query::NodeRevocation { node, digest }).await {
+                    sleep(backoff.take_delay()).await;
+                }
+            };
+            timeout_at(deadline, confirmation).await.is_err().then_some(node)
+        });
+        let (shards, nodes) = tokio::join!(join_all(shards), join_all(nodes));
+        let shards = Vec::from_iter(shards.into_iter().flatten());
+        let nodes = Vec::from_iter(nodes.into_iter().flatten());
+        match shards.is_empty() && nodes.is_empty() {
+            true => Revocation::Complete,
+            false => Revocation::Pending { shards, nodes },
+        }
     }
 
     /// Waits for the earlier token writes of this client and its clones, and then reads the map,

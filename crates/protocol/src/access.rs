@@ -30,7 +30,7 @@ pub struct TokenInfo {
     pub scope: Scope,
     /// Ascending. The only accounts that the token may debit, read or mint to. `None` is all.
     pub accounts: Option<Vec<AccountId>>,
-    /// A revoked token keeps its name until every shard is known to have committed its revocation.
+    /// A revoked token keeps its name until its revocation is confirmed.
     pub is_revoked: bool,
     /// SHA-256 of the token's text.
     pub digest: [u8; 32],
@@ -57,6 +57,11 @@ impl Scope {
             Self::Mint => "mint",
             Self::Metrics => "metrics",
         }
+    }
+
+    /// Whether a node that is cut off still shows its status to the scope, to diagnose the outage.
+    pub const fn is_exempt_from_lease(self) -> bool {
+        matches!(self, Self::Admin | Self::Metrics)
     }
 
     pub fn includes(self, required: Self) -> bool {
@@ -104,7 +109,11 @@ impl TokenInfo {
             Request::Shard { operation, .. } => self.authorize_operation(operation),
             // Only nodes may speak for another caller.
             Request::Forwarded { .. } => Err(RequestError::Unauthorized),
-            Request::GetClusterMap | Request::Delegate(Query::CommitTokens { .. }) => Ok(()),
+            Request::GetClusterMap => Ok(()),
+            Request::ConfirmRevocation { .. }
+            | Request::Delegate(Query::ShardRevocation { .. } | Query::NodeRevocation { .. }) => {
+                self.require_scope(Scope::Admin)
+            }
             Request::GetNodeStatus | Request::Delegate(Query::NodeStatus { .. }) => {
                 self.require_whole_cluster(Scope::Metrics)
             }
@@ -126,7 +135,7 @@ impl TokenInfo {
             Operation::History(query) => self.authorize_history_query(query),
             Operation::GetClusterMap => Ok(()),
             Operation::GetShardStatus => self.require_scope(Scope::Read),
-            Operation::UpdateClusterMap(_) | Operation::CommitTokens { .. } => {
+            Operation::UpdateClusterMap(_) | Operation::ConfirmRevocation { .. } => {
                 self.require_scope(Scope::Admin)
             }
         }
@@ -287,6 +296,10 @@ impl ClusterMap {
         self.get_valid_tokens().find(|token| token.digest == *digest)
     }
 
+    pub fn is_revoked(&self, digest: &[u8; 32]) -> bool {
+        self.tokens.iter().any(|token| token.is_revoked && token.digest == *digest)
+    }
+
     /// Returns the caller's token. One that is newer than this map is a reason to retry.
     pub fn authenticate_caller(&self, caller: &Caller) -> Result<&TokenInfo, RequestError> {
         self.find_token(&caller.token_digest).ok_or_else(|| {
@@ -423,7 +436,7 @@ mod tests {
             (get_statement(ISSUER_ACCOUNT), "xxx....."),
             (History(HistoryQuery::GetTransfer { from: ISSUER_ACCOUNT, id }), "xxxx...."),
             (History(HistoryQuery::GetEvents { first_index: 0, limit: 1 }), "xxx....."),
-            (Operation::CommitTokens { map_version: 0 }, "..x....."),
+            (Operation::ConfirmRevocation { digest: [0; 32] }, "..x....."),
         ];
         for (operation, expected) in cases {
             let get_mark =

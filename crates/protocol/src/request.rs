@@ -17,6 +17,9 @@ pub enum Request {
     GetNodeStatus,
     /// Answered with `ClusterMap`, from the node's cache.
     GetClusterMap,
+    /// Answered with `RevocationConfirmed` if the map on the node's disk revokes the token with
+    /// `digest`, and otherwise fails with `Unavailable`.
+    ConfirmRevocation { digest: [u8; 32] },
     /// Makes this node's replica the only voter of `shard`. Needs a key. Answered with `ShardRecovered`.
     RecoverShard { shard: ShardId, plan: Box<RecoveryPlan> },
     /// For one of this node's retained histories. Needs a key.
@@ -37,8 +40,10 @@ pub enum Query {
     NodeStatus { node: NodeId },
     /// Stands for `LedgerOperation::Audit`.
     Audit { shard: ShardId, epoch: u64 },
-    /// Stands for `Operation::CommitTokens`.
-    CommitTokens { shard: ShardId, map_version: u64 },
+    /// Stands for `Operation::ConfirmRevocation`.
+    ShardRevocation { shard: ShardId, digest: [u8; 32] },
+    /// Stands for `Request::ConfirmRevocation`.
+    NodeRevocation { node: NodeId, digest: [u8; 32] },
     /// Searches for a payment to the issuer, as its cancel does. Answered with `BurnFound`.
     FindBurn { id: TransferId },
 }
@@ -54,10 +59,10 @@ pub enum Operation {
     /// For `CLUSTER_MAP_SHARD`. Commits the map if its version is the next one, and answers with
     /// `ClusterMap`; otherwise fails with `VersionConflict`.
     UpdateClusterMap(Arc<ClusterMap>),
-    /// Answered with `TokensCommitted` once the shard's log has a map of at least `map_version`
-    /// in the same recovery epoch, and no request of a token that it revokes is open.
-    CommitTokens {
-        map_version: u64,
+    /// Answered with `RevocationConfirmed` once the shard's log revokes the token with `digest`, and
+    /// no request of a revoked token is open.
+    ConfirmRevocation {
+        digest: [u8; 32],
     },
 }
 
@@ -227,7 +232,7 @@ pub enum Response {
     RetainedHistoryDeleted,
     RecoveryDetails(RecoveryDetails),
     Backup(BackupProgress),
-    TokensCommitted,
+    RevocationConfirmed,
     Payroll(PayrollResponse),
     IdPaddings(Vec<IdPadding>),
     AccountStatuses(Vec<Option<AccountStatus>>),
@@ -331,7 +336,7 @@ impl Operation {
             Self::History(_)
             | Self::GetShardStatus
             | Self::GetClusterMap
-            | Self::CommitTokens { .. } => false,
+            | Self::ConfirmRevocation { .. } => false,
         }
     }
 }

@@ -185,6 +185,14 @@ impl Node {
             Request::GetClusterMap => {
                 self.host.respond(id, Response::ClusterMap(self.host.context.map.clone()))
             }
+            Request::ConfirmRevocation { digest } => {
+                let map = &self.host.context.map;
+                if !map.is_revoked(&digest) || self.stored_map_revision < map.get_revision() {
+                    let message = "the node has not stored the revocation yet".into();
+                    return Err(RequestError::Unavailable(message));
+                }
+                self.host.respond(id, Response::RevocationConfirmed)
+            }
             Request::Delegate(_) => {
                 return Err(RequestError::Invalid("only the server runs delegated queries".into()));
             }

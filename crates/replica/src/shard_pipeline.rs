@@ -170,8 +170,8 @@ impl ShardPipeline {
                     format!("the cluster map is on shard {CLUSTER_MAP_SHARD}, not {}", self.shard);
                 Err(RequestError::Invalid(message))
             }
-            Operation::CommitTokens { map_version } => {
-                self.tokens.add_confirmation(id, map_version, now)
+            Operation::ConfirmRevocation { digest } => {
+                self.tokens.add_confirmation(id, digest, now)
             }
             Operation::UpdateClusterMap(map) => self.queue_read(id, Read::MapUpdate(map)),
             Operation::GetClusterMap => self.queue_read(id, Read::ClusterMap),

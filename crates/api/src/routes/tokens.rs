@@ -116,9 +116,10 @@ async fn validate_accounts(
 
 /// Revoke a token, unless it is the last one with the admin scope
 ///
-/// A 503 names the shards that have not confirmed the revocation yet. Repeat the request.
+/// A 503 names the shards that have not confirmed the revocation yet, and for an `admin` or `metrics`
+/// token also the nodes. Repeat the request.
 #[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "tokens", security(("token" = ["admin"])),
-    params(TokenPath, VersionQuery), responses((status = NO_CONTENT, description = "Every shard refuses the token.")))]
+    params(TokenPath, VersionQuery), responses((status = NO_CONTENT, description = "Every shard refuses the token, and every node if its scope is `admin` or `metrics`.")))]
 pub(super) async fn revoke_token(
     access: AdminAccess,
     Path(TokenPath { name }): Path<TokenPath>,
@@ -131,9 +132,9 @@ pub(super) async fn revoke_token(
         .map_err(|error| Problem::from_client_error("name", error))?
     {
         Revocation::Complete => Ok(StatusCode::NO_CONTENT),
-        Revocation::Pending(shards) => Err(Problem::unavailable(format!(
-            "{} shards have not confirmed the revocation yet: {shards:?}",
-            shards.len()
+        Revocation::Pending { shards, nodes } => Err(Problem::unavailable(format!(
+            "the revocation is recorded, but shards {shards:?} and nodes {nodes:?} have not \
+             confirmed it yet"
         ))),
         Revocation::NotRecorded => Err(Problem::unavailable(
             "shard 0 gave no answer, so the revocation is not recorded; repeat the request",

@@ -1,5 +1,5 @@
 use bursa_client::Revocation;
-use bursa_protocol::{Scope, TokenInfo};
+use bursa_protocol::{NodeId, Scope, ShardId, TokenInfo};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -32,7 +32,8 @@ enum Action {
     },
     /// List the names and scopes of all tokens
     List,
-    /// Revoke a token, and wait until every shard has committed that. Safe to repeat
+    /// Revoke a token, and wait until every shard has confirmed that. For an `admin` or `metrics`
+    /// token, also wait for every node. Safe to repeat
     Revoke { name: String },
 }
 
@@ -62,7 +63,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             })?;
         }
         Action::Revoke { name } => {
-            let pending_shards = match context.client.revoke_token(&name).await? {
+            let (pending_shards, pending_nodes) = match context.client.revoke_token(&name).await? {
                 Revocation::NotFound => return Err(NotFound(format!("token {name:?}")).into()),
                 Revocation::NotRecorded => {
                     let json = json!({"name": name, "revoked": false, "recorded": false});
@@ -74,23 +75,44 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
                     })?;
                     return Ok(Exit::RetryLater);
                 }
-                Revocation::Complete => Vec::new(),
-                Revocation::Pending(shards) => shards,
+                Revocation::Complete => Default::default(),
+                Revocation::Pending { shards, nodes } => (shards, nodes),
             };
-            let is_complete = pending_shards.is_empty();
-            let json = json!({"name": name, "revoked": is_complete, "recorded": true, "pending_shards": pending_shards});
+            let is_complete = pending_shards.is_empty() && pending_nodes.is_empty();
+            let json = json!({
+                "name": name,
+                "revoked": is_complete,
+                "recorded": true,
+                "pending_shards": pending_shards,
+                "pending_nodes": pending_nodes,
+            });
             context.print_result(&json, || match is_complete {
                 true => format!("revoked token {name:?}"),
-                false => format!(
-                    "these shards have not confirmed the revocation of token {name:?}: {}\n\
-                     Each commits it once it has a leader. Repeat the command to check.",
-                    join_numbers(&pending_shards)
-                ),
+                false => describe_pending_revocation(&name, &pending_shards, &pending_nodes),
             })?;
             return Ok(if is_complete { Exit::Done } else { Exit::Unknown });
         }
     }
     Ok(Exit::Done)
+}
+
+fn describe_pending_revocation(name: &str, shards: &[ShardId], nodes: &[NodeId]) -> String {
+    let mut text = String::new();
+    if !shards.is_empty() {
+        text += &format!(
+            "these shards have not confirmed the revocation of token {name:?}: {}\n\
+             Each commits it once it has a leader.\n",
+            join_numbers(shards)
+        );
+    }
+    if !nodes.is_empty() {
+        text += &format!(
+            "these nodes have not confirmed the revocation of token {name:?}: {}\n\
+             Each can show it its status and metrics until you reconnect or remove that node.\n",
+            join_numbers(nodes)
+        );
+    }
+    text + "Repeat the command to check."
 }
 
 fn describe_token(token: &TokenInfo) -> Value {

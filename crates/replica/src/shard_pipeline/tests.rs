@@ -109,7 +109,7 @@ fn the_end_of_a_term_returns_every_unfinished_request() {
     leader.submit_operation(1, create_ledger_read());
     leader.submit_operation(2, Operation::GetShardStatus);
     leader.call_pipeline(ShardPipeline::propose_entry);
-    leader.submit_operation(3, Operation::CommitTokens { map_version: 2 });
+    leader.submit_operation(3, Operation::ConfirmRevocation { digest: [0; 32] });
     leader.submit_operation(4, Operation::GetClusterMap);
     assert_eq!(Vec::from_iter(leader.pipeline.into_unfinished_requests()), [1, 2, 3, 4]);
 }

@@ -14,7 +14,6 @@ use bursa_protocol::{
 };
 
 use super::{PipelineContext, ShardPipeline, push_bounded};
-use crate::raft_types::get_recovery_epoch;
 
 const HELD_REQUESTS_MAX: usize = 16_384;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,10 +31,10 @@ pub struct TokenState {
     compared_version: u64,
 }
 
-/// An `Operation::CommitTokens` that waits for its answer.
+/// An `Operation::ConfirmRevocation` that waits for its answer.
 struct Confirmation {
     request: RequestId,
-    map_version: u64,
+    digest: [u8; 32],
     deadline: Duration,
 }
 
@@ -48,11 +47,10 @@ impl TokenState {
     pub fn add_confirmation(
         &mut self,
         request: RequestId,
-        map_version: u64,
+        digest: [u8; 32],
         now: Duration,
     ) -> Result<(), RequestError> {
-        let confirmation =
-            Confirmation { request, map_version, deadline: now + CONFIRMATION_TIMEOUT };
+        let confirmation = Confirmation { request, digest, deadline: now + CONFIRMATION_TIMEOUT };
         push_bounded(&mut self.confirmations, confirmation, HELD_REQUESTS_MAX)
     }
 }
@@ -113,7 +111,7 @@ impl ShardPipeline {
         self.answer_confirmations(context);
     }
 
-    /// Commits the node's map if its tokens differ from the committed ones, or a client asks.
+    /// Commits the node's map if its tokens differ from the committed ones.
     fn propose_tokens(&mut self, context: &mut PipelineContext) {
         let machine = &*context.machine;
         let (tokens, map) = (&mut self.tokens, &context.node.map);
@@ -122,10 +120,9 @@ impl ShardPipeline {
         if self.shard == CLUSTER_MAP_SHARD || map.version <= logged_version {
             return;
         }
-        let is_requested = tokens.confirmations.iter().any(|it| it.map_version > logged_version);
         let has_changed = tokens.compared_version < map.version
             && machine.map.as_ref().is_none_or(|committed| committed.tokens != map.tokens);
-        if is_requested || has_changed {
+        if has_changed {
             let Some(_) = context.propose_map(map) else { return };
             tokens.proposed_version = map.version;
         }
@@ -142,21 +139,14 @@ impl ShardPipeline {
         let map = context.get_map().clone();
         let machine = &*context.machine;
         let TokenState { callers, confirmations, .. } = &mut self.tokens;
-        let committed_version = get_version(machine.map.as_deref());
-        confirmations.retain(|&Confirmation { request, map_version, deadline }| {
+        confirmations.retain(|&Confirmation { request, digest, deadline }| {
             let is_revoked =
                 |(_, caller): &(_, Caller)| map.find_token(&caller.token_digest).is_none();
-            // The map of a later epoch may come from a drill, or a recovery, that lacks the revocation.
-            if get_recovery_epoch(committed_version) > get_recovery_epoch(map_version) {
-                let message = format!(
-                    "the shard's map has version {committed_version}, from a later recovery epoch \
-                     than version {map_version}"
-                );
-                context.output.fail_request(request, RequestError::Unavailable(message));
-            } else if committed_version >= map_version && !callers.iter().any(is_revoked) {
-                context.output.respond(request, Response::TokensCommitted);
+            let is_committed = machine.map.as_ref().is_some_and(|map| map.is_revoked(&digest));
+            if is_committed && !callers.iter().any(is_revoked) {
+                context.output.respond(request, Response::RevocationConfirmed);
             } else if context.node.get_time() >= deadline {
-                let message = format!("version {map_version} of the tokens is not committed yet");
+                let message = "the revocation is not committed yet".into();
                 context.output.fail_request(request, RequestError::Unavailable(message));
             } else {
                 return true;

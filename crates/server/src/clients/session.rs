@@ -344,11 +344,13 @@ impl Session {
             Principal::Node(_) => return Ok(request),
             Principal::Token(digest) => digest,
         };
-        // It only hastens what each shard does anyway, and lets a client revoke its own token.
-        if let Request::Delegate(Query::CommitTokens { map_version, .. }) = request {
-            let error =
-                || RequestError::Unavailable(format!("the node lacks map version {map_version}"));
-            return (map_version <= map.version).then_some(request).ok_or_else(error);
+        // It changes nothing, and lets a client confirm the revocation of its own token.
+        if let Request::Delegate(
+            Query::ShardRevocation { digest, .. } | Query::NodeRevocation { digest, .. },
+        ) = request
+            && digest == token_digest
+        {
+            return Ok(request);
         }
         // The gateway may have admitted the connection by a map that the node has yet to receive.
         let token = match map.find_token(&token_digest) {

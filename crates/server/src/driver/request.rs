@@ -175,7 +175,7 @@ impl RequestCost {
                 Self::for_read(*limit as usize, 0, ACCOUNT_BYTES)
             }
             Operation::GetShardStatus | Operation::GetClusterMap => Self::for_status(),
-            Operation::CommitTokens { .. } => Self::for_write(1, 0),
+            Operation::ConfirmRevocation { .. } => Self::for_write(1, 0),
             Operation::UpdateClusterMap(_) => {
                 Self { request_bytes: REQUEST_FRAME_BYTES_MAX, ..Self::for_write(256, 0) }
             }

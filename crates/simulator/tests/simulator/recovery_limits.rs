@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    ArchiveConfig, CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, Operation, Request,
-    Response, Role, Scope, ShardCondition, ShardSurvey, TokenInfo,
+    ArchiveConfig, CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, Operation, Response, Role,
+    Scope, ShardCondition, ShardSurvey, TokenInfo,
 };
 use bursa_simulator::{Stop, create_archive_config, create_node_info};
 
@@ -76,24 +76,6 @@ fn connect_drill_map_to(
     let clone = scenario.cluster.recover_clone_with_map(spare, change);
     replace_after_drill(&mut scenario, clone);
     (scenario, follower)
-}
-
-#[test]
-fn a_shard_with_a_drills_map_does_not_confirm_a_live_revocation() {
-    let token = TokenInfo::new("drill".into(), Scope::Read, [2; 32]);
-    let (mut scenario, follower) = connect_drill_map(|map| map.tokens.push(token));
-    start_nodes(&mut scenario, [follower]);
-    scenario.advance(3 * TIMEOUT);
-    let leaders = [CLUSTER_MAP_SHARD, 1].map(|shard| scenario.cluster.find_leader(shard).unwrap());
-    let [live_version, drill_version] =
-        leaders.map(|node| scenario.cluster.get_node(node).unwrap().get_map().version);
-    assert!(live_version < drill_version, "expected two maps");
-    for (map_version, is_confirmed) in [(drill_version, true), (live_version + 1, false)] {
-        let operation = Operation::CommitTokens { map_version };
-        let request = Request::Shard { shard: 1, operation };
-        let response = scenario.request_node(leaders[1], request).unwrap();
-        assert_eq!(response == Response::TokensCommitted, is_confirmed, "{response:?}");
-    }
 }
 
 #[test]

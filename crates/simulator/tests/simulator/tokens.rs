@@ -94,9 +94,9 @@ fn no_transfer_of_a_token_is_saved_after_its_revocation_is_confirmed() {
     assert!((1..transfers.len()).contains(&count_saved(&scenario)));
 
     destination_nodes.iter().for_each(|&node| scenario.cluster.set_paused(node, false));
-    let confirmation =
-        Request::Shard { shard: 1, operation: Operation::CommitTokens { map_version: 2 } };
-    assert_eq!(scenario.request_node(leader, confirmation).unwrap(), Response::TokensCommitted);
+    let operation = Operation::ConfirmRevocation { digest: CALLER.token_digest };
+    let confirmation = Request::Shard { shard: 1, operation };
+    assert_eq!(scenario.request_node(leader, confirmation).unwrap(), Response::RevocationConfirmed);
     let saved_count = count_saved(&scenario);
     scenario.advance(Duration::from_secs(5));
     assert_eq!(count_saved(&scenario), saved_count);
