@@ -63,18 +63,12 @@ fn create_response(node: NodeId, request: Request) -> (NodeId, Response) {
 fn create_client(get_delay: GetDelay) -> (Client, Arc<MockGrid>) {
     let (host, state) = ("127.0.0.1".into(), NodeState::Active);
     let map = ClusterMap {
-        cluster_id: create_transfer_id(),
-        version: 1,
-        ledger: LedgerConfig::new(MEMBER_COUNT as u32, 500),
-        currency_decimals: 2,
         nodes: vec![
             NodeInfo { host, client_port: 0, peer_port: 0, zone: None, state };
             MEMBER_COUNT
         ],
         placement: (0..MEMBER_COUNT as NodeId).map(|node| vec![node]).collect(),
-        tokens: Vec::new(),
-        archive: None,
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(create_transfer_id(), LedgerConfig::new(MEMBER_COUNT as u32, 500))
     };
     let grid = Arc::new(MockGrid { get_delay, connected_nodes: Mutex::default() });
     (Client::with_connector(Arc::new(map), grid.clone()), grid)

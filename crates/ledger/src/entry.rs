@@ -1,10 +1,12 @@
 //! The format of a log entry: a header, then the transfers and the incoming receipts as columns.
-//! Their details follow, if any has some.
+//! Tagged sections follow.
 
+use std::borrow::Cow;
+use std::mem;
 use std::ops::Range;
 
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{AccountId, Amount, DetailList, Details, RecordBatch, RecordKind, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +18,8 @@ use crate::receipt::{EncodedReceipts, Position, Receipt, encode_receipts, take_c
 
 /// Format 2 adds [`NO_DIGEST`] and the updates that store payroll rows. Format 3 adds
 /// details. Format 4 adds `Details::is_non_payroll`, and restores payroll debits with their ids.
-pub const FORMAT_VERSION: u8 = 4;
+/// Format 7 ends with any number of [`EntrySection`]s. Formats 5 and 6 do not exist.
+pub const FORMAT_VERSION: u8 = 7;
 
 /// The leader had not applied the previous entry. Each block starts with an entry that has a digest.
 pub const NO_DIGEST: u64 = 0;
@@ -114,6 +117,13 @@ pub struct Seal {
 /// The details of an entry's incoming receipts, each with its source and its sequence.
 pub type IncomingDetails = Vec<(ShardId, u64, Details)>;
 
+/// An optional part of an entry. An entry that does not need one omits it, so a new variant leaves
+/// the encoding of every other entry unchanged. Variants are only appended.
+#[derive(Serialize, Deserialize)]
+enum EntrySection<'a> {
+    Details { transfers: Cow<'a, DetailList>, receipts: Cow<'a, IncomingDetails> },
+}
+
 pub fn encode_entry(
     header: &Header,
     transfers: &RecordBatch,
@@ -133,7 +143,9 @@ pub fn encode_entry(
     }
     encode_receipts(receipts, &mut writer);
     if !transfers.details.is_empty() || !receipt_details.is_empty() {
-        encode_value(&(&transfers.details, receipt_details), &mut output);
+        let (transfers, receipts) =
+            (Cow::Borrowed(&transfers.details), Cow::Borrowed(receipt_details));
+        encode_value(&EntrySection::Details { transfers, receipts }, &mut output);
     }
     output
 }
@@ -156,13 +168,20 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     let kinds = KindColumn::new(take_column(&mut input, transfers.length)?, transfers.length)?;
     let fees = take_column(&mut input, transfers.length)?;
     let receipts = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
-    let (transfer_details, receipt_details): (DetailList, _) =
-        if input.is_empty() { Default::default() } else { take_value(&mut input)? };
+    let (mut transfer_details, mut receipt_details): (DetailList, _) = Default::default();
+    if format_version < 7 && !input.is_empty() {
+        (transfer_details, receipt_details) = decode_value(mem::take(&mut input))?;
+    }
+    while !input.is_empty() {
+        match take_value(&mut input)? {
+            EntrySection::Details { transfers, receipts } => {
+                (transfer_details, receipt_details) =
+                    (transfers.into_owned(), receipts.into_owned());
+            }
+        }
+    }
     if !transfer_details.is_valid_for(transfers.length) {
         return Err(DecodeError(format!("the details do not fit {} transfers", transfers.length)));
-    }
-    if !input.is_empty() {
-        return Err(DecodeError(format!("{} trailing bytes", input.len())));
     }
     Ok((
         header,

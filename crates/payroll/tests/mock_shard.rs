@@ -166,15 +166,9 @@ fn create_map() -> Arc<ClusterMap> {
         state: NodeState::Active,
     };
     Arc::new(ClusterMap {
-        cluster_id: create_transfer_id(),
-        version: 1,
-        ledger: LedgerConfig::new(1, 500),
-        currency_decimals: 2,
         nodes: vec![node],
         placement: vec![vec![0]],
-        tokens: Vec::new(),
-        archive: None,
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(create_transfer_id(), LedgerConfig::new(1, 500))
     })
 }
 

@@ -18,15 +18,10 @@ fn create_map(shard_count: u32, node_count: usize, zone_count: usize) -> Cluster
     let nodes: Vec<_> =
         (0..node_count).map(|node| create_node(node.checked_rem(zone_count))).collect();
     ClusterMap {
-        cluster_id: Default::default(),
-        version: 1,
-        ledger: LedgerConfig::new(shard_count, 500),
-        currency_decimals: 2,
         placement: create_placement(shard_count, &nodes),
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
-        archive: None,
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(Default::default(), LedgerConfig::new(shard_count, 500))
     }
 }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::{decode_batch, decode_list};
-use crate::{LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId, TokenInfo};
+use crate::{ClusterVersion, LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId, TokenInfo};
 
 /// The shard whose log orders changes to the [`ClusterMap`].
 pub const CLUSTER_MAP_SHARD: ShardId = 0;
@@ -32,6 +32,8 @@ pub struct ClusterMap {
     /// The time of the cut of the last backup that succeeded.
     #[serde(default)]
     pub last_backup_unix_ms: Option<u64>,
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
 }
 
 /// Where sealed history goes. Once set, it can be changed but not removed.
@@ -69,6 +71,22 @@ pub enum NodeState {
 }
 
 impl ClusterMap {
+    /// Returns a first map without nodes or tokens.
+    pub fn new(cluster_id: uuid::Uuid, ledger: LedgerConfig) -> Self {
+        Self {
+            cluster_id,
+            version: 1,
+            ledger,
+            currency_decimals: 2,
+            nodes: Vec::new(),
+            placement: Vec::new(),
+            tokens: Vec::new(),
+            archive: None,
+            last_backup_unix_ms: None,
+            cluster_version: ClusterVersion::LATEST,
+        }
+    }
+
     pub fn get_replica_nodes(&self, shard: ShardId) -> &[NodeId] {
         &self.placement[shard as usize]
     }
@@ -96,6 +114,14 @@ impl ClusterMap {
             != (previous.cluster_id, previous.ledger, previous.currency_decimals)
         {
             return Err("cluster_id, ledger and currency_decimals cannot change".into());
+        }
+        if !(previous.cluster_version..=ClusterVersion::LATEST).contains(&self.cluster_version) {
+            return Err(format!(
+                "cluster_version is {}, but must be from {} to {}",
+                self.cluster_version.0,
+                previous.cluster_version.0,
+                ClusterVersion::LATEST.0
+            ));
         }
         if !(previous.nodes.len()..=NODE_COUNT_MAX).contains(&self.nodes.len()) {
             return Err(format!("nodes can only grow, to at most {NODE_COUNT_MAX} entries"));

@@ -104,15 +104,9 @@ mod tests {
             ..TokenInfo::new(byte.to_string(), Scope::Admin, [byte; 32])
         };
         ClusterMap {
-            cluster_id: uuid::Uuid::nil(),
             version,
-            ledger: LedgerConfig::new(1, 500),
-            currency_decimals: 2,
-            nodes: Vec::new(),
-            placement: Vec::new(),
             tokens: tokens.iter().map(create_token).collect(),
-            archive: None,
-            last_backup_unix_ms: None,
+            ..ClusterMap::new(uuid::Uuid::nil(), LedgerConfig::new(1, 500))
         }
     }
 

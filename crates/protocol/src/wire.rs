@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Request, Response};
 
 pub const UPGRADE_PATH: &str = "/v1/binary";
-pub const UPGRADE_PROTOCOL: &str = "bursa/4";
+pub const UPGRADE_PROTOCOL: &str = "bursa/5";
 
 pub const REQUEST_FRAME_BYTES_MAX: usize = 4 << 20;
 pub const RESPONSE_FRAME_BYTES_MAX: usize = 256 << 20;

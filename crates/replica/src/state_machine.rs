@@ -12,7 +12,7 @@ use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, St
 
 use crate::checkpoint::Checkpoint;
 use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
-use crate::stored_map::{SnapshotMap, decode_map};
+use crate::stored_map::{StoredMap, decode_map};
 
 pub struct StateMachine {
     pub ledger: Ledger,
@@ -94,7 +94,7 @@ impl StateMachine {
             });
         }
         let to_damage = |error: DecodeError| crate::snapshot::create_damage_error(shard, &error);
-        let (map, history): (SnapshotMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
+        let (map, history): (StoredMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
         let ledger =
             Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
         Ok(Self {
@@ -184,7 +184,7 @@ impl StateCopy {
     pub fn encode(&self, output: &mut Vec<u8>) {
         let mut history = Vec::new();
         self.history.encode_snapshot(&mut history);
-        encode_value(&(SnapshotMap::new(self.map.clone()), bytes::Bytes::from(history)), output);
+        encode_value(&(StoredMap::new(self.map.clone()), bytes::Bytes::from(history)), output);
         self.ledger.encode_snapshot(output);
     }
 }

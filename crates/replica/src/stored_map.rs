@@ -1,18 +1,25 @@
-//! The cluster map in files and log entries, which may be of format 1 or 2.
+//! The cluster map in files, snapshots and log entries, in the format of any release.
 
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, decode_value};
-use bursa_protocol::{ArchiveConfig, ClusterMap, LedgerConfig, NodeId, NodeInfo, TokenInfo};
+use bursa_protocol::wire::{DecodeError, decode_value, encode_value};
+use bursa_protocol::{
+    ArchiveConfig, ClusterMap, ClusterVersion, LedgerConfig, NodeId, NodeInfo, TokenInfo,
+};
 use serde::{Deserialize, Serialize};
 
-/// The map in a snapshot. The first two variants have the encoding of format 1's `Option`.
+/// Starts each map that formats 1 to 6 wrote to a file or a log entry: the length of `cluster_id`.
+/// No variant of [`StoredMap`] may have this index.
+const UNTAGGED_FIRST_BYTE: u8 = 16;
+
+/// The first two variants have the encoding of format 1's `Option`.
 #[derive(Serialize, Deserialize)]
-pub enum SnapshotMap {
+pub enum StoredMap {
     Absent,
     Format1(Box<Format1Map>),
     Format2(Box<Format2Map>),
-    Format3(Arc<ClusterMap>),
+    Format6(Box<Format6Map>),
+    Format7(Arc<ClusterMap>),
 }
 
 /// The fields of [`ClusterMap`] before `archive`.
@@ -27,9 +34,13 @@ pub struct Format1Map(
     Vec<TokenInfo>,
 );
 
-/// The fields of [`ClusterMap`] before `last_backup_unix_ms`.
+/// Adds `archive`.
 #[derive(Serialize, Deserialize)]
 pub struct Format2Map(Format1Map, Option<ArchiveConfig>);
+
+/// Adds `last_backup_unix_ms`.
+#[derive(Serialize, Deserialize)]
+pub struct Format6Map(Format2Map, Option<u64>);
 
 impl Format1Map {
     fn upgrade(self) -> Arc<ClusterMap> {
@@ -39,26 +50,32 @@ impl Format1Map {
 
 impl Format2Map {
     fn upgrade(self) -> Arc<ClusterMap> {
-        let Self(map, archive) = self;
+        Format6Map(self, None).upgrade()
+    }
+}
+
+impl Format6Map {
+    fn upgrade(self) -> Arc<ClusterMap> {
+        let Self(Format2Map(map, archive), last_backup_unix_ms) = self;
         let Format1Map(cluster_id, version, ledger, currency_decimals, nodes, placement, tokens) =
             map;
         Arc::new(ClusterMap {
-            cluster_id,
             version,
-            ledger,
             currency_decimals,
             nodes,
             placement,
             tokens,
             archive,
-            last_backup_unix_ms: None,
+            last_backup_unix_ms,
+            cluster_version: ClusterVersion::FIRST,
+            ..ClusterMap::new(cluster_id, ledger)
         })
     }
 }
 
-impl SnapshotMap {
+impl StoredMap {
     pub fn new(map: Option<Arc<ClusterMap>>) -> Self {
-        map.map_or(Self::Absent, Self::Format3)
+        map.map_or(Self::Absent, Self::Format7)
     }
 
     pub fn into_map(self) -> Option<Arc<ClusterMap>> {
@@ -66,38 +83,59 @@ impl SnapshotMap {
             Self::Absent => None,
             Self::Format1(map) => Some(map.upgrade()),
             Self::Format2(map) => Some(map.upgrade()),
-            Self::Format3(map) => Some(map),
+            Self::Format6(map) => Some(map.upgrade()),
+            Self::Format7(map) => Some(map),
         }
     }
 }
 
-/// Decodes a map that fills `bytes`. Each format is a strict prefix of the next, so only one can fit.
+pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_value(&StoredMap::Format7(Arc::new(map.clone())), &mut bytes);
+    bytes
+}
+
+/// Decodes a map that fills `bytes`.
 pub fn decode_map(bytes: &[u8]) -> Result<Arc<ClusterMap>, DecodeError> {
-    decode_value(bytes)
-        .or_else(|_| decode_value(bytes).map(Format2Map::upgrade))
-        .or_else(|_| decode_value(bytes).map(Format1Map::upgrade))
+    if bytes.first() == Some(&UNTAGGED_FIRST_BYTE) {
+        // Each untagged format is a strict prefix of the next, so only one can fit.
+        return decode_value(bytes)
+            .map(Format6Map::upgrade)
+            .or_else(|_| decode_value(bytes).map(Format2Map::upgrade))
+            .or_else(|_| decode_value(bytes).map(Format1Map::upgrade));
+    }
+    decode_value::<StoredMap>(bytes)?.into_map().ok_or(DecodeError("the map is absent".into()))
 }
 
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::wire::encode_value;
-
     use super::*;
+    use crate::test_fixtures::create_map;
 
     #[test]
-    fn a_map_of_format_2_keeps_its_archive_in_a_log_entry_and_in_a_snapshot() {
+    fn a_map_of_format_2_or_6_keeps_its_fields_in_a_log_entry_and_in_a_snapshot() {
         let archive =
             ArchiveConfig { url: "file:///a".into(), id: uuid::Uuid::max(), local_history_mib: 7 };
         let ledger = LedgerConfig::new(1, 500);
         let fields = Format1Map(uuid::Uuid::nil(), 5, ledger, 2, vec![], vec![vec![0]], vec![]);
-        let mut entry = Vec::new();
-        encode_value(&(fields, Some(&archive)), &mut entry);
-        let snapshot: SnapshotMap = decode_value(&[&[2], &entry[..]].concat()).unwrap();
-        for map in [decode_map(&entry).unwrap(), snapshot.into_map().unwrap()] {
-            assert_eq!(
-                (map.version, map.archive.as_ref(), map.last_backup_unix_ms),
-                (5, Some(&archive), None)
-            );
+        let mut format_2 = Vec::new();
+        encode_value(&(fields, Some(&archive)), &mut format_2);
+        let format_6 = [&format_2[..], &[1, 9]].concat();
+        for (tag, entry, last_backup_unix_ms) in [(2, format_2, None), (3, format_6, Some(9))] {
+            let snapshot: StoredMap = decode_value(&[&[tag], &entry[..]].concat()).unwrap();
+            for map in [decode_map(&entry).unwrap(), snapshot.into_map().unwrap()] {
+                assert_eq!(
+                    (map.version, map.archive.as_ref(), map.last_backup_unix_ms),
+                    (5, Some(&archive), last_backup_unix_ms)
+                );
+                assert_eq!(map.cluster_version, ClusterVersion::FIRST);
+            }
         }
+    }
+
+    #[test]
+    fn a_map_of_the_current_format_keeps_its_cluster_version() {
+        let map = ClusterMap { cluster_version: ClusterVersion(8), ..create_map() };
+        assert_eq!(*decode_map(&encode_map(&map)).unwrap(), map);
     }
 }

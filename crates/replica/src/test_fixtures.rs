@@ -25,15 +25,9 @@ pub fn create_map() -> ClusterMap {
         state: NodeState::Active,
     };
     ClusterMap {
-        cluster_id: Default::default(),
-        version: 1,
-        ledger: LedgerConfig::new(1, 500),
-        currency_decimals: 2,
         nodes: vec![info; 4],
         placement: vec![vec![0, 1, 2]],
-        tokens: Vec::new(),
-        archive: Default::default(),
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(Default::default(), LedgerConfig::new(1, 500))
     }
 }
 

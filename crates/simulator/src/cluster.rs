@@ -507,14 +507,10 @@ pub fn create_archive_config(local_history_mib: u64) -> ArchiveConfig {
 fn create_map(options: &ClusterOptions) -> ClusterMap {
     let nodes: Vec<_> = (0..options.node_count).map(create_node_info).collect();
     ClusterMap {
-        cluster_id: uuid::Uuid::from_u64_pair(0, options.seed),
-        version: 1,
-        ledger: options.ledger,
-        currency_decimals: 2,
         placement: create_placement(options.ledger.shard_count, &nodes),
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
         archive: options.local_history_mib.map(create_archive_config),
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(uuid::Uuid::from_u64_pair(0, options.seed), options.ledger)
     }
 }

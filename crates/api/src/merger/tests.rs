@@ -28,15 +28,9 @@ impl MockLeader {
     fn create_client(&self) -> Client {
         let (host, state) = (String::new(), NodeState::Active);
         let map = ClusterMap {
-            cluster_id: create_transfer_id(),
-            version: 1,
-            ledger: LedgerConfig::new(SHARD_COUNT + 1, 500),
-            currency_decimals: 2,
             nodes: vec![NodeInfo { host, client_port: 0, peer_port: 0, zone: None, state }],
             placement: vec![vec![0]; SHARD_COUNT as usize + 1],
-            tokens: Vec::new(),
-            archive: None,
-            last_backup_unix_ms: None,
+            ..ClusterMap::new(create_transfer_id(), LedgerConfig::new(SHARD_COUNT + 1, 500))
         };
         Client::with_connector(Arc::new(map), Arc::new(self.clone()))
     }

@@ -251,15 +251,10 @@ fn create_map() -> ClusterMap {
         state: NodeState::Active,
     };
     ClusterMap {
-        cluster_id: create_transfer_id(),
-        version: 1,
-        ledger: LedgerConfig::new(SHARD_COUNT, 500),
-        currency_decimals: 2,
         nodes: vec![node; MEMBER_COUNT],
         placement: vec![vec![0, 1, 2]; SHARD_COUNT as usize],
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
-        archive: None,
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(create_transfer_id(), LedgerConfig::new(SHARD_COUNT, 500))
     }
 }
 

@@ -9,11 +9,12 @@ mod holds;
 mod postings;
 mod recovery;
 mod results;
+mod snapshot;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::encode_value;
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
@@ -30,12 +31,6 @@ use crate::pair::{Incoming, Outgoing, Window};
 use crate::payroll::PayrollBatches;
 use crate::receipt::fold_checksum;
 use crate::stream::Side;
-
-/// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1. Format 3
-/// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations. Format 5 adds
-/// to `payroll`, and adds the freeze versions. Format 6 adds the ids of restored payroll debits,
-/// and `Details::is_non_payroll`.
-const SNAPSHOT_VERSION: u8 = 6;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
 
@@ -112,73 +107,6 @@ impl Ledger {
             payroll: Arc::default(),
             closures: Closures::default(),
         }
-    }
-
-    pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
-        encode_value(&(SNAPSHOT_VERSION, self.config, self.shard), output);
-        self.accounts.encode(output);
-        encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
-        encode_value(&(&self.backlogs, &self.recovery), output);
-        self.payroll.encode(output);
-        self.holds.encode(output);
-        for (outgoing, incoming) in self.outgoing.iter().zip(&self.incoming) {
-            encode_value(&(&outgoing.details, &incoming.details), output);
-        }
-        encode_value(&self.closures, output);
-        encode_value(&self.accounts.freeze_versions, output);
-    }
-
-    pub fn decode_snapshot(
-        config: LedgerConfig,
-        shard: ShardId,
-        mut input: &[u8],
-    ) -> Result<Self, DecodeError> {
-        let version: u8 = take_value(&mut input)?;
-        if !(1..=SNAPSHOT_VERSION).contains(&version) {
-            return Err(DecodeError(format!("format {version}, expected 1 to {SNAPSHOT_VERSION}")));
-        }
-        let owner: (LedgerConfig, ShardId) = take_value(&mut input)?;
-        if owner != (config, shard) {
-            return Err(DecodeError(format!("snapshot of {owner:?}, not {:?}", (config, shard))));
-        }
-        let mut ledger = Self::new(config, shard);
-        ledger.accounts.restore(&mut input, version)?;
-        (ledger.outgoing, ledger.incoming, ledger.progress) = take_value(&mut input)?;
-        ledger.audit = match version {
-            ..=3 => AuditState::take_format_3(&mut input)?,
-            _ => take_value(&mut input)?,
-        };
-        if version >= 2 {
-            ledger.backlogs = take_value(&mut input)?;
-            ledger.recovery = match version {
-                2 => RecoveryState::take_format_2(&mut input)?,
-                _ => take_value(&mut input)?,
-            };
-        }
-        let Progress { local_count, debit_count, stamp, .. } = ledger.progress;
-        let last_debit_unix_ms = (local_count + debit_count > 0).then_some(stamp.unix_ms);
-        ledger.payroll = PayrollBatches::decode(&mut input, version, last_debit_unix_ms)?.into();
-        if version >= 4 {
-            ledger.holds = Holds::decode(&mut input)?;
-            for (outgoing, incoming) in ledger.outgoing.iter_mut().zip(&mut ledger.incoming) {
-                (outgoing.details, incoming.details) = take_value(&mut input)?;
-            }
-            ledger.closures = take_value(&mut input)?;
-        }
-        if version >= 5 {
-            ledger.accounts.freeze_versions = take_value(&mut input)?;
-        }
-        if !input.is_empty() {
-            return Err(DecodeError(format!("{} trailing bytes", input.len())));
-        }
-        let lengths = [ledger.outgoing.len(), ledger.incoming.len()];
-        if lengths != [config.shard_count as usize; 2] {
-            return Err(DecodeError(format!(
-                "{lengths:?} pairs for {} shards",
-                config.shard_count
-            )));
-        }
-        Ok(ledger)
     }
 
     /// Returns a running digest of every applied entry and of the balances that it left.

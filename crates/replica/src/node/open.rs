@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{PlantedBug, is_planted};
-use bursa_protocol::wire::encode_value;
 use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
     Continuity, Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery,
@@ -32,7 +31,7 @@ use crate::retained::list_retained_histories;
 use crate::router::Router;
 use crate::snapshot::{SnapshotHeader, parse_snapshot_name, write_snapshot};
 use crate::state_machine::StateStore;
-use crate::stored_map::decode_map;
+use crate::stored_map::{decode_map, encode_map};
 use crate::wal_queue::WalQueue;
 use crate::wal_record::{
     DurableState, ReplicaValidity, append_records, encode_genesis, encode_state,
@@ -68,9 +67,7 @@ pub fn create_state(
 
 /// The file also names the cluster, in case the node file is damaged.
 pub fn write_map(disk: &dyn Disk, map: &ClusterMap) -> Result<(), StorageError> {
-    let mut payload = Vec::new();
-    encode_value(map, &mut payload);
-    write_file(disk, MAP_FILE, &payload)
+    write_file(disk, MAP_FILE, &encode_map(map))
 }
 
 /// `state` is an encoded state machine, or empty for the genesis state.

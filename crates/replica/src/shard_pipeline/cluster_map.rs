@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::wire::encode_value;
 use bursa_protocol::{ClusterMap, RequestError};
 
 use super::{PipelineContext, ShardPipeline};
 use crate::message::Report;
+use crate::stored_map::encode_map;
 
 impl PipelineContext<'_> {
     pub(super) fn get_map(&self) -> &Arc<ClusterMap> {
@@ -17,9 +17,7 @@ impl PipelineContext<'_> {
 
     /// Returns the entry's index. A leader that is handing over proposes nothing.
     pub(super) fn propose_map(&mut self, map: &Arc<ClusterMap>) -> Option<u64> {
-        let mut data = Vec::new();
-        encode_value(map, &mut data);
-        self.raft.propose_cluster_map(data)
+        self.raft.propose_cluster_map(encode_map(map))
     }
 }
 

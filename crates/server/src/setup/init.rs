@@ -131,15 +131,12 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
     let nodes = create_nodes(&options.hosts, options.base_port)?;
     let digest = get_token_digest(token);
     Ok(ClusterMap {
-        cluster_id: uuid::Uuid::new_v4(),
-        version: 1,
-        ledger,
         currency_decimals,
         placement: bursa_placement::create_placement(ledger.shard_count, &nodes),
         nodes,
         tokens: vec![TokenInfo::new(ADMIN_TOKEN_NAME.into(), Scope::Admin, digest)],
         archive: options.archive.clone(),
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(uuid::Uuid::new_v4(), ledger)
     })
 }
 

@@ -390,23 +390,19 @@ mod tests {
 
     fn create_map() -> ClusterMap {
         ClusterMap {
-            cluster_id: Default::default(),
-            version: 1,
-            ledger: LedgerConfig {
-                shard_count: 1,
-                account_count: 0,
-                initial_balance: 0,
-                block_interval_ms: 100,
-                receipt_quota: 128,
-                round_trip_limit_blocks: 2,
-                fee_ceiling: 0,
-            },
-            currency_decimals: 2,
-            nodes: Vec::new(),
             placement: vec![vec![0, 1, 2]],
-            tokens: Vec::new(),
-            archive: None,
-            last_backup_unix_ms: None,
+            ..ClusterMap::new(
+                Default::default(),
+                LedgerConfig {
+                    shard_count: 1,
+                    account_count: 0,
+                    initial_balance: 0,
+                    block_interval_ms: 100,
+                    receipt_quota: 128,
+                    round_trip_limit_blocks: 2,
+                    fee_ceiling: 0,
+                },
+            )
         }
     }
 

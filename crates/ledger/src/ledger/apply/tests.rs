@@ -91,10 +91,14 @@ fn an_entry_must_be_intact_and_built_on_this_state() {
     let header = Header { previous_digest: 1, ..Header::default() };
     assert_violation([Entry { header, ..Entry::default() }], "but the leader's is");
     let mut bytes = encode_entry(&Header::default(), &RecordBatch::default(), &[], &Vec::new());
-    // Two empty lists of details, and one more byte.
-    bytes.extend([0; 3]);
-    let error = create_ledger().apply(&bytes, &mut |_, _| {}).unwrap_err();
-    assert!(error.0.contains("1 trailing bytes"), "{error}");
+    // A section with two empty lists of details, and the tag of an unknown section.
+    bytes.extend([0, 0, 0, 127]);
+    let apply = |bytes: &[u8]| create_ledger().apply(bytes, &mut |_, _| {});
+    assert_eq!(apply(&bytes[..bytes.len() - 1]), Ok(()));
+    assert!(apply(&bytes).unwrap_err().0.contains("malformed data"));
+    // In format 4, the lists have no tag.
+    bytes[0] = 4;
+    assert!(apply(&bytes).unwrap_err().0.contains("2 trailing bytes"));
 }
 
 #[test]

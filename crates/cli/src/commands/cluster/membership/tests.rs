@@ -15,15 +15,9 @@ fn create_overview(node_count: NodeId, down_nodes: &[NodeId]) -> Overview {
         state: NodeState::Active,
     };
     let map = ClusterMap {
-        cluster_id: Default::default(),
-        version: 1,
-        ledger: LedgerConfig::new(1, 500),
-        currency_decimals: 2,
         placement: vec![vec![0, 1, 2]],
         nodes: vec![info; node_count as usize],
-        tokens: Vec::new(),
-        archive: None,
-        last_backup_unix_ms: None,
+        ..ClusterMap::new(Default::default(), LedgerConfig::new(1, 500))
     };
     let members = (0..3).map(|node| MemberStatus { node, voter: true, caught_up: true }).collect();
     let leader = ReplicaStatus { role: Role::Leader, members, ..Default::default() };

@@ -1,0 +1,141 @@
+//! The format of a ledger's snapshot: accounts and pairs, and then a section per feature.
+
+use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::{LedgerConfig, ShardId};
+use serde::{Deserialize, Serialize};
+
+use super::recovery::RecoveryState;
+use super::{AuditState, Ledger, Progress};
+use crate::holds::Holds;
+use crate::payroll::PayrollBatches;
+
+/// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1. Format 3
+/// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations. Format 5 adds
+/// to `payroll`, and adds the freeze versions. Format 6 adds the ids of restored payroll debits,
+/// and `Details::is_non_payroll`. Format 7 tags each [`SnapshotSection`].
+const SNAPSHOT_VERSION: u8 = 7;
+
+/// The tag before one feature's state. An absent section leaves that state empty, so a new one
+/// needs no new `SNAPSHOT_VERSION`. Variants are only appended.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum SnapshotSection {
+    Payroll,
+    Holds,
+    ReceiptDetails,
+    Closures,
+    FreezeVersions,
+}
+
+impl SnapshotSection {
+    const ALL: &[Self] =
+        &[Self::Payroll, Self::Holds, Self::ReceiptDetails, Self::Closures, Self::FreezeVersions];
+
+    /// Returns the sections that a snapshot of `version` has without tags.
+    fn list_untagged(version: u8) -> &'static [Self] {
+        match version {
+            ..=3 => &Self::ALL[..1],
+            4 => &Self::ALL[..4],
+            5..=6 => &Self::ALL[..5],
+            _ => &[],
+        }
+    }
+}
+
+impl Ledger {
+    pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
+        encode_value(&(SNAPSHOT_VERSION, self.config, self.shard), output);
+        self.accounts.encode(output);
+        encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
+        encode_value(&(&self.backlogs, &self.recovery), output);
+        encode_value(&SnapshotSection::ALL.len(), output);
+        for section in SnapshotSection::ALL {
+            encode_value(section, output);
+            self.encode_section(*section, output);
+        }
+    }
+
+    pub fn decode_snapshot(
+        config: LedgerConfig,
+        shard: ShardId,
+        mut input: &[u8],
+    ) -> Result<Self, DecodeError> {
+        let version: u8 = take_value(&mut input)?;
+        if !(1..=SNAPSHOT_VERSION).contains(&version) {
+            return Err(DecodeError(format!("format {version}, expected 1 to {SNAPSHOT_VERSION}")));
+        }
+        let owner: (LedgerConfig, ShardId) = take_value(&mut input)?;
+        if owner != (config, shard) {
+            return Err(DecodeError(format!("snapshot of {owner:?}, not {:?}", (config, shard))));
+        }
+        let mut ledger = Self::new(config, shard);
+        ledger.accounts.restore(&mut input, version)?;
+        (ledger.outgoing, ledger.incoming, ledger.progress) = take_value(&mut input)?;
+        ledger.audit = match version {
+            ..=3 => AuditState::take_format_3(&mut input)?,
+            _ => take_value(&mut input)?,
+        };
+        if version >= 2 {
+            ledger.backlogs = take_value(&mut input)?;
+            ledger.recovery = match version {
+                2 => RecoveryState::take_format_2(&mut input)?,
+                _ => take_value(&mut input)?,
+            };
+        }
+        for &section in SnapshotSection::list_untagged(version) {
+            ledger.decode_section(section, version, &mut input)?;
+        }
+        let tagged_count: usize = if version >= 7 { take_value(&mut input)? } else { 0 };
+        for _ in 0..tagged_count {
+            ledger.decode_section(take_value(&mut input)?, version, &mut input)?;
+        }
+        if !input.is_empty() {
+            return Err(DecodeError(format!("{} trailing bytes", input.len())));
+        }
+        let lengths = [ledger.outgoing.len(), ledger.incoming.len()];
+        if lengths != [config.shard_count as usize; 2] {
+            return Err(DecodeError(format!(
+                "{lengths:?} pairs for {} shards",
+                config.shard_count
+            )));
+        }
+        Ok(ledger)
+    }
+
+    fn encode_section(&self, section: SnapshotSection, output: &mut Vec<u8>) {
+        match section {
+            SnapshotSection::Payroll => self.payroll.encode(output),
+            SnapshotSection::Holds => self.holds.encode(output),
+            SnapshotSection::ReceiptDetails => {
+                for (outgoing, incoming) in self.outgoing.iter().zip(&self.incoming) {
+                    encode_value(&(&outgoing.details, &incoming.details), output);
+                }
+            }
+            SnapshotSection::Closures => encode_value(&self.closures, output),
+            SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
+        }
+    }
+
+    fn decode_section(
+        &mut self,
+        section: SnapshotSection,
+        version: u8,
+        input: &mut &[u8],
+    ) -> Result<(), DecodeError> {
+        match section {
+            SnapshotSection::Payroll => {
+                let Progress { local_count, debit_count, stamp, .. } = self.progress;
+                let last_debit_unix_ms = (local_count + debit_count > 0).then_some(stamp.unix_ms);
+                self.payroll = PayrollBatches::decode(input, version, last_debit_unix_ms)?.into();
+            }
+            SnapshotSection::Holds => self.holds = Holds::decode(input)?,
+            SnapshotSection::ReceiptDetails => {
+                for (outgoing, incoming) in self.outgoing.iter_mut().zip(&mut self.incoming) {
+                    (outgoing.details, incoming.details) = take_value(input)?;
+                }
+            }
+            SnapshotSection::Closures => self.closures = take_value(input)?,
+            SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,
+        }
+        Ok(())
+    }
+}
