@@ -12,7 +12,7 @@ use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, Response};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 
-use crate::peer::{Dialer, Purpose};
+use crate::peer::{Dialer, OPERATOR_PROCESS_ID, Purpose};
 use crate::setup::{Credentials, NodeDirectory, issue_operator_credentials, parse_endpoint};
 use crate::tls::Tls;
 
@@ -60,7 +60,7 @@ impl OperatorKey {
         let connector = Tls::new(node, credentials)?.peer_connector;
         let dialer = Dialer {
             node,
-            process_id: 0,
+            process_id: OPERATOR_PROCESS_ID,
             connector,
             partition: Arc::default(),
             is_removed: Arc::default(),

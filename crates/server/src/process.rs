@@ -188,7 +188,7 @@ impl Process {
         let (confirmation_sender, map_confirmation) = oneshot::channel();
         let driver =
             Driver::new(core, clock, inbox.clone(), jobs, links, map_sender, confirmation_sender);
-        let token_lease = Arc::clone(driver.get_token_lease());
+        let token_lease = Arc::clone(&network.token_lease);
         let sessions = Arc::new(Sessions::new(
             inbox.clone(),
             map.clone(),

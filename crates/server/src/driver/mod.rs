@@ -64,7 +64,7 @@ impl Driver {
         map: watch::Sender<Arc<ClusterMap>>,
         map_confirmation: oneshot::Sender<()>,
     ) -> Self {
-        let responders = HashMap::default();
+        let (responders, token_lease) = (HashMap::default(), Arc::clone(links.get_token_lease()));
         Self {
             node,
             clock,
@@ -75,13 +75,9 @@ impl Driver {
             responders,
             next_request_id: 0,
             handover: None,
-            token_lease: Arc::default(),
+            token_lease,
             map_confirmation: Some(map_confirmation),
         }
-    }
-
-    pub fn get_token_lease(&self) -> &Arc<TokenLease> {
-        &self.token_lease
     }
 
     /// Returns only after a fatal disk error.

@@ -30,11 +30,12 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A gateway connection may exert backpressure for a while, and its client has its own watchdog.
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
-const ACCEPTED: u8 = 0;
+pub const ACCEPTED: u8 = 0;
 const UNSUPPORTED_VERSION: u8 = 1;
 const WRONG_IDENTITY: u8 = 2;
 const NODE_REMOVED: u8 = 3;
-const PROCESS_REPLACED: u8 = 4;
+pub const PROCESS_REPLACED: u8 = 4;
+pub const PROCESS_UNCONFIRMED: u8 = 5;
 
 pub const REPLACED_ERROR_KIND: io::ErrorKind = io::ErrorKind::AlreadyExists;
 
@@ -138,14 +139,11 @@ impl Network {
             } else if is_removed(&self.map.borrow(), peer) {
                 NODE_REMOVED
             } else {
-                let is_accepted = match purpose {
-                    Some(Purpose::Packets(_)) => {
-                        self.admit_process(peer, process_id, address).await
-                    }
-                    Some(Purpose::IdentityCheck) => process_id == self.dialer.process_id,
-                    _ => true,
-                };
-                if is_accepted { ACCEPTED } else { PROCESS_REPLACED }
+                match purpose.expect("it is supported") {
+                    Purpose::IdentityCheck if process_id == self.dialer.process_id => ACCEPTED,
+                    Purpose::IdentityCheck => PROCESS_REPLACED,
+                    purpose => self.admit_process((peer, process_id), purpose, address).await,
+                }
             };
             stream.write_u8(verdict).await?;
             stream.flush().await?;
@@ -183,6 +181,13 @@ fn check_verdict(verdict: u8, dialer: NodeId) -> io::Result<()> {
             let message =
                 "the node's host name reaches another process, which has replaced this one";
             return Err(io::Error::new(REPLACED_ERROR_KIND, message));
+        }
+        // The path back is blocked, so a gateway tries a relay.
+        PROCESS_UNCONFIRMED => {
+            let message = format!(
+                "the peer cannot reach node {dialer} at its host name, or does not know it yet"
+            );
+            return Err(io::Error::new(io::ErrorKind::HostUnreachable, message));
         }
         _ => "was refused with an unknown code",
     };

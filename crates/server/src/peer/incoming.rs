@@ -116,7 +116,9 @@ impl Network {
         };
         loop {
             let (packet, length) = reader.read_frame(&mut report_partial_packet).await?;
-            if is_removed(&self.map.borrow(), peer) || !processes.is_admitted(process_id) {
+            if is_removed(&self.map.borrow(), peer)
+                || !self.can_receive_from(peer, &processes, process_id)
+            {
                 return Ok(());
             }
             let bytes = budget_bytes.min(length + PACKET_OVERHEAD_BYTES) as u32;

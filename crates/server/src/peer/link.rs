@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bursa_api::TokenLease;
 use bursa_protocol::NodeId;
 use bursa_replica::{Input, Lane, Packet};
 use foldhash::HashMap;
@@ -59,6 +60,10 @@ impl Links {
             senders: HashMap::default(),
             bulk_packet_counts: HashMap::default(),
         }
+    }
+
+    pub fn get_token_lease(&self) -> &Arc<TokenLease> {
+        &self.network.token_lease
     }
 
     pub fn send_packet(&mut self, peer: NodeId, lane: Lane, packet: Packet) {

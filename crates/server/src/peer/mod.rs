@@ -8,10 +8,13 @@ mod incoming;
 mod link;
 mod partition;
 mod processes;
+#[cfg(test)]
+mod test_network;
 mod tunnel;
 
 use std::sync::Arc;
 
+use bursa_api::TokenLease;
 use bursa_protocol::{ClusterMap, NodeId};
 use bursa_replica::Lane;
 use foldhash::HashMap;
@@ -24,6 +27,7 @@ pub use self::handshake::{Dialer, Purpose};
 pub use self::incoming::serve_peers;
 pub use self::link::Links;
 pub use self::partition::Partition;
+pub use self::processes::OPERATOR_PROCESS_ID;
 use self::processes::PeerProcesses;
 use crate::driver::Inbox;
 use crate::tls::Tls;
@@ -36,6 +40,8 @@ const RECEIVED_BULK_BYTES_MAX: usize = 16 << 20;
 /// What all peer connections of a node share.
 pub struct Network {
     pub dialer: Dialer,
+    /// Current while the node is in contact with a shard.
+    pub token_lease: Arc<TokenLease>,
     acceptor: TlsAcceptor,
     map: watch::Receiver<Arc<ClusterMap>>,
     inbox: Arc<Inbox>,
@@ -65,6 +71,7 @@ impl Network {
                 partition,
                 is_removed: Arc::default(),
             },
+            token_lease: Arc::default(),
             acceptor: tls.peer_acceptor,
             map,
             inbox,
@@ -97,7 +104,7 @@ impl Network {
     }
 }
 
-/// A node that is not in `map` at all may be newer than the map, so its certificate admits it.
+/// A node that is not in `map` at all may be newer than the map, so it does not count as removed.
 pub fn is_removed(map: &ClusterMap, node: NodeId) -> bool {
     (node as usize) < map.nodes.len() && !map.is_member(node)
 }

@@ -1,5 +1,5 @@
-//! Admits one process per node. A replaced machine that starts again has the node's certificate,
-//! but the node's host name, to which all answers go, reaches only its replacement.
+//! Admits one process per node: the one that the node's host name reaches. A replaced machine and a
+//! drill's copy have the node's certificate too.
 
 use std::io;
 use std::net::SocketAddr;
@@ -7,41 +7,31 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{NodeId, NodeInfo};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::handshake::REPLACED_ERROR_KIND;
+use super::handshake::{ACCEPTED, PROCESS_REPLACED, PROCESS_UNCONFIRMED, REPLACED_ERROR_KIND};
 use super::{Dialer, Network, Purpose};
 
-/// Well below the timeout of the handshake that waits for the check.
-const IDENTITY_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
+/// Below the timeout of the handshake that waits. A slower check still counts for the next one.
+const CHECK_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The ids of one peer's processes. Zero stands for none.
+/// The process id of an operator's command, which listens nowhere.
+pub const OPERATOR_PROCESS_ID: u64 = 0;
+
+/// The ids of one peer's processes.
 #[derive(Default)]
 pub struct PeerProcesses {
     admitted_id: AtomicU64,
-    /// The process that was admitted before `admitted_id`.
-    displaced_id: AtomicU64,
-    /// Keeps each redial from being logged.
-    refused_id: AtomicU64,
+    /// Keeps each redial from being logged. Locked during a check, so that the lanes of one process
+    /// share it, and an older result never replaces a newer one.
+    refused_id: Arc<Mutex<u64>>,
 }
 
 impl PeerProcesses {
-    pub fn is_admitted(&self, process_id: u64) -> bool {
-        self.admitted_id.load(Ordering::Relaxed) == process_id
-    }
-
-    /// Only a displaced process that dials again shows that two are running. A new one is admitted
-    /// at once, since a starting node has only 1 s to hear of a rollback from its witnesses.
-    fn is_contested(&self, process_id: u64) -> bool {
-        self.displaced_id.load(Ordering::Relaxed) == process_id
-    }
-
-    fn admit_process(&self, process_id: u64) {
-        let previous_id = self.admitted_id.swap(process_id, Ordering::Relaxed);
-        if previous_id != process_id {
-            self.displaced_id.store(previous_id, Ordering::Relaxed);
-        }
+    fn is_admitted(&self, process_id: u64) -> bool {
+        process_id != OPERATOR_PROCESS_ID && self.admitted_id.load(Ordering::Relaxed) == process_id
     }
 }
 
@@ -50,48 +40,171 @@ impl Network {
         Arc::clone(self.processes.lock().entry(peer).or_default())
     }
 
-    /// Makes `process_id` the only process whose packets count as those of `peer`. Returns false
-    /// instead if another one has displaced it, and the host name of `peer` does not reach it.
-    pub(super) async fn admit_process(
+    /// Whether a connection that was accepted from `process_id` may still deliver packets. The core
+    /// takes only a map from a node that its own map does not list.
+    pub(super) fn can_receive_from(
         &self,
         peer: NodeId,
+        processes: &PeerProcesses,
         process_id: u64,
-        address: SocketAddr,
     ) -> bool {
-        let processes = self.get_processes(peer);
-        if processes.is_contested(process_id) && self.is_replaced(peer, process_id).await {
-            if processes.refused_id.swap(process_id, Ordering::Relaxed) != process_id {
-                tracing::warn!(peer, %address, "refused a machine that was replaced; stop its node");
-            }
-            return false;
-        }
-        processes.admit_process(process_id);
-        true
+        processes.is_admitted(process_id) || peer as usize >= self.map.borrow().nodes.len()
     }
 
-    /// Only an answer from another process counts, so a fault cannot lock a restarted node out.
-    async fn is_replaced(&self, peer: NodeId, process_id: u64) -> bool {
-        let info = self.map.borrow().nodes.get(peer as usize).cloned();
-        let Some(info) = info else { return false };
+    /// Returns the handshake's verdict on a process that has the certificate of `peer`.
+    pub(super) async fn admit_process(
+        &self,
+        (peer, process_id): (NodeId, u64),
+        purpose: Purpose,
+        address: SocketAddr,
+    ) -> u8 {
+        let processes = self.get_processes(peer);
+        if processes.is_admitted(process_id)
+            || (process_id, purpose) == (OPERATOR_PROCESS_ID, Purpose::Gateway)
+        {
+            return ACCEPTED;
+        }
+        let Some(info) = self.map.borrow().nodes.get(peer as usize).cloned() else {
+            // Every node that an old map lists may have been replaced since.
+            let needs_map =
+                matches!(purpose, Purpose::Packets(_)) && self.token_lease.check_lease().is_err();
+            return if needs_map { ACCEPTED } else { PROCESS_UNCONFIRMED };
+        };
         let dialer = Dialer { process_id, ..self.dialer.clone() };
-        let check = dialer.dial_peer(peer, &info, Purpose::IdentityCheck);
-        let result = timeout(IDENTITY_CHECK_TIMEOUT, check).await;
-        result.is_ok_and(|it| it.is_err_and(|error: io::Error| error.kind() == REPLACED_ERROR_KIND))
+        let check = async {
+            let mut refused_id = Arc::clone(&processes.refused_id).lock_owned().await;
+            let task = tokio::spawn(async move {
+                let Err(error) = check_identity(&dialer, peer, &info, &processes).await else {
+                    return ACCEPTED;
+                };
+                let is_replaced = error.kind() == REPLACED_ERROR_KIND;
+                match (std::mem::replace(&mut *refused_id, process_id) == process_id, is_replaced) {
+                    (true, _) => {}
+                    (false, true) => {
+                        tracing::warn!(peer, %address, "refused a machine that was replaced; stop its node")
+                    }
+                    (false, false) => {
+                        tracing::warn!(peer, %address, host = info.host, %error, "refused a process, since its node's host name does not answer")
+                    }
+                }
+                if is_replaced { PROCESS_REPLACED } else { PROCESS_UNCONFIRMED }
+            });
+            task.await.unwrap_or(PROCESS_UNCONFIRMED)
+        };
+        timeout(CHECK_WAIT_TIMEOUT, check).await.unwrap_or(PROCESS_UNCONFIRMED)
     }
+}
+
+/// Admits `dialer.process_id` in place of any other, if the address in `info` answers with it.
+async fn check_identity(
+    dialer: &Dialer,
+    peer: NodeId,
+    info: &NodeInfo,
+    processes: &PeerProcesses,
+) -> io::Result<()> {
+    if !processes.is_admitted(dialer.process_id) {
+        dialer.dial_peer(peer, info, Purpose::IdentityCheck).await?;
+        processes.admitted_id.store(dialer.process_id, Ordering::Relaxed);
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use std::io::ErrorKind;
 
-    #[test]
-    fn only_a_displaced_process_waits_for_an_identity_check() {
-        let processes = PeerProcesses::default();
-        let dials = [1, 1, 2, 2, 1, 2, 3].map(|process_id| {
-            let is_contested = processes.is_contested(process_id);
-            processes.admit_process(process_id);
-            is_contested
-        });
-        assert_eq!(dials, [false, false, false, false, true, true, false]);
+    use bursa_replica::Lane;
+
+    use super::*;
+    use crate::peer::test_network::{TestCluster, serve_handshakes};
+
+    const PURPOSES: [Purpose; 3] =
+        [Purpose::Packets(Lane::Control), Purpose::Gateway, Purpose::Tunnel];
+
+    async fn dial_node_0(
+        cluster: &TestCluster,
+        dialer: &Dialer,
+        purpose: Purpose,
+    ) -> Result<(), ErrorKind> {
+        let info = cluster.map.borrow().nodes[0].clone();
+        dialer.dial_peer(0, &info, purpose).await.map(drop).map_err(|error| error.kind())
+    }
+
+    #[tokio::test]
+    async fn only_the_process_at_the_address_of_its_node_is_admitted() {
+        let (cluster, [listener_0, listener_1, _]) = TestCluster::create().await;
+        let [acceptor, original, copy] = [0, 1, 1].map(|node| cluster.create_network(node));
+        serve_handshakes(&acceptor, listener_0);
+        let server = serve_handshakes(&original, Arc::clone(&listener_1));
+        let is_admitted =
+            |network: &Network| acceptor.get_processes(1).is_admitted(network.dialer.process_id);
+        for purpose in PURPOSES {
+            assert_eq!(
+                dial_node_0(&cluster, &copy.dialer, purpose).await,
+                Err(REPLACED_ERROR_KIND)
+            );
+            assert_eq!(dial_node_0(&cluster, &original.dialer, purpose).await, Ok(()));
+        }
+        assert_eq!([&original, &copy].map(|it| is_admitted(it)), [true, false]);
+
+        server.abort();
+        server.await.unwrap_err();
+        serve_handshakes(&copy, listener_1);
+        for purpose in PURPOSES {
+            assert_eq!(dial_node_0(&cluster, &copy.dialer, purpose).await, Ok(()));
+            assert_eq!(
+                dial_node_0(&cluster, &original.dialer, purpose).await,
+                Err(REPLACED_ERROR_KIND)
+            );
+        }
+        assert_eq!([&original, &copy].map(|it| is_admitted(it)), [false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_process_is_refused_while_its_address_is_closed_or_silent() {
+        let (cluster, [listener_0, closed_listener, _silent_listener]) =
+            TestCluster::create().await;
+        drop(closed_listener);
+        serve_handshakes(&cluster.create_network(0), listener_0);
+        for (node, purposes) in [(1, &PURPOSES[..]), (2, &PURPOSES[..1])] {
+            let dialer = &cluster.create_network(node).dialer;
+            for &purpose in purposes {
+                assert_eq!(
+                    dial_node_0(&cluster, dialer, purpose).await,
+                    Err(ErrorKind::HostUnreachable)
+                );
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn an_operator_needs_no_address_and_sends_no_packets() {
+        let (cluster, [listener_0, listener_1, _]) = TestCluster::create().await;
+        let network = cluster.create_network(1);
+        serve_handshakes(&cluster.create_network(0), listener_0);
+        serve_handshakes(&network, listener_1);
+        let dialer = Dialer { process_id: OPERATOR_PROCESS_ID, ..network.dialer.clone() };
+        assert_eq!(dial_node_0(&cluster, &dialer, Purpose::Gateway).await, Ok(()));
+        assert_eq!(dial_node_0(&cluster, &dialer, PURPOSES[0]).await, Err(REPLACED_ERROR_KIND));
+    }
+
+    #[tokio::test]
+    async fn an_unlisted_node_is_heard_only_without_contact_and_until_it_is_listed() {
+        let (cluster, [listener_0, _, _]) = TestCluster::create().await;
+        let [acceptor, added] = [0, 2].map(|node| cluster.create_network(node));
+        serve_handshakes(&acceptor, listener_0);
+        let full_map = cluster.map.borrow().clone();
+        cluster.map.send_modify(|map| Arc::make_mut(map).nodes.truncate(2));
+        let can_receive =
+            || acceptor.can_receive_from(2, &acceptor.get_processes(2), added.dialer.process_id);
+
+        let refusal = Err(ErrorKind::HostUnreachable);
+        assert_eq!(dial_node_0(&cluster, &added.dialer, Purpose::Gateway).await, refusal);
+        assert_eq!(dial_node_0(&cluster, &added.dialer, PURPOSES[0]).await, Ok(()));
+        assert!(can_receive());
+        acceptor.token_lease.renew_lease();
+        assert_eq!(dial_node_0(&cluster, &added.dialer, PURPOSES[0]).await, refusal);
+        cluster.map.send_replace(full_map);
+        assert!(!can_receive());
     }
 }

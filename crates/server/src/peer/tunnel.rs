@@ -96,57 +96,40 @@ impl Network {
 mod tests {
     use std::sync::Arc;
 
-    use bursa_protocol::{ClusterMap, LedgerConfig, NodeState};
+    use bursa_protocol::NodeState;
     use tokio::net::TcpListener;
-    use tokio::runtime::Handle;
-    use tokio::sync::watch;
 
     use super::*;
-    use crate::driver::Inbox;
-    use crate::setup::{Host, InitOptions, NodeDirectory, get_node_directory, init_cluster};
-    use crate::tls::Tls;
+    use crate::peer::test_network::{TestCluster, serve_handshakes};
+
+    async fn accept_stream(
+        network: &Network,
+        listener: &TcpListener,
+    ) -> (NodeId, Purpose, IncomingStream) {
+        let socket = listener.accept().await.unwrap().0;
+        let (peer, _, purpose, stream) = network.accept_peer(socket).await.unwrap();
+        (peer, purpose, stream)
+    }
 
     #[tokio::test]
     async fn a_gateway_reaches_a_node_through_another_until_it_is_removed() {
-        let directory = tempfile::tempdir().unwrap();
-        let options = InitOptions {
-            data_directory: directory.path().join("cluster"),
-            hosts: vec![Host::loopback(); 3],
-            base_port: 7400,
-            ledger: LedgerConfig::new(1, 500),
-            currency_decimals: 2,
-            tls: false,
-            tls_names: Default::default(),
-            archive: None,
-        };
-        init_cluster(&options).unwrap();
-        let load_node =
-            |node| NodeDirectory::load(&get_node_directory(&options.data_directory, node)).unwrap();
-        let mut map = ClusterMap::clone(&load_node(0).initial_map);
-        let mut listeners = Vec::new();
-        for info in &mut map.nodes {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            info.peer_port = listener.local_addr().unwrap().port();
-            listeners.push(listener);
-        }
-        // Nothing accepts on node 0's port, so it stands for a blocked link to node 2.
-        let blocked_info = map.nodes[0].clone();
-        let (map_sender, map) = watch::channel(Arc::new(map));
-        let [gateway, relay, target] = [0, 1, 2].map(|node| {
-            let tls = Tls::new(node, &load_node(node).credentials).unwrap();
-            let inbox = Arc::new(Inbox::new());
-            Network::new(node, tls, map.clone(), inbox, Arc::default(), Handle::current())
-        });
+        let (cluster, [gateway_listener, relay_listener, target_listener]) =
+            TestCluster::create().await;
+        let [gateway, relay, target] = [0, 1, 2].map(|node| cluster.create_network(node));
+        serve_handshakes(&gateway, gateway_listener);
+        // Nothing accepts on this port, so it stands for a blocked link to node 2.
+        let blocked_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let peer_port = blocked_listener.local_addr().unwrap().port();
+        let blocked_info = NodeInfo { peer_port, ..cluster.map.borrow().nodes[2].clone() };
 
         let serve_relay = async {
-            let socket = listeners[1].accept().await.unwrap().0;
-            let (peer, _, purpose, stream) = relay.accept_peer(socket).await.unwrap();
+            let (peer, purpose, stream) = accept_stream(&relay, &relay_listener).await;
+            serve_handshakes(&relay, relay_listener);
             assert_eq!(purpose, Purpose::Tunnel);
             relay.serve_tunnel(peer, stream).await.unwrap();
         };
         let serve_target = async {
-            let socket = listeners[2].accept().await.unwrap().0;
-            let (_, _, purpose, mut stream) = target.accept_peer(socket).await.unwrap();
+            let (_, purpose, mut stream) = accept_stream(&target, &target_listener).await;
             assert_eq!(purpose, Purpose::Gateway);
             let request = stream.read_u8().await.unwrap();
             stream.write_u8(request + 1).await.unwrap();
@@ -158,7 +141,7 @@ mod tests {
             stream.write_u8(7).await.unwrap();
             stream.flush().await.unwrap();
             assert_eq!(stream.read_u8().await.unwrap(), 8);
-            map_sender.send_modify(|map| Arc::make_mut(map).nodes[0].state = NodeState::Removed);
+            cluster.map.send_modify(|map| Arc::make_mut(map).nodes[0].state = NodeState::Removed);
             timeout(TUNNEL_LIFETIME / 2, stream.read_u8()).await.unwrap().unwrap_err();
         };
         tokio::join!(serve_relay, serve_target, use_gateway);

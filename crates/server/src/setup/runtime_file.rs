@@ -192,3 +192,131 @@ fn remove_orphans(directory: &Path, age_min: Duration) {
         let _ = remove_if_orphan(&path);
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::fs::Permissions;
+    use std::os::unix::fs::{PermissionsExt, symlink};
+
+    use tempfile::{TempDir, tempdir, tempdir_in};
+
+    use super::*;
+
+    const RECORD: &[u8] = b"record";
+
+    struct Machine {
+        runtime_directory: TempDir,
+        node_directory: TempDir,
+    }
+
+    impl Machine {
+        /// Has run node 0, which wrote `RECORD`.
+        fn new() -> Self {
+            let machine =
+                Self { runtime_directory: tempdir().unwrap(), node_directory: tempdir().unwrap() };
+            machine.open_file(0).unwrap().write_record(RECORD).unwrap();
+            machine
+        }
+
+        fn open_file(&self, node: NodeId) -> Option<RuntimeFile> {
+            let directory = Some(self.runtime_directory.path());
+            RuntimeFile::open(directory, Uuid::nil(), node, self.node_directory.path()).unwrap()
+        }
+
+        fn has_record(&self) -> bool {
+            self.open_file(0).unwrap().read_record().unwrap().starts_with(RECORD)
+        }
+    }
+
+    #[test]
+    fn a_record_outlives_its_process_and_belongs_to_one_node_at_one_path() {
+        let machine = Machine::new();
+        assert!(machine.has_record());
+        assert!(!machine.open_file(1).unwrap().read_record().unwrap().starts_with(RECORD));
+        assert!(!Machine { node_directory: tempdir().unwrap(), ..machine }.has_record());
+    }
+
+    #[test]
+    fn a_second_process_gets_no_record() {
+        let machine = Machine::new();
+        let file = machine.open_file(0);
+        assert!(machine.open_file(0).is_none());
+        drop(file);
+        assert!(machine.has_record());
+    }
+
+    #[test]
+    fn a_record_of_another_boot_is_discarded() {
+        let machine = Machine::new();
+        let path = machine.open_file(0).unwrap().path;
+        let (directory, name) =
+            (path.parent().unwrap(), path.file_name().unwrap().to_str().unwrap());
+        let node_directory = fs::canonicalize(machine.node_directory.path()).unwrap();
+        let file =
+            RuntimeFile::open_locked(directory, name, "another boot", &node_directory).unwrap();
+        assert!(!file.read_record().unwrap().starts_with(RECORD));
+    }
+
+    #[test]
+    fn a_copy_of_a_record_is_discarded() {
+        let machine = Machine::new();
+        let path = machine.open_file(0).unwrap().path;
+        fs::copy(&path, path.with_extension("copy")).unwrap();
+        fs::rename(path.with_extension("copy"), &path).unwrap();
+        assert!(!machine.has_record());
+    }
+
+    #[test]
+    fn only_an_old_unlocked_record_of_a_deleted_node_is_removed() {
+        let machine = Machine::new();
+        let file = machine.open_file(0).unwrap();
+        let (path, directory) = (file.path.clone(), machine.runtime_directory.path());
+        let is_kept = |age_min| {
+            remove_orphans(directory, age_min);
+            path.exists()
+        };
+        drop(file);
+        assert!(is_kept(Duration::ZERO));
+        let file = machine.open_file(0);
+        fs::remove_dir(machine.node_directory.path()).unwrap();
+        assert!(is_kept(Duration::ZERO));
+        drop(file);
+        assert!(is_kept(ORPHAN_AGE_MIN));
+        assert!(!is_kept(Duration::ZERO));
+    }
+
+    #[test]
+    fn the_default_is_the_first_private_directory_on_tmpfs() {
+        let [linked, writable, unused] = [(); 3].map(|()| tempdir_in("/dev/shm").unwrap());
+        let name = format!("bursa-{}", geteuid().as_raw());
+        symlink(unused.path(), linked.path().join(&name)).unwrap();
+        fs::create_dir(writable.path().join(&name)).unwrap();
+        fs::set_permissions(writable.path().join(&name), Permissions::from_mode(0o777)).unwrap();
+        let parents =
+            [Path::new(env!("CARGO_MANIFEST_DIR")), linked.path(), writable.path(), unused.path()];
+        let parents = &parents[usize::from(is_tmpfs(parents[0]))..];
+
+        let (last, others) = parents.split_last().unwrap();
+        assert_eq!(find_default_directory(others.iter().copied()), None);
+        let directory = find_default_directory(parents.iter().copied()).unwrap();
+        assert_eq!(directory, last.join(name));
+        assert_eq!(fs::metadata(directory).unwrap().mode() & 0o777, 0o700);
+    }
+
+    #[test]
+    fn an_unsafe_setting_is_refused() {
+        let (node_directory, writable) = (tempdir().unwrap(), tempdir().unwrap());
+        fs::set_permissions(&writable, Permissions::from_mode(0o1777)).unwrap();
+        let get_error = |directory: &Path| {
+            let result = RuntimeFile::open(Some(directory), Uuid::nil(), 0, node_directory.path());
+            format!("{:#}", result.unwrap_err())
+        };
+        assert!(get_error(Path::new("runtime")).ends_with("the path must be absolute"));
+        assert!(get_error(writable.path()).ends_with("its mode 1777 lets every user write to it"));
+        if !is_tmpfs(node_directory.path()) {
+            assert!(
+                get_error(&node_directory.path().join("runtime")).ends_with("would restore it too")
+            );
+        }
+    }
+}
