@@ -18,7 +18,7 @@ use crate::Problem;
 const CHARGED_RESPONSE_BYTES_MIN: usize = 16 << 10;
 
 /// The most that one record of a page takes without details: decoded, and as up to two JSON objects.
-const RECORD_BYTES: usize = 512;
+const RECORD_BYTES: usize = 608;
 
 /// What details add to a JSON object, besides the text of the reference.
 const DETAIL_FIELD_BYTES: usize = 66;
@@ -190,7 +190,7 @@ pub(crate) async fn charge_response(
 #[cfg(test)]
 mod tests {
     use bursa_budget::MemoryBudget;
-    use bursa_protocol::{Details, Record, Stamp};
+    use bursa_protocol::{Details, Record, SHARD_COUNT_MAX, Stamp};
 
     use super::*;
     use crate::routes::events::create_views;
@@ -208,7 +208,13 @@ mod tests {
         let read = async |limit| Ok(events[..events.len().min(limit as usize)].to_vec());
         let page = read_page(&memory, 4000, read, |page: &Vec<_>| measure_events(page)).await;
         let views = Vec::from_iter(
-            page.as_ref().ok().unwrap().content.iter().copied().flat_map(create_views),
+            page.as_ref()
+                .ok()
+                .unwrap()
+                .content
+                .iter()
+                .copied()
+                .flat_map(|it| create_views(SHARD_COUNT_MAX - 1, it)),
         );
         assert_eq!(views.len(), 4000);
         let json_bytes = serde_json::to_vec(&views).unwrap().len();

@@ -2,6 +2,8 @@
 
 mod support;
 
+use std::time::Duration;
+
 use bursa_client::{ClientError, create_transfer_id};
 use bursa_protocol::{AccountId, Hold, Transfer, TransferId, TransferResult, Wait};
 use serde_json::{Value, json};
@@ -79,11 +81,11 @@ fn pay_funding_row() -> (TestCluster, &'static str) {
 }
 
 #[test]
-#[should_panic(expected = "the payer's cancel of its own row exits with 1")]
-fn known_issue_a_cancel_of_a_payroll_id_that_two_payers_share_needs_as_payer() {
+fn cancel_of_a_payroll_id_that_two_payers_share_names_as_payer_and_cancels_the_row() {
     let (cluster, id) = pay_funding_row();
-    let exit_code = cluster.run_command(&format!("cancel 1 {id}")).code;
-    assert!(exit_code == 0, "the payer's cancel of its own row exits with {exit_code}");
+    cluster.run_command(&format!("cancel 1 {id}")).assert_code(1).assert_contains("--as-payer");
+    let result = cluster.run_json(&format!("cancel 1 {id} --as-payer"), 0);
+    assert_eq!((&result["reason"], &result["replayed"]), (&json!("cancelled"), &json!(true)));
 }
 
 #[test]
@@ -129,8 +131,7 @@ fn an_incomplete_search_is_a_503_with_the_field_as_payer() {
     cluster.wait_for_eviction(1);
     drop(archive);
 
-    // An id without a time needs the whole statement.
-    let path = format!("/v1/accounts/1/transfers/{}/cancel", TransferId::new_v4());
+    let path = format!("/v1/accounts/1/transfers/{}/cancel", create_transfer_id());
     let (status, problem) = send_post(&cluster, &path);
     assert_eq!((status, &problem["field"]), (503, &json!("as_payer")), "{problem}");
     let (status, result) = send_post(&cluster, &format!("{path}?as_payer=true"));
@@ -165,15 +166,10 @@ fn cancel_that_names_the_payee_of_an_open_hold_reports_the_payer() {
     cluster.wait_until_ready();
 
     for Hold { id, from, .. } in [remote, local] {
-        // A shard that is slow to answer is not searched.
         let advice = format!("bursa cancel {from} {id}");
-        wait_until("the command names the payer", || {
-            let output = cluster.run_command(&format!("cancel 1 {id}"));
-            output.code == 1
-                && output.stdout.contains("open hold")
-                && output.stdout.contains(&advice)
-        });
-        wait_until("the API names the payer", || cancel_over_http(&cluster, "1", id).0 == 409);
+        let output = cluster.run_command(&format!("cancel 1 {id}"));
+        output.assert_code(1).assert_contains("open hold").assert_contains(&advice);
+        assert_eq!(cancel_over_http(&cluster, "1", id).0, 409);
         assert_eq!(cancel_over_http(&cluster, "2", id).1["reason"], "cancelled");
         assert_eq!(cluster.run_json(&format!("cancel {from} {id}"), 0)["reason"], "hold_voided");
         assert_eq!(cluster.run_json(&format!("cancel 1 {id}"), 0)["reason"], "cancelled");
@@ -222,8 +218,7 @@ fn cancel_with_a_mint_token_reports_a_burn_without_its_payer_or_amount() {
 }
 
 #[test]
-#[should_panic(expected = "the payee's cancel reports a saved transfer as never paid")]
-fn known_issue_cancel_misses_a_receipt_in_the_outbox_of_a_dead_shard() {
+fn cancel_is_committed_but_incomplete_while_a_dead_shard_has_the_receipt() {
     let flags = "--shards 2 --accounts 4 --initial-balance 100";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
     let placement = cluster.client.get_map().placement.clone();
@@ -236,6 +231,15 @@ fn known_issue_cancel_misses_a_receipt_in_the_outbox_of_a_dead_shard() {
     placement[1].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     wait_until("shard 1 serves", || cluster.run_command("balance 1").code == 0);
 
-    let result = cluster.block_on(cluster.client.cancel(transfer.to, transfer.id));
-    assert!(result.is_err(), "the payee's cancel reports a saved transfer as never paid");
+    let client = cluster.client.with_timeout(Duration::from_secs(3));
+    let result = cluster.block_on(client.cancel(transfer.to, transfer.id));
+    assert!(matches!(result, Err(ClientError::PayeeCheckIncomplete { .. })), "{result:?}");
+    let command = format!("cancel 1 {}", transfer.id);
+    let output = cluster.run_command(&format!("{command} --timeout 3s"));
+    output.assert_code(4).assert_contains("--as-payer");
+    assert_eq!(cluster.run_json(&format!("{command} --as-payer"), 0)["replayed"], true);
+
+    placement[0].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    cluster.wait_until_ready();
+    assert_not_payer(&cluster, transfer);
 }

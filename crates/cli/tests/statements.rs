@@ -57,12 +57,15 @@ fn read_reversed_lines(cluster: &TestCluster, account: AccountId) -> Vec<Stateme
 }
 
 /// Returns the status code and the body.
-fn get_path(cluster: &TestCluster, path: &str) -> (u16, String) {
+fn send_get(cluster: &TestCluster, path: &str) -> ureq::http::Response<ureq::Body> {
     let config = cluster.nodes.get_client_config();
     let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build();
     let request = agent.new_agent().get(format!("{}{path}", config.endpoints[0]));
-    let response = request.header("authorization", format!("Bearer {}", config.token)).call();
-    let mut response = response.unwrap();
+    request.header("authorization", format!("Bearer {}", config.token)).call().unwrap()
+}
+
+fn get_path(cluster: &TestCluster, path: &str) -> (u16, String) {
+    let mut response = send_get(cluster, path);
     (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
 }
 
@@ -319,16 +322,36 @@ fn a_csv_statement_has_the_lines_that_land_while_it_waits_for_the_end_of_its_per
     assert_eq!(line_count, count_lines());
 }
 
+fn get_csv_finality(cluster: &TestCluster, query: &str) -> Value {
+    let response = send_get(cluster, &format!("/v1/accounts/1/statement.csv?{query}"));
+    serde_json::from_slice(response.headers()["bursa-is-final"].as_bytes()).unwrap()
+}
+
 #[test]
-#[should_panic(expected = "a period that has ended for the caller gains a line")]
-fn known_issue_a_past_period_gains_lines_if_the_clocks_of_its_shard_and_gateway_are_behind() {
+fn a_statement_is_final_only_once_its_shard_has_reached_the_end_of_the_period() {
     let cluster = TestCluster::launch(TestDirectory::init_cluster(1, FLAGS));
     send_credited_transfers(&cluster, [(1, 3, 100)]);
-    // The present of a caller whose clock is an hour ahead of the node's.
-    let to = format_time(get_newest_time(&cluster, 1) + 3_600_000);
-    let path = format!("/v1/accounts/1/statement?to={to}");
-    let expected_lines = get_json(&cluster, &path)["lines"].take();
-    send_credited_transfers(&cluster, [(1, 3, 1)]);
-    let lines = get_json(&cluster, &path)["lines"].take();
-    assert_eq!(lines, expected_lines, "a period that has ended for the caller gains a line");
+    // The second is the present of a caller whose clock is an hour ahead of the node's.
+    for (offset_ms, is_final) in [(1, true), (3_600_000, false)] {
+        let to = format_time(get_newest_time(&cluster, 1) + offset_ms);
+        for order in ["asc", "desc"] {
+            let query = format!("order={order}&to={to}");
+            let path = format!("/v1/accounts/1/statement?{query}");
+            let page = get_json(&cluster, &path);
+            assert_eq!(page["is_final"], is_final);
+            let cursor = page["next_cursor"].as_str().unwrap();
+            let last_page = get_json(&cluster, &format!("{path}&cursor={cursor}"));
+            assert_eq!(last_page["is_final"], is_final);
+            assert_eq!(get_csv_finality(&cluster, &query), is_final);
+            let command = format!("statement 1 --order {order} --to {to}");
+            assert_eq!(cluster.run_json(&command, 0)["is_final"], is_final);
+            let output = cluster.run_command(&format!("{command} --csv"));
+            assert_eq!(output.assert_code(0).stderr.contains("not final"), !is_final);
+
+            send_credited_transfers(&cluster, [(1, 3, 1)]);
+            assert_eq!(get_json(&cluster, &path)["lines"] == page["lines"], is_final);
+        }
+    }
+    assert_eq!(get_json(&cluster, "/v1/accounts/1/statement")["is_final"], false);
+    assert_eq!(get_csv_finality(&cluster, ""), false);
 }

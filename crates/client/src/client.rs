@@ -10,7 +10,7 @@ use bursa_protocol::{
 use tokio::time::Instant;
 
 use crate::attempts::Attempts;
-use crate::cancel::SearchCheckpoints;
+use crate::cancel::CancelCache;
 use crate::feed::FeedHeads;
 use crate::flow::Flow;
 use crate::http_connector::HttpConnector;
@@ -26,7 +26,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) router: Arc<Router>,
-    pub(crate) search_checkpoints: Arc<SearchCheckpoints>,
+    pub(crate) cancel_cache: Arc<CancelCache>,
     /// Indexed by shard.
     flows: Arc<[Flow]>,
     pub(crate) feed_heads: Arc<FeedHeads>,
@@ -50,7 +50,7 @@ impl Client {
             flows: create_flows(&map, FlowPolicy::default()),
             feed_heads: Arc::new(FeedHeads::new(map.placement.len())),
             router: Arc::new(Router::new(map, connector)),
-            search_checkpoints: Arc::default(),
+            cancel_cache: Arc::default(),
             token_write_lock: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
             overload_timeout: TIMEOUT_MAX,

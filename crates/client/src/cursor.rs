@@ -30,6 +30,9 @@ const STAMP_CURSOR_VERSION: u64 = 3;
 pub struct Page<T> {
     pub content: T,
     pub next_cursor: String,
+    /// Whether the pages up to this one belong to a statement that can gain no line, because the
+    /// shard's committed time has reached the end of its period. False without such an end.
+    pub is_final: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -79,7 +82,7 @@ impl Client {
         let anchor = self.get_event_anchor(events.last().map(Event::get_checksum));
         let next_cursor = encode_cursor(shard.into(), &[next_index, anchor]);
         events.drain(..overlap as usize);
-        Ok(Page { content: events, next_cursor })
+        Ok(Page { content: events, next_cursor, is_final: false })
     }
 
     /// Returns the cursor after the first `event_count` events of `shard`.
@@ -153,7 +156,7 @@ impl Client {
             Some(anchor) => fields.extend([cluster_anchor, anchor, STATEMENT_CURSOR_VERSION]),
             None => fields.push(STAMP_CURSOR_VERSION),
         }
-        Ok(Some(Page { content, next_cursor: encode_cursor(owner, &fields) }))
+        Ok(Some(Page { content, next_cursor: encode_cursor(owner, &fields), is_final: false }))
     }
 
     /// Fails unless the last line of `period` before `start` has `line_anchor`. If that is 0, there

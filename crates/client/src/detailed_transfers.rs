@@ -1,8 +1,8 @@
 //! Submitting transfers with references, refunds and splits.
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, DetailedTransfer, HistoryQuery, LedgerOperation, Operation,
-    Response, TransferDetails, TransferId, TransferResult, TransferStatus, Wait,
+    AccountId, DetailedTransfer, HistoryQuery, LedgerOperation, Operation, Response,
+    TransferDetails, TransferId, TransferResult, TransferStatus, Wait,
 };
 
 use crate::error::match_response;
@@ -37,10 +37,9 @@ impl Client {
                 false => LedgerOperation::DetailedTransfer { transfers: batch, details, wait },
             }
         };
-        let record_count_max = transfers.iter().map(|it| it.details.get_record_count()).max();
-        let batch_length_max = BATCH_LENGTH_MAX / record_count_max.unwrap_or(1);
+        let get_record_count = |index: usize| transfers[index].details.get_record_count();
         let list = transfers.iter().map(|it| it.transfer).collect();
-        run_list(self, list, batch_length_max, wait, &create_operation).await
+        run_list(self, list, get_record_count, wait, &create_operation).await
     }
 
     /// Returns each leg of a paid split with its own result, and nothing for any other id. A leg is

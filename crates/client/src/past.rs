@@ -48,13 +48,13 @@ impl Client {
         require_final(shard, unix_ms, state)
     }
 
-    /// Waits for the shard of `account` to reach `unix_ms`, unless that is too far ahead. Fails
-    /// if the shard has not reached a `unix_ms` that the local clock had passed.
+    /// Waits for the shard of `account` to reach `unix_ms`, unless that is too far ahead, and
+    /// returns whether it has. Fails if it has not reached a `unix_ms` that the local clock had passed.
     pub(crate) async fn wait_for_shard_time(
         &self,
         account: AccountId,
         unix_ms: u64,
-    ) -> Result<(), ClientError> {
+    ) -> Result<bool, ClientError> {
         let shard = self.get_shard(account);
         // Read before the shard's clock, so that a slow response does not count as skew.
         let has_passed = UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_millis() >= unix_ms.into());
@@ -66,7 +66,8 @@ impl Client {
                 Some(PastState::NotReached { clock_unix_ms }) if clock_unix_ms < unix_ms => {
                     PastState::NotReached { clock_unix_ms }
                 }
-                _ => PastState::Final(()),
+                // An unknown account reveals no time, and may be created before the next read.
+                state => PastState::Final(state.is_some()),
             })
         };
         let state = wait_for_clock(unix_ms, read_state).await?;
@@ -80,7 +81,7 @@ impl Client {
                     format_time(clock_unix_ms)
                 ))))
             }
-            _ => Ok(()),
+            state => Ok(state == PastState::Final(true)),
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bursa_client_core::CallUpdates;
-use bursa_protocol::{ShardId, Transfer, TransferResult, UnknownReason, Wait};
+use bursa_protocol::{BATCH_LENGTH_MAX, ShardId, Transfer, TransferResult, UnknownReason, Wait};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -22,6 +22,7 @@ struct Batch {
     transfers: Vec<Transfer>,
     /// The index in the list of each transfer.
     list_indexes: Vec<u32>,
+    record_count: usize,
 }
 
 struct ListCall<'a> {
@@ -32,12 +33,12 @@ struct ListCall<'a> {
     outcomes: Mutex<TransferOutcomes>,
 }
 
-/// `create_operation` gets indexes into `transfers`. Fails with a refusal only if every batch was
-/// refused. Otherwise the transfers of the refused batches are `Unknown`.
+/// `get_record_count` and `create_operation` get indexes into `transfers`. Fails with a refusal only
+/// if every batch was refused. Otherwise the transfers of the refused batches are `Unknown`.
 pub async fn run_list(
     client: &Client,
     transfers: Vec<Transfer>,
-    batch_length_max: usize,
+    get_record_count: impl Fn(usize) -> usize,
     wait: Wait,
     create_operation: OperationFactory<'_>,
 ) -> Result<TransferOutcomes, ClientError> {
@@ -45,8 +46,11 @@ pub async fn run_list(
     let outcomes = Mutex::new(TransferOutcomes { results, retry_after_ms: 0 });
     let call =
         ListCall { client, wait, deadline: client.get_deadline(), create_operation, outcomes };
+    // A gateway's callers do not know each other's transfers.
+    let own_transfers = if client.caller.is_none() { &transfers[..] } else { &[] };
+    let own_ids = Vec::from_iter(own_transfers.iter().map(|it| (it.from, it.id)));
     let mut runs = Vec::new();
-    for (shard, batches) in split_list(client, transfers, batch_length_max) {
+    for (shard, batches) in split_list(client, transfers, get_record_count) {
         let mut turn = None;
         let mut batches = batches.into_iter().peekable();
         while let Some(batch) = batches.next() {
@@ -60,6 +64,9 @@ pub async fn run_list(
         }
     }
     let results = join_all(runs).await;
+    if !own_ids.is_empty() {
+        client.cancel_cache.record_results(&own_ids, &call.outcomes.lock().results);
+    }
     let has_outcome = results.iter().any(Result::is_ok);
     let mut errors = results.into_iter().filter_map(Result::err);
     match errors.find(|error| !has_outcome || !matches!(error, ClientError::Request(_))) {
@@ -71,17 +78,19 @@ pub async fn run_list(
 fn split_list(
     client: &Client,
     transfers: Vec<Transfer>,
-    batch_length_max: usize,
+    get_record_count: impl Fn(usize) -> usize,
 ) -> BTreeMap<ShardId, Vec<Batch>> {
     let mut batches_by_shard = BTreeMap::<ShardId, Vec<Batch>>::new();
     for (index, transfer) in (0..).zip(transfers) {
         let batches = batches_by_shard.entry(client.get_shard(transfer.from)).or_default();
-        if batches.last().is_none_or(|batch| batch.transfers.len() == batch_length_max) {
+        let record_count = get_record_count(index as usize);
+        if batches.last().is_none_or(|batch| batch.record_count + record_count > BATCH_LENGTH_MAX) {
             batches.push(Batch::default());
         }
         let batch = batches.last_mut().expect("the shard has a batch with room");
         batch.transfers.push(transfer);
         batch.list_indexes.push(index);
+        batch.record_count += record_count;
     }
     batches_by_shard
 }
@@ -91,7 +100,7 @@ impl ListCall<'_> {
     async fn run_batch(
         &self,
         shard: ShardId,
-        Batch { transfers, list_indexes }: Batch,
+        Batch { transfers, list_indexes, .. }: Batch,
         turn: Option<oneshot::Receiver<()>>,
         next_turn: Option<oneshot::Sender<()>>,
     ) -> Result<(), ClientError> {

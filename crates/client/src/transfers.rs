@@ -65,7 +65,7 @@ impl Client {
         wait: Wait,
         create_operation: OperationFactory<'_>,
     ) -> Result<TransferOutcomes, ClientError> {
-        run_list(self, transfers, BATCH_LENGTH_MAX, wait, create_operation).await
+        run_list(self, transfers, |_| 1, wait, create_operation).await
     }
 
     /// The streaming form of [`Self::transfer`], for at most `BATCH_LENGTH_MAX` transfers whose

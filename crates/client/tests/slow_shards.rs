@@ -42,7 +42,6 @@ struct Shards {
     archive_latency_ms: u64,
     /// Statement pages end after `SHORT_PAGE_LENGTH` lines, as archived ones can.
     has_short_pages: bool,
-    has_backlog: bool,
     closed_shard: Option<ShardId>,
     /// Added to the latency of each `GetStatementBefore`.
     backward_delay_ms: u64,
@@ -106,7 +105,7 @@ impl Shards {
                 event_count: self.events.len() as u64,
                 summary: ShardSummary::default(),
                 members: Vec::new(),
-                pairs: vec![PairStatus { backlog: self.has_backlog.into(), ..Default::default() }],
+                pairs: Vec::new(),
             })),
             Operation::History(ref query) => return self.handle_query(query, latency_ms),
             _ => Response::Blocks(Vec::new()),
@@ -131,21 +130,14 @@ impl Shards {
         };
         let limit_max = if self.has_short_pages { SHORT_PAGE_LENGTH } else { u32::MAX };
         match *query {
-            HistoryQuery::GetStatement { period, cursor, limit, .. } => {
-                let limit = limit.min(limit_max);
-                let from_unix_ms = period.from_unix_ms.unwrap_or(0);
-                let start = self.events.partition_point(|it| it.stamp.unix_ms < from_unix_ms);
-                let start = self.events.get(start).map_or(u64::MAX, |event| event.index);
-                create_page(get_events(cursor.map_or(start, |it| it.event_index), limit))
+            HistoryQuery::GetStatement { cursor, limit, .. } => {
+                create_page(get_events(cursor.map_or(0, |it| it.event_index), limit.min(limit_max)))
             }
-            HistoryQuery::GetStatementBefore { period, cursor, limit, .. } => {
-                let limit = limit.min(limit_max);
-                let times = period.from_unix_ms.unwrap_or(0)..period.to_unix_ms.unwrap_or(u64::MAX);
-                let mut events = self.events.clone();
-                events.retain(|event| cursor.is_none_or(|it| event.index < it.event_index));
-                events.retain(|event| times.contains(&event.stamp.unix_ms));
-                let events = events.split_off(events.len().saturating_sub(limit as usize));
-                let (latency_ms, response) = create_page(events);
+            HistoryQuery::GetStatementBefore { cursor, limit, .. } => {
+                let end_index = cursor.map_or(u64::MAX, |it| it.event_index);
+                let end = self.events.partition_point(|event| event.index < end_index);
+                let start = end.saturating_sub(limit.min(limit_max) as usize);
+                let (latency_ms, response) = create_page(self.events[start..end].to_vec());
                 (latency_ms + self.backward_delay_ms, response)
             }
             HistoryQuery::GetEventStamp { index, .. } => {
@@ -225,24 +217,56 @@ async fn cancel_finds_a_pending_payment_at_a_slow_shard() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the pending payment is missed")]
-async fn known_issue_cancel_skips_a_shard_that_takes_over_half_of_the_timeout() {
-    assert_pending_payment_is_found(Shards::with_latency(2), 5500).await;
+async fn cancel_waits_for_a_shard_until_the_timeout() {
+    for latency_ms in [5500, 9900] {
+        assert_pending_payment_is_found(Shards::with_latency(2), latency_ms).await;
+    }
+}
+
+fn create_shards_with_outage() -> [Shards; 5] {
+    let latencies_ms = [2, 2, NO_RESPONSE_MS, 2];
+    [
+        Shards { latencies_ms, shards_without_followers: vec![2], ..Shards::default() },
+        Shards { closed_shard: Some(2), ..Shards::with_latency(2) },
+        Shards { latencies_ms, ..Shards::default() },
+        Shards { latencies_ms, is_electing: true, ..Shards::default() },
+        Shards { shard_with_former_leader: Some(2), ..Shards::with_latency(2) },
+    ]
 }
 
 #[tokio::test(start_paused = true)]
-async fn cancel_succeeds_while_another_shard_is_dead_closed_or_stalled() {
-    let latencies_ms = [2, 2, NO_RESPONSE_MS, 2];
-    for (shards, duration_ms_max) in [
-        (Shards { latencies_ms, shards_without_followers: vec![2], ..Shards::default() }, 1020),
-        (Shards { closed_shard: Some(2), ..Shards::with_latency(2) }, 1020),
-        (Shards { latencies_ms, ..Shards::default() }, 5020),
-        (Shards { latencies_ms, is_electing: true, ..Shards::default() }, 5020),
-        (Shards { shard_with_former_leader: Some(2), ..Shards::with_latency(2) }, 5020),
-    ] {
+async fn cancel_is_incomplete_while_another_shard_is_dead_closed_or_stalled() {
+    for shards in create_shards_with_outage() {
         let (result, duration_ms) = shards.run_cancel(create_id(NOW_UNIX_MS)).await;
-        assert_eq!(result, Ok(CANCELLED));
-        assert!(duration_ms <= duration_ms_max, "duration_ms is {duration_ms}");
+        assert_check_times_out(result);
+        assert!(duration_ms <= DEFAULT_TIMEOUT.as_millis() + 20, "duration_ms is {duration_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_finds_a_credit_while_another_shard_is_dead_closed_or_stalled() {
+    for shards in create_shards_with_outage() {
+        let shards = Shards { events: create_events(20_000, 1), ..shards };
+        assert_credit_is_found(shards, 0, create_id(NOW_UNIX_MS)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_of_a_transfer_that_the_client_sent_needs_no_statement_or_other_shard() {
+    for shards in create_shards_with_outage() {
+        let (shards, client) = shards.start_cluster();
+        let [own, forwarded] = [(); 2].map(|()| mock::create_transfer(ACCOUNT, 1));
+        let caller = Caller { token_digest: [0; 32], map_version: 1, connection_id: 0 };
+        let gateway = client.with_caller(caller);
+        shards.lock().latencies_ms[ACCOUNT as usize] = NO_RESPONSE_MS;
+        let results = client.transfer(vec![own], Wait::Saved).await.unwrap();
+        assert!(matches!(results[..], [TransferResult::Unknown { .. }]), "{results:?}");
+        let _ = gateway.with_timeout(Duration::ZERO).transfer(vec![forwarded], Wait::Saved).await;
+        shards.lock().latencies_ms[ACCOUNT as usize] = 2;
+
+        assert_eq!(client.cancel(ACCOUNT, own.id).await, Ok(CANCELLED));
+        assert_eq!(shards.lock().queries, []);
+        assert_check_times_out(client.cancel(ACCOUNT, forwarded.id).await);
     }
 }
 
@@ -302,8 +326,7 @@ async fn cancel_finds_a_credit_whose_id_is_ahead() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the credit is missed")]
-async fn known_issue_cancel_misses_an_old_credit_whose_id_is_over_a_day_ahead() {
+async fn cancel_finds_an_old_credit_whose_id_is_over_a_day_ahead() {
     let shards = Shards { events: create_events(3000, HOUR_MS), ..Shards::with_latency(2) };
     assert_credit_is_found(shards, 0, create_id(NOW_UNIX_MS)).await;
 }
@@ -359,26 +382,18 @@ fn assert_check_needs_archive(result: Result<TransferResult, ClientError>) {
 
 #[tokio::test(start_paused = true)]
 async fn cancel_ends_at_its_timeout() {
-    let create_shards =
-        || Shards { events: create_events(80_000, 100), ..Shards::with_latency(3000) };
-    let (result, duration_ms) = create_shards().run_cancel(create_id(NOW_UNIX_MS)).await;
-    assert_eq!(result, Ok(CANCELLED));
-    assert!(duration_ms <= DEFAULT_TIMEOUT.as_millis(), "duration_ms is {duration_ms}");
-
-    // These searches are incomplete in the lines that can have a credit with a correct id.
-    for shards in [create_shards(), Shards { has_backlog: true, ..Shards::with_latency(2) }] {
-        let (result, duration_ms) = shards.run_cancel(TransferId::max()).await;
+    for id in [create_id(NOW_UNIX_MS), TransferId::max()] {
+        let shards = Shards { events: create_events(200_000, 100), ..Shards::with_latency(3000) };
+        let (result, duration_ms) = shards.run_cancel(id).await;
         assert_check_times_out(result);
         assert!(duration_ms <= DEFAULT_TIMEOUT.as_millis() + 20, "duration_ms is {duration_ms}");
     }
 }
 
-/// Returns shards whose statement takes longer than the timeout to read, and an id as old as
-/// the line at index 20,000.
+/// Returns shards whose statement takes longer than the timeout to read, and an id.
 fn create_busy_shards() -> (Shards, TransferId) {
-    let events = create_events(200_000, 1);
-    let id = create_id(events[20_000].stamp.unix_ms);
-    (Shards { events, ..Shards::with_latency(2000) }, id)
+    let events = create_events(260_000, 1);
+    (Shards { events, ..Shards::with_latency(2000) }, create_id(NOW_UNIX_MS))
 }
 
 /// Repeats a cancel by `ACCOUNT` while its search times out. Returns the number of calls too.
@@ -387,13 +402,13 @@ async fn retry_cancel(
     id: TransferId,
 ) -> (Result<TransferResult, ClientError>, u32) {
     let (_, client) = shards.start_cluster();
-    for call_count in 1..=200 {
+    for call_count in 1..=300 {
         match client.cancel(ACCOUNT, id).await {
             result if is_check_timeout(&result) => {}
             result => return (result, call_count),
         }
     }
-    panic!("the search is incomplete after 200 calls");
+    panic!("the search is incomplete after 300 calls");
 }
 
 #[tokio::test(start_paused = true)]
@@ -404,7 +419,7 @@ async fn cancel_succeeds_on_a_retry_for_a_payer_whose_statement_outlasts_the_tim
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the payer's cancel needs a retry")]
-async fn known_issue_cancel_needs_a_retry_if_the_lines_since_its_id_outlast_the_timeout() {
+async fn known_issue_cancel_needs_a_retry_if_the_statement_outlasts_the_timeout() {
     let (shards, id) = create_shards_with_short_pages(300);
     let (result, call_count) = retry_cancel(shards, id).await;
     assert_eq!(result, Ok(CANCELLED));
@@ -412,8 +427,8 @@ async fn known_issue_cancel_needs_a_retry_if_the_lines_since_its_id_outlast_the_
 }
 
 #[tokio::test(start_paused = true)]
-async fn cancel_finds_a_credit_near_its_id_or_among_the_newest_lines_of_a_long_statement() {
-    for index in [20_000, 28_191, 195_000, 199_999] {
+async fn cancel_finds_a_credit_near_either_end_of_a_long_statement() {
+    for index in [0, 8191, 255_000, 259_999] {
         let (shards, id) = create_busy_shards();
         assert_credit_is_found(shards, index, id).await;
     }
@@ -450,13 +465,13 @@ fn create_shards_with_short_pages(latency_ms: u64) -> (Shards, TransferId) {
 
 #[tokio::test(start_paused = true)]
 async fn cancel_searches_every_required_line_of_short_pages() {
-    for index in [20_999, 21_000, 22_048, 28_191] {
+    for index in [999, 1000, 2048, 8191] {
         let (shards, id) = create_shards_with_short_pages(3000);
         assert_credit_is_found_by_retries(shards, index, id).await;
 
         // Other accounts' events lie between the lines.
         let (mut shards, id) = create_shards_with_short_pages(500);
-        shards.events.iter_mut().for_each(|event| event.index += 2 * event.index.min(21_000));
+        shards.events.iter_mut().for_each(|event| event.index += 2 * event.index.min(1000));
         assert_credit_is_found(shards, index, id).await;
     }
 }
@@ -464,8 +479,7 @@ async fn cancel_searches_every_required_line_of_short_pages() {
 #[tokio::test(start_paused = true)]
 async fn cancel_reads_one_forward_page_if_it_reaches_the_newest_lines() {
     for (line_count, has_short_pages) in [(500, true), (2000, true), (5000, false)] {
-        let events = create_events(line_count, 1);
-        let id = create_id(events[0].stamp.unix_ms);
+        let (events, id) = (create_events(line_count, 1), create_id(NOW_UNIX_MS));
         let shards = Shards { events, has_short_pages, ..Shards::with_latency(4900) };
         assert_eq!(shards.run_cancel(id).await.0, Ok(CANCELLED), "line_count is {line_count}");
     }
@@ -474,7 +488,7 @@ async fn cancel_reads_one_forward_page_if_it_reaches_the_newest_lines() {
 #[tokio::test(start_paused = true)]
 async fn cancel_resumes_a_search_that_timed_out() {
     let (mut shards, id) = create_shards_with_short_pages(4000);
-    shards.events.truncate(29_500);
+    shards.events.truncate(9500);
     // Each call has time for one of the nine pages before the newest.
     assert_eq!(retry_cancel(shards, id).await, (Ok(CANCELLED), 9));
 }
@@ -483,7 +497,7 @@ async fn cancel_resumes_a_search_that_timed_out() {
 async fn cancel_keeps_its_checkpoint_if_the_newest_page_times_out() {
     let (shards, id) = create_shards_with_short_pages(2);
     let shards = Shards { backward_delay_ms: NO_RESPONSE_MS, ..shards };
-    assert_credit_is_found_by_retries(shards, 22_500, id).await;
+    assert_credit_is_found_by_retries(shards, 2500, id).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -491,8 +505,7 @@ async fn a_resumed_cancel_reads_only_the_newest_page_backward() {
     let (shards, id) = create_shards_with_short_pages(2000);
     let (shards, client) = shards.start_cluster();
     let is_later_backward_page = |query: &HistoryQuery| {
-        matches!(query, HistoryQuery::GetStatementBefore { period, cursor: Some(_), .. }
-            if period.to_unix_ms.is_none())
+        matches!(query, HistoryQuery::GetStatementBefore { cursor: Some(_), .. })
     };
     for is_resumed in [false, true] {
         assert_check_times_out(client.cancel(ACCOUNT, id).await);
@@ -514,7 +527,7 @@ async fn short_searches_do_not_evict_a_checkpoint() {
         assert_eq!(client.cancel(ACCOUNT, create_id(NOW_UNIX_MS - age_ms)).await, Ok(CANCELLED));
     }
     // A call that starts again has no time for this page.
-    long_shards.events[21_500].record = create_payment(id);
+    long_shards.events[1500].record = create_payment(id);
     *shards.lock() = long_shards;
     assert_eq!(client.cancel(ACCOUNT, id).await, Err(ClientError::NotPayer(create_payment(id))));
 }
@@ -524,8 +537,8 @@ async fn cancel_restarts_its_search_after_a_rewind() {
     let (shards, id) = create_shards_with_short_pages(4000);
     let (shards, client) = shards.start_cluster();
     assert_check_times_out(client.cancel(ACCOUNT, id).await);
-    shards.lock().events[20_500..].iter_mut().for_each(|event| event.stamp.height += 1);
-    shards.lock().events[20_500].record = create_payment(id);
+    shards.lock().events[500..].iter_mut().for_each(|event| event.stamp.height += 1);
+    shards.lock().events[500].record = create_payment(id);
     // This call only has time to discard the checkpoint.
     assert_check_times_out(client.cancel(ACCOUNT, id).await);
     assert_eq!(client.cancel(ACCOUNT, id).await, Err(ClientError::NotPayer(create_payment(id))));
@@ -545,40 +558,20 @@ fn create_archived_shards(archive_latency_ms: u64) -> Shards {
 }
 
 #[tokio::test(start_paused = true)]
-async fn cancel_of_a_recent_id_needs_no_archive() {
-    for archive_latency_ms in [2, 4000, NO_RESPONSE_MS] {
-        let shards = create_archived_shards(archive_latency_ms);
-        let (result, duration_ms) = shards.run_cancel(create_id(NOW_UNIX_MS)).await;
-        assert_eq!(result, Ok(CANCELLED), "archive_latency_ms is {archive_latency_ms}");
-        assert!(duration_ms <= 5020, "duration_ms is {duration_ms}");
+async fn cancel_of_a_recent_id_is_incomplete_without_the_archive() {
+    let id = create_id(NOW_UNIX_MS);
+    assert_check_needs_archive(create_archived_shards(2).run_cancel(id).await.0);
+    assert_check_times_out(create_archived_shards(NO_RESPONSE_MS).run_cancel(id).await.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancel_is_incomplete_if_a_hung_archive_hides_the_credit() {
+    for (index, skew_hours) in [(0, 0), (100, 0), (150, 25)] {
+        let mut shards = create_archived_shards(NO_RESPONSE_MS);
+        let id = create_id(NOW_UNIX_MS + skew_hours * HOUR_MS);
+        shards.events[index].record = create_payment(id);
+        assert_check_times_out(shards.run_cancel(id).await.0);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn cancel_needs_no_archived_line_that_directly_precedes_its_id() {
-    for archive_latency_ms in [2, 4000, NO_RESPONSE_MS] {
-        for later_line_count in [0, 50, 100] {
-            let events = create_events(200, 1);
-            let shards = Shards { events, ..create_archived_shards(archive_latency_ms) };
-            let id = create_id(NOW_UNIX_MS - later_line_count);
-            let (result, duration_ms) = shards.run_cancel(id).await;
-            assert_eq!(result, Ok(CANCELLED), "archive_latency_ms is {archive_latency_ms}");
-            assert!(duration_ms <= 5020, "duration_ms is {duration_ms}");
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn cancel_searches_the_ten_seconds_before_its_id_while_the_archive_hangs() {
-    let events = create_events(200, 100);
-    let shards = Shards { events, ..create_archived_shards(NO_RESPONSE_MS) };
-    assert_credit_is_found(shards, 100, create_id(NOW_UNIX_MS)).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn cancel_searches_the_newest_lines_while_the_archive_hangs() {
-    let shards = create_archived_shards(NO_RESPONSE_MS);
-    assert_credit_is_found(shards, 150, create_id(NOW_UNIX_MS + 25 * HOUR_MS)).await;
 }
 
 #[tokio::test(start_paused = true)]

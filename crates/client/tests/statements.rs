@@ -65,9 +65,34 @@ async fn a_period_that_has_ended_for_the_client_but_not_for_its_shard_is_unavail
             "{result:?}"
         );
         // The first period has ended by both clocks, and the second by neither.
-        for to_unix_ms in [SHARD_UNIX_MS, u64::MAX] {
-            assert!(read_page(to_unix_ms).await.unwrap().is_some());
+        for (to_unix_ms, is_final) in [(SHARD_UNIX_MS, true), (u64::MAX, false)] {
+            assert_eq!(read_page(to_unix_ms).await.unwrap().unwrap().is_final, is_final);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn newest_first_pages_are_final_only_if_the_first_one_was() {
+    const END_UNIX_MS: u64 = u64::MAX / 2;
+    fn handle_query<const CLOCK_UNIX_MS: u64>(query: HistoryQuery) -> Response {
+        if let HistoryQuery::GetBalanceBefore { .. } = query {
+            let state = PastState::NotReached { clock_unix_ms: CLOCK_UNIX_MS };
+            return Response::PastBalance(Some(state));
+        }
+        let next_cursor = StatementCursor { event_index: 0, balance: 0 };
+        Response::Statement(Some(StatementPage { opening_balance: 0, events: vec![], next_cursor }))
+    }
+    let (cluster, client) = MockCluster::start();
+    let period = Period { from_unix_ms: None, to_unix_ms: Some(END_UNIX_MS) };
+    let read_page = async |cursor: &str| {
+        let order = StatementOrder::NewestFirst;
+        client.get_ordered_statement_page(0, period, order, cursor, 1).await.unwrap().unwrap()
+    };
+    cluster.lock_state().history_handler = Some(handle_query::<0>);
+    let early_page = read_page("").await;
+    cluster.lock_state().history_handler = Some(handle_query::<END_UNIX_MS>);
+    for (page, is_final) in [(early_page, false), (read_page("").await, true)] {
+        assert_eq!([page.is_final, read_page(&page.next_cursor).await.is_final], [is_final; 2]);
     }
 }
 

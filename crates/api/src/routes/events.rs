@@ -1,10 +1,12 @@
 //! A shard's history as a resumable feed.
 
+use std::fmt::{self, Display, Formatter};
+
 use axum::extract::State;
 use axum::response::Response;
 use bursa_client::Page;
-use bursa_protocol::{Event, HoldState, RecordKind, get_account_name};
-use serde::{Deserialize, Serialize};
+use bursa_protocol::{Event, HoldState, RecordKind, ShardId, get_account_name};
+use serde::{Deserialize, Serialize, Serializer};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
@@ -41,6 +43,9 @@ pub(super) struct EventPage {
 #[derive(Clone, Serialize, ToSchema)]
 #[schema(as = Event)]
 pub struct EventView {
+    /// Unique in the cluster, and the same on every read. Opaque.
+    #[schema(value_type = String)]
+    pub event_id: EventId,
     pub kind: EventKind,
     pub height: u64,
     pub unix_ms: u64,
@@ -65,6 +70,29 @@ pub struct EventView {
     pub details: DetailsView,
 }
 
+#[derive(Clone, Copy)]
+pub struct EventId {
+    shard: ShardId,
+    index: u64,
+    /// 1 for the credit of a local transfer, which shares the record of its debit.
+    part: u8,
+    /// A recovery or a restore gives the indexes of the removed events to new ones.
+    checksum: u64,
+}
+
+impl Display for EventId {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        let Self { shard, index, part, checksum } = self;
+        write!(formatter, "{shard}-{index}-{part}-{checksum:x}")
+    }
+}
+
+impl Serialize for EventId {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
+
 #[derive(Clone, Copy, Serialize, ToSchema, strum::IntoStaticStr)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
@@ -87,9 +115,9 @@ pub enum EventKind {
 }
 
 /// A local transfer is one record, and is shown as a debit followed by a credit.
-pub(crate) fn create_views(
-    Event { stamp, record, details, .. }: Event,
-) -> impl Iterator<Item = EventView> {
+pub(crate) fn create_views(shard: ShardId, event: Event) -> impl Iterator<Item = EventView> {
+    let Event { index, stamp, record, details } = event;
+    let event_id = EventId { shard, index, part: 0, checksum: event.get_checksum().value };
     let (kind, sequence, reason) = match record.kind {
         RecordKind::Local => (EventKind::Debit, None, None),
         RecordKind::Debit => (EventKind::Debit, Some(record.sequence), None),
@@ -109,6 +137,7 @@ pub(crate) fn create_views(
         RecordKind::Hold(HoldState::Expired) => (EventKind::HoldExpired, None, None),
     };
     let view = EventView {
+        event_id,
         kind,
         height: stamp.height,
         unix_ms: stamp.unix_ms,
@@ -125,6 +154,7 @@ pub(crate) fn create_views(
         details: details.into(),
     };
     let credit = (record.kind == RecordKind::Local).then(|| EventView {
+        event_id: EventId { part: 1, ..event_id },
         kind: EventKind::Credit,
         fee: Decimal(0),
         ..view.clone()
@@ -150,9 +180,28 @@ pub(super) async fn get_events(
         page.map_err(|error| Problem::from_client_error("cursor", error))
     };
     let page = read_page(&access.memory, limit, read, |page| measure_events(&page.content)).await?;
-    let create_view = |Page { content, next_cursor }: Page<Vec<Event>>| EventPage {
-        events: content.into_iter().flat_map(create_views).collect(),
+    let create_view = move |Page { content, next_cursor, .. }: Page<Vec<Event>>| EventPage {
+        events: content.into_iter().flat_map(|event| create_views(shard, event)).collect(),
         next_cursor,
     };
     Ok(page.encode_json(&gateway.encoders, create_view).await)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use bursa_protocol::{Details, Record, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn event_ids_differ_by_shard_index_half_and_history() {
+        let record = Record::new(RecordKind::Local, 1, 2);
+        let event = Event { index: 7, stamp: Stamp::default(), record, details: Details::NONE };
+        let after_rewind = Event { stamp: Stamp { height: 0, unix_ms: 1 }, ..event };
+        let events = [(0, event), (1, event), (0, Event { index: 8, ..event }), (0, after_rewind)];
+        let views = events.into_iter().flat_map(|(shard, event)| create_views(shard, event));
+        assert_eq!(BTreeSet::from_iter(views.map(|view| view.event_id.to_string())).len(), 8);
+    }
 }

@@ -64,7 +64,7 @@ impl From<FeedPage> for FeedView {
 /// Returns what every interface shows for one record of `shard`.
 pub fn create_feed_events(shard: ShardId, event: Event) -> impl Iterator<Item = FeedEvent> {
     let index = event.index;
-    create_views(event).map(move |event| FeedEvent { shard, index, event })
+    create_views(shard, event).map(move |event| FeedEvent { shard, index, event })
 }
 
 /// Get a page of all shards' events, and wait for one if there is none

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::Version;
-use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, escape_cell};
 use bursa_protocol::{
@@ -29,6 +29,8 @@ use crate::json::Decimal;
 use crate::{Gateway, Problem};
 
 const EXPORT_PAGE_LENGTH: u32 = 16_384;
+
+const IS_FINAL_HEADER: HeaderName = HeaderName::from_static("bursa-is-final");
 
 /// The fields of [`LineView`], in order.
 const CSV_HEADER: &str =
@@ -86,6 +88,9 @@ pub(super) struct Statement {
     /// In the requested order. An empty page means caught up, or with `desc`, past the oldest line.
     lines: Vec<NamedLine>,
     next_cursor: String,
+    /// The shard's committed time has reached `to`, so the period can gain no line. With `desc`, that
+    /// was so at the first page. False without `to`.
+    is_final: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -189,6 +194,7 @@ pub(super) async fn get_statement(
         closing_balance: page.content.next_cursor.balance.into(),
         lines: create_views(id, order, &page).map(NamedLine::from).collect(),
         next_cursor: page.next_cursor,
+        is_final: page.is_final,
     };
     Ok(page.encode_json(&gateway.encoders, create_view).await)
 }
@@ -200,7 +206,8 @@ pub(super) async fn get_statement(
 #[utoipa::path(get, path = "/v1/accounts/{id}/statement.csv", tag = "accounts",
     security(("token" = ["read"])), params(AccountPath, ExportQuery),
     responses((status = OK, description = "Every line.",
-        body = String, content_type = "text/csv")))]
+        body = String, content_type = "text/csv",
+        headers(("Bursa-Is-Final" = bool, description = "As `is_final` of a page.")))))]
 pub(super) async fn export_statement(
     version: Version,
     access: ReadAccess,
@@ -211,7 +218,9 @@ pub(super) async fn export_statement(
     // Once the stream has begun, an error can only close the connection.
     require_statement(id)?;
     let period = create_period(from, to).map_err(|error| Problem::invalid("to", error))?;
-    require_account(id, access.client.get_ordered_statement_page(id, period, order, "", 1).await?)?;
+    let first_page = access.client.get_ordered_statement_page(id, period, order, "", 1).await?;
+    // This precedes `end_index`, which therefore covers every line of a final period.
+    let is_final = require_account(id, first_page)?.is_final;
     let end_index = access.client.get_shard_status(access.client.get_shard(id)).await?.event_count;
     let export = Arc::new(Export { access, gateway, account: id, period, order, end_index });
     let length = match version < Version::HTTP_11 {
@@ -232,6 +241,7 @@ pub(super) async fn export_statement(
     let headers = [
         (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
         (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{id}.csv\"")),
+        (IS_FINAL_HEADER, is_final.to_string()),
     ];
     let length = length.map(|length| [(CONTENT_LENGTH, length)]);
     Ok((headers, length, Body::from_stream(file)).into_response())

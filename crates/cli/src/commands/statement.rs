@@ -88,13 +88,15 @@ async fn print_page(
         context.client.get_ordered_statement_page(account, period, order, cursor, limit).await?;
     let page = page.ok_or_else(|| create_not_found(account))?;
     let lines = page.create_lines(account, order);
-    let Page { content: page, next_cursor } = page;
+    let Page { content: page, next_cursor, is_final } = page;
+    warn_if_open(period, is_final);
     let mut json = json!({
         "account": account,
         "opening_balance": page.opening_balance.to_string(),
         "closing_balance": page.next_cursor.balance.to_string(),
         "lines": Vec::from_iter(lines.iter().map(create_line_json)),
         "next_cursor": next_cursor,
+        "is_final": is_final,
     });
     add_account_name(&mut json, "account_name", account);
     Ok(context.print_result(&json, || {
@@ -129,6 +131,7 @@ async fn export_lines(
     };
     // The first page waits for the end of `period`, so `event_count` then covers all of its lines.
     let mut page = fetch_page(cursor).await?;
+    warn_if_open(period, page.is_final);
     let event_count = client.get_shard_status(client.get_shard(account)).await?.event_count;
     let mut writer = csv::Writer::from_writer(io::stdout().lock());
     let is_terminal = io::stdout().is_terminal();
@@ -147,6 +150,12 @@ async fn export_lines(
             return Ok(writer.flush()?);
         }
         page = fetch_page(&page.next_cursor).await?;
+    }
+}
+
+fn warn_if_open(period: Period, is_final: bool) {
+    if let Some(to) = period.to_unix_ms.filter(|_| !is_final).map(format_time) {
+        eprintln!("warning: the statement is not final: its shard had not reached --to {to}");
     }
 }
 

@@ -1,5 +1,6 @@
 //! The feed of all shards' events.
 
+use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Duration;
@@ -62,6 +63,8 @@ impl FeedReader {
 
     /// Requires that the reader has seen each shard's own feed, once and in order.
     fn assert_complete(&self, node: NodeId, shard_count: ShardId) {
+        let event_ids = self.events.iter().map(|event| event["event_id"].as_str().unwrap());
+        assert_eq!(BTreeSet::from_iter(event_ids).len(), self.events.len());
         for shard in 0..shard_count {
             let (mut expected, mut cursor) = (Vec::new(), json!(""));
             loop {

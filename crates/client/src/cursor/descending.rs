@@ -16,6 +16,9 @@ use crate::{Client, ClientError, StatementLine, create_statement_lines};
 /// Keeps a cursor from being used with the other order, which would turn the reader around.
 const CURSOR_PREFIX: &str = "desc_";
 
+/// Replaces [`CURSOR_PREFIX`] if the period had ended at the first page.
+const FINAL_CURSOR_PREFIX: &str = "desc_final_";
+
 impl Page<StatementPage> {
     /// Returns the lines of the page, which belongs to `account`, in `order`.
     pub fn create_lines(&self, account: AccountId, order: StatementOrder) -> Vec<StatementLine> {
@@ -47,16 +50,18 @@ impl Client {
         limit: u32,
     ) -> Result<Option<Page<StatementPage>>, ClientError> {
         // The end may have passed by the caller's clock, who then takes the answer as final.
+        let mut has_ended = false;
         if let Some(unix_ms) = period.to_unix_ms {
             check_statement_account(account)?;
-            self.wait_for_shard_time(account, unix_ms).await?;
+            has_ended = self.wait_for_shard_time(account, unix_ms).await?;
         }
         match order {
             StatementOrder::OldestFirst => {
-                self.get_ascending_page(account, period, cursor, limit).await
+                let page = self.get_ascending_page(account, period, cursor, limit).await?;
+                Ok(page.map(|page| Page { is_final: has_ended, ..page }))
             }
             StatementOrder::NewestFirst => {
-                self.get_descending_page(account, period, cursor, limit).await
+                self.get_descending_page(account, period, cursor, limit, has_ended).await
             }
         }
     }
@@ -67,8 +72,11 @@ impl Client {
         period: Period,
         cursor: &str,
         limit: u32,
+        has_ended: bool,
     ) -> Result<Option<Page<StatementPage>>, ClientError> {
         check_statement_account(account)?;
+        // A reader that began before the period's end never sees the lines after its first page.
+        let is_final = has_ended && (cursor.is_empty() || cursor.starts_with(FINAL_CURSOR_PREFIX));
         let (end, anchor) = decode_descending_cursor(account, period, cursor)?.unzip();
         let anchor = anchor.filter(|_| end.is_some_and(|end| end.event_index > 0));
         let has_overlap = anchor.is_some() && (1..PAGE_LENGTH_MAX).contains(&limit);
@@ -98,8 +106,9 @@ impl Client {
             page.next_cursor = StatementCursor { event_index, balance };
         }
         let owner = get_statement_owner(account, period);
-        let next_cursor = format!("{CURSOR_PREFIX}{}", encode_cursor(owner, &next_fields));
-        Ok(Some(Page { content: page, next_cursor }))
+        let prefix = if is_final { FINAL_CURSOR_PREFIX } else { CURSOR_PREFIX };
+        let next_cursor = format!("{prefix}{}", encode_cursor(owner, &next_fields));
+        Ok(Some(Page { content: page, next_cursor, is_final }))
     }
 }
 
@@ -123,7 +132,8 @@ fn decode_descending_cursor(
     text: &str,
 ) -> Result<Option<(StatementCursor, u64)>, ClientError> {
     let owner = get_statement_owner(account, period);
-    match text.strip_prefix(CURSOR_PREFIX).and_then(|text| decode_cursor(owner, text)) {
+    let fields = text.strip_prefix(FINAL_CURSOR_PREFIX).or(text.strip_prefix(CURSOR_PREFIX));
+    match fields.and_then(|text| decode_cursor(owner, text)) {
         Some([event_index, balance, anchor]) => {
             Ok(Some((StatementCursor { event_index, balance }, anchor)))
         }
