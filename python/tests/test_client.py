@@ -69,6 +69,10 @@ def test_transfer_is_found_traced_and_cancelled(client: Client) -> None:
     assert [(event.kind, event.id) for event in client.get_events(1).events] == [
         ("credit", transfer.id)
     ]
+    client.send_transfer(Transfer(0, 4, 5))
+    feed_ids = [event.event_id for event in client.get_feed().events]
+    shard_ids = {event.event_id for shard in (0, 1) for event in client.get_events(shard).events}
+    assert (len(feed_ids), len(shard_ids), set(feed_ids)) == (4, 4, shard_ids)
 
     cancelled = Transfer(0, 1, 5)
     client.cancel_transfer(0, cancelled.id)
@@ -171,7 +175,7 @@ def test_outage_gives_unknown_and_is_settled_afterwards(cluster: LocalCluster) -
 
 
 def test_a_token_is_limited_to_its_accounts(cluster: LocalCluster, client: Client) -> None:
-    secret = client.create_token("employer", "transfer", accounts=[1])
+    secret = client.create_token("employer", "transfer", [1])
     assert Token("employer", "transfer", (1,)) in client.list_tokens()
     endpoints = tomllib.loads(cluster.config_path.read_text())["endpoints"]
     with Client(endpoints, secret) as employer:

@@ -36,7 +36,7 @@ def test_finds_accounts_and_transfers(page: Page, cluster: LocalCluster, client:
     expect(page.locator("#results")).to_contain_text("Payerissuer")
 
 
-def test_open_hold_is_shown_until_its_capture(
+def test_hold_is_shown_before_and_after_its_capture(
     page: Page, cluster: LocalCluster, client: Client
 ) -> None:
     hold = Hold(1, 2, 5000, expires_in_ms=3_600_000)
@@ -45,8 +45,11 @@ def test_open_hold_is_shown_until_its_capture(
     assert_search(page, f"1 {hold.id}", f"Hold {hold.id}", "Payee2", "Amount50.00", "StageHeld")
     assert_search(page, "1", "Balance10,000.00", "Held50.00")
     assert_search(page, f"issuer {hold.id}", "As payerNo outcome")
-    client.capture_hold(1, hold.id, wait="credited")
-    assert_search(page, f"1 {hold.id}", "StageCredited")
+    client.capture_hold(1, hold.id, 4200, wait="credited")
+    capture_texts = ["Amount42.00", "Captured froma hold of 50.00", "Released8.00", "StageCredited"]
+    for account in (1, 2):
+        assert_search(page, "nobody", "No account matches")
+        assert_search(page, f"{account} {hold.id}", f"Hold {hold.id}", *capture_texts)
 
 
 def test_cancel_by_the_payee_does_not_stand_for_a_credit_beyond_the_searched_lines(

@@ -72,6 +72,23 @@ def test_revocation_discards_what_the_token_read(
 
 
 @pytest.mark.usefixtures("payee")
+def test_a_silent_node_does_not_keep_the_results_of_a_revoked_token(
+    page: Page, cluster: LocalCluster, client: Client
+) -> None:
+    held_routes: list[Route] = []
+    sign_in(page, cluster.endpoints[0], client.create_token("reader", "read"))
+    expect(page.locator("#audit")).to_have_text("Balanced")
+    assert_search(page, EXTERNAL_ID, "Balance43.21", REFERENCE)
+    assert_search(page, "1", "-43.21")
+    page.route("**/v1/**", lambda route: held_routes.append(route))
+    client.revoke_token("reader")
+    expect(page.locator("#results")).to_contain_text("The results were discarded")
+    page.go_back()
+    expect(page.locator("#results")).to_have_text("")
+    expect(page.locator("#query")).to_have_value("")
+
+
+@pytest.mark.usefixtures("payee")
 def test_back_shows_nothing_after_sign_out(page: Page, cluster: LocalCluster) -> None:
     open_dashboard(page, cluster)
     assert_search(page, EXTERNAL_ID, REFERENCE)

@@ -38,6 +38,7 @@ def test_period_and_past_balance(client: Client) -> None:
     assert [client.get_balance_as_of(1, time) for time in times] == [999_999, 999_979, 999_679]
     assert client.get_balance_as_of(ACCOUNT_COUNT, times[0]) is None
     page = client.get_statement(1, start=times[1], end=times[2])
+    assert page.is_final
     assert (page.opening_balance, len(page.lines), page.closing_balance) == (999_999, 1, 999_979)
     lines = client.iterate_statement(1, order="desc", start=times[1])
     assert [line.amount for line in lines] == [300, 20]
@@ -52,7 +53,8 @@ def test_a_period_that_has_ended_only_for_the_caller_is_unavailable(
 ) -> None:
     end = datetime.now(UTC) + timedelta(hours=1)
     client.send_transfer(Transfer(1, 2, 5))
-    assert len(client.get_statement(1, end=end).lines) == 1
+    page = client.get_statement(1, end=end)
+    assert (len(page.lines), page.is_final) == (1, False)
 
     # The caller's clock is now an hour ahead of all nodes.
     monkeypatch.setattr("bursa._client.datetime", Mock(wraps=datetime, now=lambda _: end))

@@ -71,6 +71,28 @@ def test_only_a_write_hides_a_refusal_that_follows_an_attempt(create_client: Cre
     assert create_client(script_responses(*responses)).get_account(1) is None
 
 
+def test_a_cancel_of_an_unsettled_transfer_of_the_client_is_sent_as_payer(
+    create_client: CreateClient,
+) -> None:
+    flags = []
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        if request.url.path == "/v1/transfers":
+            return create_results("retry_later")
+        if request.url.path.endswith("/cancel"):
+            flags.append(request.url.params.get("as_payer"))
+        return httpx.Response(200, json={"id": str(ID), "status": "retry_later"})
+
+    client = create_client(handle_request)
+    client.cancel_transfer(1, ID)
+    client.send_transfer(Transfer(1, 2, 5, id=ID))
+    client.mint_money(ID, 2, 5)
+    client.cancel_transfer(1, ID)
+    client.cancel_transfer("issuer", ID)
+    client.cancel_transfer(2, ID)
+    assert flags == [None, "true", "true", None]
+
+
 def test_a_node_that_answers_unknown_is_left(create_client: CreateClient) -> None:
     hosts = []
 
@@ -129,7 +151,7 @@ def test_the_statement_of_an_account_that_is_being_paid_ends(create_client: Crea
 def create_feed_page(start: int, end: int, *unavailable_shards: int) -> httpx.Response:
     event = {"shard": 0, "kind": "debit", "height": 1, "unix_ms": 1, "id": str(ID), "sequence": 1}
     event |= {"from": 1, "to": 2, "amount": "5", "fee": "0"}
-    events = [{**event, "index": index} for index in range(start, end)]
+    events = [{**event, "index": index, "event_id": str(index)} for index in range(start, end)]
     page = {"events": events, "next_cursor": str(end), "unavailable_shards": unavailable_shards}
     return httpx.Response(200, json=page)
 

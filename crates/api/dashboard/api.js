@@ -13,6 +13,8 @@ const JSON_TOKEN_PATTERN = /"(?:[^"\\]|\\.)*"|-?\d[\d.eE+-]*/g;
 
 const session = new AbortController();
 let token;
+/** When the node last answered a request with the token, which shows that it was not revoked. */
+let acceptedMs;
 
 export class ApiError extends Error {
   constructor(status, detail) {
@@ -23,6 +25,10 @@ export class ApiError extends Error {
 
 export function isSignedOut() {
   return session.signal.aborted;
+}
+
+export function getAcceptedTime() {
+  return acceptedMs;
 }
 
 /** Resolves once a token has been entered. */
@@ -72,6 +78,7 @@ export async function fetchJson(path, abortSignal) {
   if (response.status === 401) signOut("That token is unknown or revoked.");
   const body = parseJson(await response.text());
   if (!response.ok) throw new ApiError(response.status, body.detail);
+  acceptedMs = Date.now();
   return body;
 }
 

@@ -127,16 +127,19 @@ export class Search {
   /** An id is unique per payer, so only the statement of a payee can lead to the transfer. */
   async #createTransferSection(account, id) {
     const fetchTrace = (payer) => this.#fetchOptional(`v1/accounts/${payer}/transfers/${id}/trace`);
+    const fetchHold = (payer) => this.#fetchOptional(`v1/accounts/${payer}/holds/${id}`);
+    const createOutcomeSection = (trace, hold) => createSection(`${hold ? "Hold" : "Transfer"} ${id}`, this.#listTraceFields(trace, hold));
     let ownTrace = await fetchTrace(account);
-    // An open hold has no trace, and one that has just ended has one now.
-    const hold = ownTrace ? undefined : await this.#fetchOptional(`v1/accounts/${account}/holds/${id}`);
+    const hold = await fetchHold(account);
     if (hold?.state === "held") return createSection(`Hold ${id}`, this.#listHoldFields(hold));
-    if (hold) ownTrace = await fetchTrace(account);
+    // An open hold has no trace, and one that has just ended has one now.
+    if (hold) ownTrace ??= await fetchTrace(account);
     // A cancel that names the payee stores its rejection there, although the transfer is paid.
-    if (ownTrace && ownTrace.result.reason !== "cancelled") return createSection(`Transfer ${id}`, this.#listTraceFields(ownTrace));
+    if (ownTrace && ownTrace.result.reason !== "cancelled") return createOutcomeSection(ownTrace, hold);
     const { line, searchedCount, isWhole } = await findCredit(account, id, this);
-    const trace = line && (await fetchTrace(line.from_name ?? line.from));
-    if (trace) return createSection(`Transfer ${id}`, this.#listTraceFields(trace));
+    const payer = line?.from_name ?? line?.from;
+    const trace = line && (await fetchTrace(payer));
+    if (trace) return createOutcomeSection(trace, await fetchHold(payer));
     const extent = isWhole ? "" : ` in its newest ${formatCount(searchedCount, "line")}`;
     const payerOutcome = ownTrace
       ? `Rejected: cancelled, at ${formatTime(ownTrace.unix_ms)}. That does not affect another payer's transfer with this id.`
@@ -158,7 +161,8 @@ export class Search {
     ];
   }
 
-  #listTraceFields(trace) {
+  /** `hold` is present if the trace is that of a hold's ending. */
+  #listTraceFields(trace, hold) {
     const { result, stage } = trace;
     const fields = [["Payer", this.createAccountLink(trace.from_name ?? trace.from)]];
     // A cancelled id has no payee and no amount.
@@ -170,6 +174,10 @@ export class Search {
       }
     } else if (result.reason !== "cancelled") {
       fields.push(["Payee", this.createAccountLink(trace.to_name ?? trace.to)], ["Amount", this.formatAmount(trace.amount)]);
+    }
+    if (hold?.state === "captured") {
+      const releasedAmount = BigInt(hold.amount) - BigInt(hold.captured_amount);
+      fields.push(["Captured from", `a hold of ${this.formatAmount(hold.amount)}`], ["Released", this.formatAmount(`${releasedAmount}`)]);
     }
     if (trace.refund_of) fields.push(["Refund of", this.createTransferLink(trace.to_name ?? trace.to, trace.refund_of)]);
     if (trace.reference != null) fields.push(["Reference", createElement("bdi", null, trace.reference)]);

@@ -1,9 +1,9 @@
 // Polls the API, and marks the page as stale when the polls stop.
 
-import { fetchJson, isSignedOut, signIn, signOut } from "./api.js";
+import { fetchJson, getAcceptedTime, isSignedOut, signIn, signOut } from "./api.js";
 import { setContent } from "./dom.js";
 import { formatInteger } from "./format.js";
-import { enableSearch } from "./search.js";
+import { discardResults, enableSearch } from "./search.js";
 import { createSample, renderCharts, renderDashboard, renderStale } from "./view.js";
 
 const POLL_INTERVAL_MS = 800;
@@ -15,6 +15,8 @@ const AGE_INTERVAL_MS = 250;
 const HISTORY_MS = 180_000;
 /** A live node answers a poll within the 3 s that it waits for a silent peer. */
 const STALE_MS = 3700;
+/** A silent node cannot report a revocation, so results last only as long as a node's token lease. */
+const UNCONFIRMED_TOKEN_MS_MAX = 10_000;
 
 class RemovedNodeError extends Error {}
 
@@ -27,6 +29,8 @@ let receivedMs;
 let pollStartMs;
 /** Why the latest poll failed, if it did. */
 let failure;
+/** The acceptance of the token after which the results were last discarded. */
+let expiredAcceptedMs;
 
 async function refreshDashboard() {
   const newStatus = await fetchJson("v1/status");
@@ -68,9 +72,18 @@ function renderAge() {
   const wasStale = classList.contains("stale");
   classList.toggle("stale", reason != null);
   if (reason) renderStale(reason, cluster, status);
+  if (reason) expireResults();
   if (!status) return;
   setContent("age", `data is ${formatInteger((Date.now() - receivedMs + status.age_ms) / 1000)} s old`);
   if (reason && !wasStale) renderCharts(cluster, status, samples);
+}
+
+/** Acts once per silence, so that a search during it can show its failure. */
+function expireResults() {
+  const acceptedMs = getAcceptedTime();
+  if (acceptedMs === expiredAcceptedMs || Date.now() - acceptedMs < UNCONFIRMED_TOKEN_MS_MAX) return;
+  expiredAcceptedMs = acceptedMs;
+  discardResults("The results were discarded, because the node has stopped confirming the token.");
 }
 
 /** Resolves when the next poll is due, which is at once when the tab is shown again. */

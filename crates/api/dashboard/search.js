@@ -26,6 +26,17 @@ export function enableSearch(getLatestCluster) {
   addEventListener("popstate", ({ state }) => restoreView(state?.key));
 }
 
+/** Forgets every search and its results, also those that Back and Forward would restore. */
+export function discardResults(note) {
+  if (views.size === 0) return;
+  const hadResults = !results.hidden;
+  showView(createView(undefined, { text: "" }));
+  queries.clear();
+  views.clear();
+  results.replaceChildren(createElement("p", "note", note));
+  results.hidden = !hadResults;
+}
+
 /** `query` has the `text` of the search box. A link's also has its exact `account` and `transferId`. */
 function openView(query) {
   const key = Math.random();

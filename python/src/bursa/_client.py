@@ -4,6 +4,7 @@ import math
 import re
 import time
 import tomllib
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import replace
 from datetime import UTC, datetime
@@ -67,6 +68,7 @@ BATCH_LENGTH_MAX = 16_384
 EXTERNAL_ID_BATCH_LENGTH_MAX = 5000
 # The same for transfers with an escaped reference and 16 legs.
 DETAILED_BATCH_LENGTH_MAX = 2048
+UNSETTLED_ID_COUNT_MAX = 65_536
 
 
 class _Results(Struct):
@@ -122,6 +124,10 @@ class Client:
         tls_context = create_tls_context(ca_file, removed_nodes)
         self._transport = Transport(endpoints, token, tls_context, timeout)
         self._long_poll_seconds = min(LONG_POLL_SECONDS_MAX, timeout / 4)
+        # The payers and ids that this client has sent without a final result, oldest first.
+        self._unsettled_ids: deque[tuple[AccountReference, str]] = deque(
+            maxlen=UNSETTLED_ID_COUNT_MAX
+        )
 
     @classmethod
     def from_config(cls, path: str | Path, *, timeout: float = DEFAULT_TIMEOUT_SECONDS) -> Self:
@@ -167,8 +173,12 @@ class Client:
     ) -> TransferResult:
         """Return the transfer's outcome if it has one, and otherwise reject `id` permanently.
 
-        `as_payer` asserts that `payer` is not the payee, which skips the search of its statement.
+        `as_payer` asserts that `payer` is not the payee, which skips the search of every shard and
+        of its statement. It is implied if this client has returned `unknown` or `retry_later` for
+        that payer and id.
         """
+        # Another thread may append during the comparisons, but not during the copy.
+        as_payer = as_payer or (payer, str(id)) in self._unsettled_ids.copy()
         query = {"as_payer": "true"} if as_payer else {}
         request = Request("POST", f"{_get_transfer_path(payer, id)}/cancel", query=query)
         return self._transport.send(request, TransferResult)
@@ -278,36 +288,7 @@ class Client:
 
         `cursor` is the `next_cursor` of a page with the same `order`, `start` and `end`.
         """
-        self._wait_for_period_end(account, end)
-        return self._read_statement(account, cursor, limit, order=order, start=start, end=end)
-
-    def _wait_for_period_end(self, account: AccountReference, end: datetime | None) -> None:
-        """If `end` has passed by the local clock, fail unless the account's shard reaches it.
-
-        A node whose clock is behind takes the period for an open one, which can gain lines.
-        """
-        if end is None or datetime.fromisoformat(_format_time("end", end)) > datetime.now(UTC):
-            return
-        try:
-            self.get_balance_as_of(account, end)
-        except ApiError as error:
-            # The statement's own request reports any other refusal.
-            if error.field == "as_of":
-                raise UnavailableError(
-                    f"end has passed by the local clock, but {error.detail}; "
-                    "retry later, and check both clocks"
-                ) from error
-
-    def _read_statement(
-        self,
-        account: AccountReference,
-        cursor: str,
-        limit: int,
-        *,
-        order: Order,
-        start: datetime | None,
-        end: datetime | None,
-    ) -> Statement:
+        has_ended = end is not None and _has_passed("end", end)
         query: dict[str, str | int] = {"cursor": cursor, "limit": limit}
         # Version 0.2.0 of the server refuses the parameter.
         if order != "asc":
@@ -317,7 +298,15 @@ class Client:
         if end is not None:
             query["to"] = _format_time("end", end)
         request = Request("GET", f"{_get_account_path(account)}/statement", query=query)
-        return self._transport.send(request, Statement)
+        page = self._transport.send(request, Statement)
+        # A node whose clock is behind takes the period for an open one. The later pages of "desc"
+        # only repeat the `is_final` of the first.
+        if has_ended and not page.is_final and (order == "asc" or not cursor):
+            raise UnavailableError(
+                f"end is {end}, which has passed by the local clock, but not by that of the "
+                f"shard of account {account}; retry later, and check both clocks"
+            )
+        return page
 
     def iterate_statement(
         self,
@@ -331,8 +320,7 @@ class Client:
         """Yield the lines that the account has now, oldest first or with "desc" newest first."""
         # A reader of the newest lines often stops early, so its pages start short.
         limit = STREAM_PAGE_LENGTH if order == "asc" else FIRST_DESCENDING_PAGE_LENGTH
-        self._wait_for_period_end(account, end)
-        get_page = partial(self._read_statement, account, order=order, start=start, end=end)
+        get_page = partial(self.get_statement, account, order=order, start=start, end=end)
         last_height: float | None = None if order == "asc" else math.inf
         while (page := get_page(cursor=cursor, limit=limit)).lines:
             # An account that is being paid never has an empty page.
@@ -347,7 +335,7 @@ class Client:
     def mint_money(
         self, id: UUID, payee: int, amount: int, *, max_fee: int = 0, wait: Wait = "saved"
     ) -> TransferResult:
-        return self._change_supply("/v1/mint", id, {"to": payee}, amount, max_fee, wait)
+        return self._change_supply("/v1/mint", "issuer", id, {"to": payee}, amount, max_fee, wait)
 
     def burn_money(
         self,
@@ -358,7 +346,7 @@ class Client:
         max_fee: int = 0,
         wait: Wait = "saved",
     ) -> TransferResult:
-        return self._change_supply("/v1/burn", id, {"from": payer}, amount, max_fee, wait)
+        return self._change_supply("/v1/burn", payer, id, {"from": payer}, amount, max_fee, wait)
 
     def collect_fees(
         self,
@@ -370,8 +358,8 @@ class Client:
         max_fee: int = 0,
         wait: Wait = "saved",
     ) -> TransferResult:
-        parties = {"shard": shard, "to": payee}
-        return self._change_supply("/v1/fees/collect", id, parties, amount, max_fee, wait)
+        payer, parties = f"fees:{shard}", {"shard": shard, "to": payee}
+        return self._change_supply("/v1/fees/collect", payer, id, parties, amount, max_fee, wait)
 
     def run_audit(self) -> Audit:
         request = Request(
@@ -445,9 +433,7 @@ class Client:
         first_page = self.get_feed(cursor=cursor, limit=limit)
         return iterate_pages(first_page.next_cursor, first_page)
 
-    def create_token(
-        self, name: str, scope: Scope, *, accounts: Iterable[int] | None = None
-    ) -> str:
+    def create_token(self, name: str, scope: Scope, accounts: Iterable[int] | None = None) -> str:
         """Return the secret. After `UnavailableError`, revoke `name` before another try.
 
         With `accounts`, the token may debit, read or mint to only those.
@@ -533,17 +519,27 @@ class Client:
         for batch in batches:
             ids, attempts = [row.id for row in batch], self._transport.schedule_attempts()
             try:
-                results += settle_transfers(ids, attempts, partial(send_once, batch))
+                batch_results = settle_transfers(ids, attempts, partial(send_once, batch))
             except ApiError:
                 if not results:
                     raise
-                unsent_rows = chain(batch, chain.from_iterable(batches))
-                results += [TransferResult(row.id, "unknown", "timeout") for row in unsent_rows]
+                batch.extend(chain.from_iterable(batches))
+                batch_results = [TransferResult(row.id, "unknown", "timeout") for row in batch]
+            self._record_results((row.payer for row in batch), batch_results)
+            results += batch_results
         return results
+
+    def _record_results(
+        self, payers: Iterable[AccountReference], results: list[TransferResult]
+    ) -> None:
+        for payer, result in zip(payers, results, strict=True):
+            if result.status in ("unknown", "retry_later"):
+                self._unsettled_ids.append((payer, str(result.id)))
 
     def _change_supply(
         self,
         path: str,
+        payer: AccountReference,
         id: UUID,
         parties: Mapping[str, AccountReference],
         amount: int,
@@ -556,7 +552,9 @@ class Client:
         def send_attempt(_indexes: list[int], seconds_left: float) -> list[TransferResult]:
             return [self._transport.send_once(request, TransferResult, seconds_left, _is_unknown)]
 
-        return settle_transfers([id], self._transport.schedule_attempts(), send_attempt)[0]
+        results = settle_transfers([id], self._transport.schedule_attempts(), send_attempt)
+        self._record_results([payer], results)
+        return results[0]
 
     def _send_external_ids(
         self, path: str, external_ids: Iterable[str], response_type: type[T]
@@ -592,6 +590,10 @@ def _format_time(name: str, value: datetime) -> str:
     if value.utcoffset() is None:
         raise ValueError(f"{name} is {value!r}, but must have a time zone")
     return value.astimezone(UTC).isoformat()
+
+
+def _has_passed(name: str, value: datetime) -> bool:
+    return datetime.fromisoformat(_format_time(name, value)) <= datetime.now(UTC)
 
 
 def _get_transfer_path(payer: AccountReference, id: UUID) -> str:

@@ -207,9 +207,13 @@ class Statement(Struct, frozen=True, gc=False):
     closing_balance: int
     lines: list[StatementLine]
     next_cursor: str
+    # The shard has reached `end`, so the period can gain no line.
+    is_final: bool = False
 
 
 class Event(_Movement, frozen=True, gc=False):
+    # Unique in the cluster, and the same on every read.
+    event_id: str
     kind: str
     sequence: int | None
     reason: str | None = None
