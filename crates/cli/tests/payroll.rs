@@ -422,6 +422,7 @@ fn a_row_that_resembles_a_heading_or_a_total_is_refused_if_its_payee_exists() {
         ("Id,amount\nann,20.00\nsuma,20.00\n", one_column),
         ("reference,external_id,amount\nEMP 001,ann,20.00\nEMP 002,Ann Lee,\n", ""),
         ("reference,external_id,amount\nEMP 001,ann,20.00\nEMP 002,Ann Lee,\n", "--allow-partial"),
+        ("reference,external_id,amount\nEMP 001,ann,20.00\nApproved by,Ann Lee,\n", ""),
     ] {
         cluster.directory.write_file("pay.csv", text);
         let report = cluster.run_json(&format!("payroll run {BATCH} {flags}"), 1);
@@ -431,9 +432,10 @@ fn a_row_that_resembles_a_heading_or_a_total_is_refused_if_its_payee_exists() {
     }
     assert_eq!(cluster.get_balance(0), 100_000);
 
-    let text = "reference,external_id,amount\nEMP 001,ann,20.00\nApproved by,Ann Lee,\n";
-    cluster.directory.write_file("pay.csv", text);
-    assert_eq!(cluster.run_json(&format!("payroll run {BATCH}"), 0)["paid"]["rows"], 1);
+    let report = cluster.run_json(&format!("payroll run {BATCH} --skip-line 3"), 0);
+    assert_eq!(report["paid"]["rows"], 1);
+    let expected = json!([{"line": 3, "reason": "skip_line", "text": "Approved by Ann Lee"}]);
+    assert_eq!(report["skipped"], expected);
 }
 
 #[test]
@@ -448,6 +450,8 @@ fn a_payment_that_resembles_a_title_or_a_signature_is_refused_if_its_payee_exist
         ("Total Energies,2,25.00\nreference,account,amount\nE1,3,20.00\n", "", 1),
         ("E0,Ann Lee,R50\nreference,external_id,amount\nE1,ann,20\n", "", 1),
         ("E0,4,\"K5,000\"\nreference,account,amount\nE1,3,20\n", "", 1),
+        ("Ann Lee,4,\nreference,account,amount\nE1,3,20\n", "", 1),
+        ("Ann Lee,4,Bonus 2050\nreference,account,amount\nE1,3,20\n", "", 1),
         ("E0,4,R25 000\nreference,account,amount\nE1,3,20\n", "", 1),
         ("E0,Ann Lee,25*\nreference,external_id,amount\nE1,ann,20\n", "", 1),
         ("reference,external_id,amount\nStand by,Ann Lee,2050*\nE1,ann,20\n", "", 2),
@@ -465,12 +469,23 @@ fn a_payment_that_resembles_a_title_or_a_signature_is_refused_if_its_payee_exist
     let footer = "Approved by,Ann Lee,28 January 2027\nChecked by,Ann Lee,2027-01-28";
     let text = format!("{titles}\nreference,external_id,amount\nE1,ann,20.00\n{footer}\n");
     cluster.directory.write_file("pay.csv", &text);
-    assert_eq!(cluster.run_json(&format!("payroll run {BATCH}"), 0)["paid"]["rows"], 1);
-    let titles = "Payer,0,Bonus 4\nMonth,1,FY27\nCost center,2,Q1\nDepartment,4,Page 1 of 1";
-    cluster
-        .directory
-        .write_file("pay.csv", format!("{titles}\nreference,account,amount\nE1,3,5\n"));
-    cluster.run_json("payroll check pay.csv --from 0 --batch weekly", 0);
+    let list_lines = |items: &Value| {
+        Value::from_iter(items.as_array().unwrap().iter().map(|item| item["line"].clone()))
+    };
+    let report = cluster.run_json(&format!("payroll run {BATCH}"), 1);
+    assert_eq!(list_lines(&report["problems"]), json!([2, 3, 5, 8, 9]));
+    let report =
+        cluster.run_json(&format!("payroll run {BATCH} --skip-line 2,3,5,8 --skip-line 9"), 0);
+    assert_eq!(report["paid"]["rows"], 1);
+    assert_eq!(list_lines(&report["skipped"]), json!([1, 2, 3, 4, 5, 8, 9]));
+
+    // The payer and an unknown account may be named, and the text output lists every skipped row.
+    let footers = "Sales\n".repeat(60);
+    let text = format!("Payer,0,Bonus 4\nYear,2027\nreference,account,amount\nE1,3,5\n{footers}");
+    cluster.directory.write_file("pay.csv", text);
+    let output = cluster.directory.run_command("payroll check pay.csv --from 0 --batch weekly");
+    let stdout = output.assert_code(0).stdout;
+    assert_eq!(["title", "no_amount"].map(|reason| stdout.matches(reason).count()), [2, 60]);
 }
 
 #[test]

@@ -8,7 +8,7 @@ use regex::Regex;
 
 use crate::Problem;
 use crate::normalize::{is_invisible, normalize_appearance};
-use crate::sheet::{Column, ColumnKind, Sheet};
+use crate::sheet::{Column, ColumnKind, Defect, Sheet};
 use crate::spreadsheet::{
     compile_pattern, is_date, is_formatted_number, is_total_label, parse_external_id,
 };
@@ -33,27 +33,34 @@ pub fn read_account_rows(
     let column = sheet.find_column(EXTERNAL_ID).expect("the header has the required column");
     // A header of one column does not show the file's delimiter.
     let is_single_column = sheet.get_column_names().len() == 1;
+    // An account file has no total that could confirm it, and moves no money.
+    let is_refused = |defect: Defect| !defect.is_confirmable() || defect == Defect::Invisible;
     let mut rows = Vec::new();
-    let mut problems = sheet.visit_rows(|row, problems| {
-        let cell =
-            match row.find_defect(|_| true).map_or_else(|| row.get_exact_identifier(column), Err) {
+    let mut problems = sheet.visit_rows(
+        |_| false,
+        |row, problems| {
+            let cell = match row
+                .find_defect(is_refused)
+                .map_or_else(|| row.get_exact_identifier(column), Err)
+            {
                 Ok(cell) => cell,
                 Err(problem) => return problems.push(problem),
             };
-        let parsed = parse_external_id(cell).and_then(|external_id| {
-            match find_damage(&external_id, is_single_column) {
-                None => Ok(String::from(external_id)),
-                Some(cause) => Err(format!("{cause}; if it is meant, pass it as an argument")),
+            let parsed = parse_external_id(cell).and_then(|external_id| {
+                match find_damage(&external_id, is_single_column) {
+                    None => Ok(String::from(external_id)),
+                    Some(cause) => Err(format!("{cause}; if it is meant, pass it as an argument")),
+                }
+            });
+            match parsed {
+                Ok(external_id) => {
+                    let exact_cell = (external_id != cell).then(|| cell.into());
+                    rows.push(AccountRow { line: row.line, external_id, exact_cell });
+                }
+                Err(cause) => problems.push(Problem::for_cell(row.line, EXTERNAL_ID, cell, cause)),
             }
-        });
-        match parsed {
-            Ok(external_id) => {
-                let exact_cell = (external_id != cell).then(|| cell.into());
-                rows.push(AccountRow { line: row.line, external_id, exact_cell });
-            }
-            Err(cause) => problems.push(Problem::for_cell(row.line, EXTERNAL_ID, cell, cause)),
-        }
-    });
+        },
+    );
     problems.extend(find_lookalikes(&rows));
     problems.sort_by_key(|problem| problem.line);
     if problems.is_empty() && rows.is_empty() {

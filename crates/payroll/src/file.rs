@@ -1,5 +1,6 @@
 //! Parses a payroll file. Needs no cluster.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use bursa_client::Currency;
@@ -20,7 +21,7 @@ use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 pub struct PayrollFile {
     pub rows: Vec<Row>,
     pub skipped_rows: Vec<SkippedRow>,
-    /// The line and the payee of each title or skipped row that is a payment if that payee exists.
+    /// The line and the payee of each skipped row that is refused if that payee exists.
     pub skipped_payees: Vec<(u64, Payee)>,
     /// The line and the cell of each external id that is padded or escaped, in ascending order.
     pub exact_cells: Vec<(u64, CompactString)>,
@@ -56,6 +57,8 @@ pub struct FileOptions<'a> {
     pub decimal_separator: Option<DecimalSeparator>,
     pub expected_row_count: Option<usize>,
     pub expected_total: Option<Amount>,
+    /// The lines of rows to skip. A valid payment among them needs `expected_total`.
+    pub skipped_lines: &'a [u64],
 }
 
 impl FileOptions<'_> {
@@ -69,6 +72,7 @@ impl FileOptions<'_> {
             decimal_separator: None,
             expected_row_count: None,
             expected_total: None,
+            skipped_lines: &[],
         }
     }
 }
@@ -96,12 +100,35 @@ impl Payee {
     }
 }
 
-/// Returns the file's payments and skipped rows, or every problem in it.
+/// Returns the file's payments and skipped rows, or every problem in it. A workbook that is not
+/// plain needs [`FileOptions::expected_total`].
 pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec<Problem>> {
+    match read_unconfirmed_rows(bytes, options)? {
+        (file, None) => Ok(file),
+        (_, Some(problem)) => Err(vec![problem]),
+    }
+}
+
+/// As [`read_rows`], but returns a workbook that lacks only its expected total together with that
+/// problem. The caller must not pay it until a person has confirmed its row count and its total.
+pub fn read_unconfirmed_rows(
+    bytes: &[u8],
+    options: &FileOptions,
+) -> Result<(PayrollFile, Option<Problem>), Vec<Problem>> {
     let sheet = open_sheet(bytes, options).map_err(|problem| vec![problem])?;
     let mut parser = RowParser::new(&sheet, options);
-    let mut problems = sheet.visit_rows(|row, problems| parser.parse_row(row, problems));
+    let skipped_lines = BTreeSet::from_iter(options.skipped_lines);
+    let mut problems = sheet.visit_rows(
+        |line| skipped_lines.contains(&line),
+        |row, problems| parser.parse_row(row, problems),
+    );
     parser.parse_titles();
+    if problems.is_empty() {
+        problems.extend(parser.unmatched_lines.iter().map(|&line| {
+            let message = "--skip-line names the header, or a line on which no row starts";
+            Problem::for_line(line, message.into())
+        }));
+    }
     let rows = &parser.file.rows;
     // The sums are incomplete if a row has failed.
     if problems.is_empty() {
@@ -123,7 +150,15 @@ pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec
         problems.extend(parser.split_detector.into_iter().flat_map(SplitDetector::into_problems));
     }
     problems.sort_by_key(|problem| (problem.line.is_none(), problem.line));
-    if problems.is_empty() { Ok(parser.file) } else { Err(problems) }
+    if !problems.is_empty() {
+        return Err(problems);
+    }
+    let mut problem = parser.confirmable_problem.filter(|_| options.expected_total.is_none());
+    if let Some(Problem { message, .. }) = &mut problem {
+        *message += "; the workbook is not plain, so pass --expected-total with the sum that you \
+                     mean to pay";
+    }
+    Ok((parser.file, problem))
 }
 
 /// A results file has its own headers, whatever the options of the file that it came from.

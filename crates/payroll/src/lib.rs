@@ -36,7 +36,7 @@ mod unrecorded;
 pub use account_file::{AccountRow, read_account_rows};
 pub use amount::DecimalSeparator;
 pub use columns::ColumnHeader;
-pub use file::{FileOptions, Payee, PayrollFile, Row, read_rows};
+pub use file::{FileOptions, Payee, PayrollFile, Row, read_rows, read_unconfirmed_rows};
 pub use guards::Overrides;
 pub use lookalikes::check_new_accounts;
 pub use normalize::are_similar_names;

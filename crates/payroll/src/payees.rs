@@ -37,7 +37,7 @@ pub(crate) async fn find_skipped_payees(
 ) -> Result<Vec<Problem>, ClientError> {
     let cause = "names an account, but its row would be skipped as a title, a heading or a total; \
                  if it is a payment, put the row below the header with its own reference and \
-                 an amount; otherwise clear this cell or delete the row";
+                 an amount; otherwise pass --skip-line with this line";
     let mut problems = Vec::new();
     for payees in payees.chunks(LOOKUP_ROW_COUNT) {
         let cells = payees.iter().filter_map(|(line, it)| Some((*line, it.get_external_id()?)));

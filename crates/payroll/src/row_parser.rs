@@ -1,5 +1,7 @@
 //! Reads each row of a payroll file as a payment, a skipped row or a problem.
 
+use std::collections::BTreeSet;
+
 use bursa_protocol::{AccountId, Amount, is_system_account};
 
 use crate::amount::AmountParser;
@@ -9,8 +11,8 @@ use crate::currency_check::CurrencyCheck;
 use crate::joined_rows::JoinedRowDetector;
 use crate::reference::create_row_key;
 use crate::results::is_results_file;
-use crate::sheet::{Sheet, SheetRow};
-use crate::skipped_rows::{UsedCells, could_hold_amount, is_blank, is_label};
+use crate::sheet::{Defect, Sheet, SheetRow};
+use crate::skipped_rows::{UsedCells, is_blank};
 use crate::split_amount::SplitDetector;
 use crate::spreadsheet::{
     check_identifier, has_digit, has_nonzero_digit, is_error_value, is_total_label,
@@ -32,6 +34,11 @@ pub struct RowParser<'a> {
     is_results_file: bool,
     /// The delimiter implies a decimal point, but the options give a decimal comma.
     has_separator_conflict: bool,
+    has_expected_total: bool,
+    /// Those of [`FileOptions::skipped_lines`] whose rows have not been seen yet.
+    pub unmatched_lines: BTreeSet<u64>,
+    /// The first reason why the workbook is not plain.
+    pub confirmable_problem: Option<Problem>,
     pub split_detector: Option<SplitDetector>,
     /// That of the amount, then those of the payee columns.
     pub truncation_detectors: Vec<TruncationDetector>,
@@ -70,6 +77,9 @@ impl<'a> RowParser<'a> {
             split_detector: SplitDetector::new(sheet, amount_column, &used_columns, options),
             is_results_file: is_results_file(sheet),
             has_separator_conflict: is_point_implied && separator == Some(DecimalSeparator::Comma),
+            has_expected_total: options.expected_total.is_some(),
+            unmatched_lines: options.skipped_lines.iter().copied().collect(),
+            confirmable_problem: None,
             file,
             control_totals: ControlTotals::default(),
             truncation_detectors: Vec::from_iter(
@@ -89,10 +99,35 @@ impl<'a> RowParser<'a> {
     pub fn parse_row(&mut self, row: &SheetRow, problems: &mut Vec<Problem>) {
         let amount = self.parse_amount(row);
         let skip_reason = self.find_skip_reason(row, amount.as_ref().ok().copied());
+        if self.unmatched_lines.remove(&row.line) {
+            let is_payment = skip_reason.is_none()
+                && amount.is_ok()
+                && self.parse_reference(row).is_ok()
+                && self.parse_row_payee(row).is_ok();
+            // In next month's file, a script's line number may be that of a payment.
+            if is_payment && !self.has_expected_total {
+                let message = "--skip-line names a row that is a valid payment; also pass \
+                               --expected-total with the sum of the other rows";
+                problems.push(Problem::for_line(row.line, message.into()));
+            }
+            return self.file.skipped_rows.push(SkippedRow::new(row, SkipReason::SkipLine));
+        }
         // A row that is not paid need not be legible.
-        let is_payment = skip_reason.is_none();
-        if let Some(problem) = row.find_defect(|defect| is_payment || defect.prevents_skip()) {
+        let is_refused = |defect: Defect| match skip_reason {
+            None => !defect.is_confirmable(),
+            Some(_) => defect.prevents_skip(),
+        };
+        if let Some(problem) = row.find_defect(is_refused) {
             return problems.push(problem);
+        }
+        if self.confirmable_problem.is_none() {
+            self.confirmable_problem = match (skip_reason, &amount) {
+                (None, &Ok(amount)) => row
+                    .find_defect(Defect::is_confirmable)
+                    .or_else(|| self.check_amount_format(row, amount)),
+                (Some(SkipReason::ZeroAmount), _) => self.check_amount_format(row, 0),
+                _ => None,
+            };
         }
         match (skip_reason, amount) {
             (None, amount) => self.parse_payment(row, amount, problems),
@@ -103,29 +138,34 @@ impl<'a> RowParser<'a> {
             (Some(_), _) => {}
         }
         if let Some(reason) = skip_reason {
-            // A signature may name an employee.
-            let is_signature = is_label(row.get_cell(self.reference_column))
-                && !could_hold_amount(row.get_shown_cell(self.amount_column));
-            if reason != SkipReason::ZeroAmount && !is_signature {
+            if reason != SkipReason::ZeroAmount {
                 self.add_skipped_payee(row);
             }
             self.file.skipped_rows.push(SkippedRow::new(row, reason));
         }
     }
 
-    /// Records the payees of the titles that could be payments. Needs all payments to be parsed.
+    /// Lists the rows above the header. Needs all payments to be parsed.
     pub fn parse_titles(&mut self) {
         let total: u128 = self.file.rows.iter().map(|row| u128::from(row.amount)).sum();
+        let mut titles = Vec::new();
         self.sheet.visit_titles(|row| {
             // The total of the file may stand beside its row count, which resembles a payee.
-            let is_summary = self.parse_amount(row).is_ok_and(|amount| total == amount.into())
-                && is_total_label(row.get_cell(self.reference_column))
+            let is_summary = is_total_label(row.get_cell(self.reference_column))
                 && (self.account_column.into_iter().chain(self.external_id_column))
                     .any(|column| row.get_cell(column).parse() == Ok(self.file.rows.len()));
-            if could_hold_amount(row.get_shown_cell(self.amount_column)) && !is_summary {
-                self.add_skipped_payee(row);
-            }
+            let reason = match self.parse_amount(row) {
+                _ if self.unmatched_lines.remove(&row.line) => SkipReason::SkipLine,
+                Ok(0) => SkipReason::ZeroAmount,
+                Ok(amount) if is_summary && total == amount.into() => SkipReason::ControlTotal,
+                _ => {
+                    self.add_skipped_payee(row);
+                    SkipReason::Title
+                }
+            };
+            titles.push(SkippedRow::new(row, reason));
         });
+        self.file.skipped_rows.splice(..0, titles);
     }
 
     fn add_skipped_payee(&mut self, row: &SheetRow) {
@@ -186,12 +226,7 @@ impl<'a> RowParser<'a> {
         problems: &mut Vec<Problem>,
     ) {
         let line = row.line;
-        let account = self.account_column.map_or(Ok(""), |column| row.get_identifier(column));
-        let payee = account.and_then(|account| {
-            let cell = self.get_external_id_cell(row)?;
-            Ok((parse_payee(line, account, cell)?, cell))
-        });
-        match (self.parse_reference(row), payee, amount) {
+        match (self.parse_reference(row), self.parse_row_payee(row), amount) {
             (Ok(reference), Ok((payee, cell)), Ok(amount)) => {
                 problems.extend(self.currency_check.check_row(row));
                 self.detect_damage(row);
@@ -205,6 +240,13 @@ impl<'a> RowParser<'a> {
                 problems.extend([reference.err(), payee.err(), amount.err()].into_iter().flatten());
             }
         }
+    }
+
+    /// Also returns the cell of the external id.
+    fn parse_row_payee<'r>(&self, row: &'r SheetRow) -> Result<(Payee, &'r str), Problem> {
+        let account = self.account_column.map_or(Ok(""), |column| row.get_identifier(column))?;
+        let cell = self.get_external_id_cell(row)?;
+        Ok((parse_payee(row.line, account, cell)?, cell))
     }
 
     /// A results file has escaped the cell of its source, which may have an apostrophe of its own.
@@ -231,33 +273,35 @@ impl<'a> RowParser<'a> {
         Ok(unescape_cell(stored))
     }
 
-    /// The stored value must be a valid amount, and its format must show that amount.
     fn parse_amount(&self, row: &SheetRow) -> Result<Amount, Problem> {
+        let stored = row.get_cell(self.amount_column);
+        self.parse_amount_text(row, stored)
+            .map_err(|cause| Problem::for_cell(row.line, AMOUNT, stored, cause))
+    }
+
+    /// Reports a number format that does not show the stored `amount`.
+    fn check_amount_format(&self, row: &SheetRow, amount: Amount) -> Option<Problem> {
         let column = self.amount_column;
-        let parse_text = |text| {
-            if row.is_numeric(column) {
-                self.amounts.parse_number(text)
-            } else if self.is_results_file {
-                self.parse_results_amount(text)
-            } else if self.has_separator_conflict && self.amounts.is_canonical(text) {
-                Err("is ambiguous: a comma-separated file implies a decimal point, but \
-                     --decimal-separator is comma; omit that flag, or the thousands separator"
-                    .into())
-            } else {
-                self.amounts.parse_cell(text)
-            }
-        };
-        let (stored, shown) = (row.get_cell(column), row.get_shown_cell(column));
-        let amount = parse_text(stored)
-            .map_err(|cause| Problem::for_cell(row.line, AMOUNT, stored, cause))?;
-        // Formats show zero as a dash, a word or nothing.
-        if shown == stored
+        let shown = row.get_shown_cell(column);
+        // Formats show zero as a dash or a word.
+        let is_exact = shown == row.get_cell(column)
             || (amount == 0 && !has_nonzero_digit(shown))
-            || parse_text(shown) == Ok(amount)
-        {
-            return Ok(amount);
+            || self.parse_amount_text(row, shown) == Ok(amount);
+        (!is_exact).then(|| row.create_format_problem(column, "the stored value counts"))
+    }
+
+    fn parse_amount_text(&self, row: &SheetRow, text: &str) -> Result<Amount, String> {
+        if row.is_numeric(self.amount_column) {
+            self.amounts.parse_number(text)
+        } else if self.is_results_file {
+            self.parse_results_amount(text)
+        } else if self.has_separator_conflict && self.amounts.is_canonical(text) {
+            Err("is ambiguous: a comma-separated file implies a decimal point, but \
+                 --decimal-separator is comma; omit that flag, or the thousands separator"
+                .into())
+        } else {
+            self.amounts.parse_cell(text)
         }
-        Err(row.create_format_problem(column, "use a number format that shows the exact amount"))
     }
 
     /// Results are written with commas between cells and a decimal point, whatever the options.

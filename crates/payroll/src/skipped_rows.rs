@@ -1,4 +1,5 @@
-//! The rows below the header that are not payments. None has both a payee and a positive amount.
+//! The rows that are not paid. The ledger decides whether one may be skipped: its payee cell must
+//! name no account. The patterns here can only refuse a row, as a payment that may be damaged.
 
 use std::sync::LazyLock;
 
@@ -9,7 +10,7 @@ use crate::amount::resembles_amount;
 use crate::sheet::{Sheet, SheetRow};
 use crate::spreadsheet::{
     compile_pattern, has_digit, has_nonzero_digit, is_caption, is_date, is_error_value,
-    is_total_label, is_year,
+    is_total_label,
 };
 
 /// A skipped row's text is cut off after this many characters.
@@ -44,6 +45,10 @@ pub struct SkippedRow {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SkipReason {
+    /// A row above the header.
+    Title,
+    /// One of [`crate::FileOptions::skipped_lines`].
+    SkipLine,
     ZeroAmount,
     /// A heading, a footer or an unused row of a template.
     NoAmount,
@@ -72,6 +77,8 @@ impl SkippedRow {
 impl SkipReason {
     pub fn get_name(self) -> &'static str {
         match self {
+            Self::Title => "title",
+            Self::SkipLine => "skip_line",
             Self::ZeroAmount => "zero_amount",
             Self::NoAmount => "no_amount",
             Self::ControlTotal => "control_total",
@@ -146,50 +153,7 @@ pub fn is_blank(cell: &str) -> bool {
     !cell.contains(char::is_alphanumeric) || is_error_value(cell)
 }
 
-/// Whether `cell` has a number that is no part of a date, a period or a page number, as `1500*`
-/// has but not `28 May 2027`, `FY27` or `Page 1 of 2`.
-pub fn could_hold_amount(cell: &str) -> bool {
-    static ORDINAL: LazyLock<Regex> = LazyLock::new(|| {
-        let prefix = "[A-Z]?Y|[CK]W|WK|PP|V|(?i-u:fy|month|page|period|quarter|run|version|week) ?";
-        // These letters are also currency symbols, so the number must be in the period's range.
-        let period = "[QT]0?[1-4]|[HS]0?[12]|[MP](0?[1-9]|1[0-3])|W([0-4]?[0-9]|5[0-3])";
-        compile_pattern(&format!(
-            r"(?-u:\b)(({prefix})(20)?[0-9]{{1,2}}|{period})(([-/]| of )[0-9]{{1,2}})?(?-u:\b)"
-        ))
-    });
-    let is_separator = |character: char| !character.is_alphanumeric();
-    // The zeros of `Q2,000` continue an amount, unlike that of `V1.0`.
-    let has_amount_digits = |text: &str| has_nonzero_digit(text) || text.contains("00");
-    has_nonzero_digit(cell)
-        && !is_date(cell)
-        && (resembles_amount(cell.trim_matches(is_separator))
-            || if cell.split(is_separator).any(is_year) {
-                has_amount_beside_year(cell)
-            } else {
-                has_amount_digits(&ORDINAL.replace_all(cell, ""))
-            })
-}
-
-/// Whether `cell` has a number of at least 100 that is no year, period, date or time. A smaller
-/// one could be a day.
-fn has_amount_beside_year(cell: &str) -> bool {
-    // A date, or a time with its zone, is one match.
-    static NUMBER: LazyLock<Regex> =
-        LazyLock::new(|| compile_pattern("[0-9]+(:[0-9:.]+( ?[-+][0-9]+)?|([-.,/][0-9]+)*)"));
-    static AMOUNT: LazyLock<Regex> = LazyLock::new(|| {
-        compile_pattern("^[1-9]([0-9]{2,}|[0-9]{0,2}([.,][0-9]{3})+)([.,][0-9]{1,2})?$")
-    });
-    // What follows the year in `2027`, `2027.01`, `202701` or `20270128`.
-    static PERIOD_SUFFIX: LazyLock<Regex> =
-        LazyLock::new(|| compile_pattern("^([.,]?(0?[1-9]|1[0-3])([0-3][0-9])?)?$"));
-    let is_period = |number: &str| {
-        (number.split_at_checked(4))
-            .is_some_and(|(year, suffix)| is_year(year) && PERIOD_SUFFIX.is_match(suffix))
-    };
-    NUMBER.find_iter(cell).map(|it| it.as_str()).any(|it| AMOUNT.is_match(it) && !is_period(it))
-}
-
-pub fn is_label(cell: &str) -> bool {
+fn is_label(cell: &str) -> bool {
     let is_label_word = |word: &str| LABEL_WORDS.iter().any(|it| it.eq_ignore_ascii_case(word));
     // A reference such as `Team 4` or `Team lead bonus` only contains one.
     let mut words = cell.split_whitespace();

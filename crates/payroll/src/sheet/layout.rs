@@ -105,11 +105,16 @@ impl Layout {
     }
 
     /// Returns whether `row` is a data row, as opposed to a title, the header or a blank row.
-    pub fn check_row(&self, row: &SheetRow) -> Result<bool, String> {
-        if row.line < self.header_line && self.could_hold_data(row) {
+    /// Even a row that `is_exempt` must not have absorbed other rows.
+    pub fn check_row(&self, row: &SheetRow, is_exempt: bool) -> Result<bool, String> {
+        if row.line < self.header_line && !is_exempt && self.could_hold_data(row) {
+            let advice = match self.has_column(ColumnKind::Amount) {
+                true => &format!("pass --skip-line {} if it is a title", row.line),
+                false => "delete the row",
+            };
             return Err(format!(
                 "the row could be data, but is above the header on line {}; move the header to \
-                 the top, or delete the row",
+                 the top, or {advice}",
                 self.header_line
             ));
         }
@@ -137,10 +142,15 @@ impl Layout {
         if row.line <= self.header_line {
             return Ok(false);
         }
+        let is_blank = |cell| trim_cell(cell).is_empty();
+        let has_content =
+            !row.cells.iter().all(is_blank) || row.find_defect(Defect::is_value_unknown).is_some();
+        if is_exempt {
+            return Ok(has_content);
+        }
         if row.get_cell(0).starts_with("```") {
             return Err("the row is a Markdown fence; delete it".into());
         }
-        let is_blank = |cell| trim_cell(cell).is_empty();
         if !row.cells.iter().skip(self.names.len()).all(is_blank) && !self.could_be_footer(row) {
             let advice = match row.origin {
                 Origin::Text { delimiter, .. } => {
@@ -163,7 +173,7 @@ impl Layout {
         if self.required_columns.iter().all(is_name) {
             return Err("the row repeats the header; if files were joined, delete it".into());
         }
-        Ok(!row.cells.iter().all(is_blank) || row.find_defect(Defect::is_value_unknown).is_some())
+        Ok(has_content)
     }
 
     /// A signature line may be wider than the table. It has no amount, so it is never paid.

@@ -136,8 +136,11 @@ impl<'a> Sheet<'a> {
     }
 
     /// Calls `visit_row` for each data row. It appends to the list of problems that is returned.
+    /// A row below the header that `is_exempt` selects by its line need not fit the columns, and
+    /// one above it may resemble data.
     pub fn visit_rows(
         &self,
+        is_exempt: impl Fn(u64) -> bool,
         mut visit_row: impl FnMut(&SheetRow, &mut Vec<Problem>),
     ) -> Vec<Problem> {
         let mut problems = Vec::new();
@@ -158,7 +161,7 @@ impl<'a> Sheet<'a> {
                 problems.push(problem);
                 return ControlFlow::Break(());
             }
-            match self.layout.check_row(&row) {
+            match self.layout.check_row(&row, is_exempt(row.line)) {
                 Ok(true) => visit_row(&row, &mut problems),
                 Ok(false) => {}
                 Err(message) => problems.push(Problem::for_line(row.line, message)),
@@ -176,13 +179,15 @@ impl<'a> Sheet<'a> {
         problems
     }
 
-    /// Calls `visit_row` for each row above the header.
+    /// Calls `visit_row` for each row above the header that is not blank.
     pub fn visit_titles(&self, mut visit_row: impl FnMut(&SheetRow)) {
         self.visit_source_rows(|row| {
             if row.line >= self.layout.header_line {
                 return ControlFlow::Break(());
             }
-            visit_row(&row);
+            if row.get_values().next().is_some() {
+                visit_row(&row);
+            }
             ControlFlow::Continue(())
         });
     }

@@ -3,8 +3,8 @@
 mod damage;
 mod limits;
 mod ordinary;
+mod skipped_rows;
 mod text;
-mod titles;
 mod workbook;
 mod workbook_damage;
 mod workbook_visibility;
@@ -12,7 +12,7 @@ mod writers;
 mod xlsx;
 
 use bursa_client::Currency;
-use bursa_payroll::{FileOptions, Payee, Problem, read_rows};
+use bursa_payroll::{FileOptions, Payee, Problem, read_rows, read_unconfirmed_rows};
 use bursa_protocol::Amount;
 
 const OPTIONS: FileOptions = FileOptions::new(Currency { decimals: 2 });
@@ -42,4 +42,17 @@ fn assert_refused(bytes: impl AsRef<[u8]>, start: &str, cause: &str) {
     let is_expected = |message: &String| message.starts_with(start) && message.contains(cause);
     let text = String::from_utf8_lossy(bytes.as_ref());
     assert!(result.as_ref().is_err_and(is_expected), "{text:.200}\n{result:?}");
+}
+
+/// Asserts that the workbook is refused for `cause` until the total of its stored amounts is given.
+#[track_caller]
+fn assert_needs_total(bytes: impl AsRef<[u8]>, start: &str, cause: &str) {
+    assert_refused(&bytes, start, cause);
+    assert_refused(&bytes, start, "not plain, so pass --expected-total");
+    let (file, _) = read_unconfirmed_rows(bytes.as_ref(), &OPTIONS).unwrap();
+    let total = file.rows.iter().map(|row| row.amount).sum();
+    let read =
+        |total| read_rows(bytes.as_ref(), &FileOptions { expected_total: Some(total), ..OPTIONS });
+    assert_eq!(read(total).unwrap().rows, file.rows);
+    assert!(read(total + 1).is_err());
 }

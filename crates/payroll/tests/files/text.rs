@@ -302,10 +302,9 @@ fn a_lost_line_break_among_plain_numbers_is_refused_if_its_values_stand_out() {
     assert!(read_amounts(text.replace("1009,644", "160,22"), &OPTIONS).is_ok());
 }
 
-/// Each damaged file is byte for byte an intact one, which must be paid.
+/// Each damaged file is byte for byte an intact one, which must be paid without a total.
 #[test]
-#[should_panic(expected = "3 damaged files are read as other payments")]
-fn known_issue_some_damage_gives_an_ordinary_file() {
+fn damage_that_gives_an_ordinary_file_is_refused_by_the_total_of_the_original() {
     let damaged_files = [
         // The last amount was 1250.
         "reference,account,amount\na,1,80\nb,2,900\nc,3,125",
@@ -314,6 +313,9 @@ fn known_issue_some_damage_gives_an_ordinary_file() {
         // The last three values of the first row were a row.
         "reference,account,amount,hours,days,tax\n31,17,900.00,38,20,700.00\n45,12,800.00,40,21,150.00\n",
     ];
-    let count = damaged_files.iter().filter(|text| read_amounts(text, &OPTIONS).is_ok()).count();
-    assert!(count == 0, "{count} damaged files are read as other payments");
+    for (text, original_total) in damaged_files.into_iter().zip([223_000, 213_450, 240_000]) {
+        assert!(read_amounts(text, &OPTIONS).is_ok(), "{text}");
+        let options = FileOptions { expected_total: Some(original_total), ..OPTIONS };
+        assert!(read_amounts(text, &options).unwrap_err().contains("was expected"), "{text}");
+    }
 }

@@ -1,11 +1,8 @@
 use bursa_payroll::{DecimalSeparator, FileOptions, read_account_rows};
-use rust_xlsxwriter::{
-    Color, ConditionalFormatCell, ConditionalFormatCellRule, ConditionalFormatDataBar,
-    ConditionalFormatFormula, Format, Formula, Shape, Worksheet, XlsxError,
-};
+use rust_xlsxwriter::{Color, ConditionalFormatFormula, Format, Formula, Worksheet, XlsxError};
 
 use crate::xlsx::{STALE_FLAG, create_format, replace_xml, save_workbook};
-use crate::{OPTIONS, assert_refused, read_amounts, read_payments};
+use crate::{OPTIONS, assert_needs_total, assert_refused, read_amounts, read_payments};
 
 /// Has a title, the header in row 3, and payments in rows 4 and 5.
 fn create_worksheet() -> Result<Worksheet, XlsxError> {
@@ -35,7 +32,7 @@ pub fn assert_unchanged(bytes: &[u8]) {
 fn numbers_are_read_by_value_in_any_locale() {
     let formula = Formula::new("=D5*2").set_result("3000");
     let bytes = edit_workbook(|sheet| {
-        sheet.write_row(6, 1, ["E-3", "e3"])?;
+        sheet.set_column_width(3, 12)?.write_row(6, 1, ["E-3", "e3"])?;
         sheet.write_with_format(6, 3, formula.clone(), &create_format("#,##0.00 [$€-407]"))
     });
     let bytes = replace_xml(&bytes, STALE_FLAG, "");
@@ -63,7 +60,7 @@ fn a_cell_that_does_not_show_its_value_is_refused_with_its_row() {
         (3, 25.0, "-0.00", r#"shows "-25.00""#),
         (3, 25.0, "(0.00)", r#"shows "(25.00)""#),
         (3, -25.0, "0.00;0.00", "negative"),
-        (3, 2.5, "# ?/?", "cell D5 has an unsupported number format"),
+        (3, 2.5, "# ?/?", "cell D5 has a number format that may not show"),
         (3, 2512.0, "0.0E+00", "cell D5 shows"),
         (3, 25.0, r#""on hold""#, r#"shows "on hold""#),
         (3, 2500.0, r#"[>1000]"review";0.00"#, r#"shows "review""#),
@@ -86,7 +83,9 @@ fn a_cell_that_does_not_show_its_value_is_refused_with_its_row() {
     ];
     for (column, number, code, cause) in cases {
         let format = create_format(code);
-        let bytes = edit_workbook(|sheet| sheet.write_with_format(4, column, number, &format));
+        let bytes = edit_workbook(|sheet| {
+            sheet.set_column_width(3, 20)?.write_with_format(4, column, number, &format)
+        });
         assert_refused(bytes, "line 5", cause);
     }
     let hidden_text =
@@ -130,8 +129,9 @@ fn a_format_that_shows_the_exact_amount_is_accepted() {
         r"[>=10000000]##\,##\,##\,##0;[>=100000]##\,##\,##0;##,##0",
     ];
     let is_refused = |code: &&str| {
-        let bytes =
-            edit_workbook(|sheet| sheet.write_with_format(4, 3, 1500, &create_format(code)));
+        let bytes = edit_workbook(|sheet| {
+            sheet.set_column_width(3, 20)?.write_with_format(4, 3, 1500, &create_format(code))
+        });
         let result = read_amounts(bytes, &OPTIONS);
         (result != Ok(vec![30, 150_000])).then(|| format!("{code}: {result:?}"))
     };
@@ -152,7 +152,9 @@ fn a_payee_is_the_text_that_its_format_shows() {
     ];
     for (number, code, expected) in cases {
         let format = create_format(code);
-        let bytes = edit_workbook(|sheet| sheet.write_with_format(4, 2, number, &format));
+        let bytes = edit_workbook(|sheet| {
+            sheet.set_column_width(2, 12)?.write_with_format(4, 2, number, &format)
+        });
         assert_eq!(read_payments(&bytes, &OPTIONS).unwrap()[1].0, expected, "{code}");
         assert_eq!(read_account_rows(&bytes, None).unwrap()[1].external_id, expected, "{code}");
     }
@@ -179,18 +181,17 @@ fn formats_of_two_currencies_are_refused() {
     ];
     for (first, second, cause) in pairs {
         let bytes = edit_workbook(|sheet| {
-            sheet.write_with_format(3, 3, 5, &create_format(first))?;
+            sheet.set_column_width(3, 20)?.write_with_format(3, 3, 5, &create_format(first))?;
             sheet.write_with_format(4, 3, 500, &create_format(second))
         });
         assert_refused(bytes, "line 5", cause);
     }
     for (first, second) in [("0.00 [$€-407]", "[$€-413] 0.00"), ("$0.00", "[$$-409]0.00")] {
         assert_unchanged(&edit_workbook(|sheet| {
-            sheet.set_cell_format(3, 3, &create_format(first))?.set_cell_format(
-                4,
-                3,
-                &create_format(second),
-            )
+            sheet
+                .set_column_width(3, 20)?
+                .set_cell_format(3, 3, &create_format(first))?
+                .set_cell_format(4, 3, &create_format(second))
         }));
     }
 }
@@ -332,72 +333,8 @@ fn a_row_whose_name_is_struck_through_is_refused() {
     let conditional = edit_workbook(|sheet| {
         sheet.write_column(2, 5, ["Name", "Al", "Ann"])?.add_conditional_format(4, 5, 4, 5, &rule)
     });
-    assert_refused(conditional, "line 5", "cell F5 has a conditional format");
+    assert_needs_total(conditional, "line 5", "cell F5 has a conditional format");
     assert_unchanged(&add_column("Name", &Format::new().set_font_color(Color::White)));
-}
-
-#[test]
-fn a_cell_under_a_drawing_is_refused() {
-    // Rows are 20 pixels high, apart from the first, and columns are 64 pixels wide.
-    let add_shape = |row, column, top, width, height| {
-        let shape = Shape::textbox().set_text("900").set_width(width).set_height(height);
-        edit_workbook(|sheet| {
-            sheet
-                .set_row_height_pixels(0, 100)?
-                .insert_shape_with_offset(row, column, &shape, 0, top)
-        })
-    };
-    let amount = add_shape(4, 3, 0, 64, 20);
-    assert_refused(&amount, "line 5", "cell D5 is covered by a shape");
-    assert_unchanged(&replace_xml(&amount, "<xdr:cNvPr ", r#"<xdr:cNvPr hidden="1" "#));
-    assert_refused(add_shape(3, 0, 10, 320, 1), "line 4", "cell B4 is covered by a shape");
-    for (row, column, width, height) in [(0, 0, 320, 142), (3, 4, 200, 200), (5, 0, 320, 1)] {
-        assert_unchanged(&add_shape(row, column, 0, width, height));
-    }
-
-    // Other writers give a picture a size instead of an end.
-    let add_anchor = |name: &str, start: &str, height: u32| {
-        let size = format!(r#"<ext cx="{}" cy="{}"/>"#, 100 * 9525, height * 9525);
-        let xml = format!("<{name}>{start}{size}</{name}></xdr:wsDr>");
-        replace_xml(&add_shape(9, 9, 0, 9, 9), "</xdr:wsDr>", &xml)
-    };
-    let marker = "<from><col>3</col><colOff>0</colOff><row>0</row><rowOff>0</rowOff></from>";
-    for (name, start) in
-        [("oneCellAnchor", marker), ("absoluteAnchor", r#"<pos x="1828800" y="0"/>"#)]
-    {
-        assert_unchanged(&add_anchor(name, start, 140));
-        assert_refused(add_anchor(name, start, 155), "line 4", "cell D4 is covered by a shape");
-    }
-}
-
-#[test]
-fn a_conditional_format_that_could_change_a_payment_is_refused() {
-    let add_rule = |column, format: Format| {
-        let rule = ConditionalFormatFormula::new().set_rule("=$E4=40").set_format(format);
-        edit_workbook(|sheet| sheet.add_conditional_format(4, column, 99, column, &rule))
-    };
-    let white = Format::new().set_font_color(Color::White);
-    for format in
-        [Format::new().set_font_strikethrough(), white.clone(), create_format("[$¥-411]0")]
-    {
-        assert_refused(add_rule(3, format.clone()), "line 5", "cell D5 has a conditional format");
-        assert_unchanged(&add_rule(4, format));
-    }
-    assert_unchanged(&add_rule(3, white.clone().set_background_color(Color::Red)));
-    let highlight = add_rule(3, Format::new().set_background_color(Color::Yellow));
-    let recent_colors =
-        r#"<colors><mruColors><color rgb="FFFFFF00"/></mruColors></colors></styleSheet>"#;
-    assert_unchanged(&replace_xml(&highlight, "</styleSheet>", recent_colors));
-    let hide_zeros = ConditionalFormatCell::new()
-        .set_rule(ConditionalFormatCellRule::EqualTo(0))
-        .set_format(white);
-    assert_unchanged(&edit_workbook(|sheet| sheet.add_conditional_format(3, 3, 9, 3, &hide_zeros)));
-    let add_bar = |is_bar_only| {
-        let bar = ConditionalFormatDataBar::new().set_bar_only(is_bar_only);
-        edit_workbook(|sheet| sheet.add_conditional_format(3, 3, 9, 3, &bar))
-    };
-    assert_refused(add_bar(true), "line 4", "conditional format");
-    assert_unchanged(&add_bar(false));
 }
 
 #[test]
@@ -445,73 +382,52 @@ fn a_truncated_or_legacy_workbook_is_refused() {
 }
 
 #[test]
-fn a_number_that_is_too_wide_for_its_column_is_refused() {
-    let create_workbook = |column, width, number: f64, format: Format| {
-        edit_workbook(|sheet| {
-            sheet.set_column_width(column, width)?.write_with_format(4, column, number, &format)
-        })
-    };
-    let money = || create_format("#,##0.00");
-    for bytes in [
-        create_workbook(3, 5, 1500.0, money()),
-        create_workbook(3, 12, 1500.0, money().set_font_size(28)),
-        create_workbook(3, 4, 1500.25, Format::new()),
-        create_workbook(2, 4, 1_234_567.0, Format::new()),
-    ] {
-        assert_refused(bytes, "line 5", "is too wide for its column");
-    }
-    assert_unchanged(&create_workbook(3, 7, 1500.0, money()));
-    assert_unchanged(&create_workbook(3, 4, 1500.0, money().set_shrink()));
-    assert_unchanged(&create_workbook(3, 5, 1_500.000_000_000_36, Format::new()));
-}
-
-#[test]
-fn a_number_is_refused_at_the_widest_column_in_which_libreoffice_hides_it() {
-    // The widest columns that showed `###` in Calibri 11 or Arial 10, regular or bold.
-    for (amount, code, pixels) in [
-        (15.0, "0.00", 34),
-        (1500.0, "#,##0.00", 52),
-        (1500.0, "#,##0.00_);(#,##0.00)", 55),
-        (12_345.78, "0.00", 55),
-        (1_500_000.0, "#,##0.00", 76),
-    ] {
-        let create_workbook = |pixels| {
-            let format = create_format(code);
-            edit_workbook(|sheet| {
-                sheet.set_column_width_pixels(3, pixels)?.write_with_format(4, 3, amount, &format)
-            })
-        };
-        assert_refused(create_workbook(pixels), "line 5", "is too wide for its column");
-        let result = read_amounts(create_workbook(pixels + 2), &OPTIONS);
-        assert!(result.is_ok(), "amount {amount} with format {code}: {result:?}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "a number wider than the standard width is accepted")]
-fn known_issue_a_number_that_is_too_wide_for_the_standard_width_is_accepted() {
-    // The column has 64 pixels, and 1,500,000.00 takes 75.
-    let format = create_format("#,##0.00");
-    let bytes = edit_workbook(|sheet| sheet.write_with_format(4, 3, 1_500_000.0, &format));
-    let result = read_amounts(bytes, &OPTIONS);
-    assert!(result.is_err(), "a number wider than the standard width is accepted: {result:?}");
-}
-
-#[test]
-#[should_panic(expected = "a number that LibreOffice hides is accepted")]
-fn known_issue_a_number_whose_letters_are_barely_too_wide_is_accepted() {
-    // LibreOffice needs 79 pixels in Calibri 11, and 83 in Arial 10.
-    let format = create_format("#,##0.00\" EUR\"");
-    let bytes = edit_workbook(|sheet| {
-        sheet.set_column_width_pixels(3, 76)?.write_with_format(4, 3, 1500.0, &format)
-    });
-    let error =
-        read_amounts(bytes, &OPTIONS).expect_err("a number that LibreOffice hides is accepted");
-    assert!(error.contains("is too wide for its column"), "{error}");
-}
-
-#[test]
 fn cents_in_a_numeric_column_that_no_other_row_fills_are_refused() {
     let bytes = edit_workbook(|sheet| Ok(sheet.clear_cell(3, 4)));
     assert_refused(bytes, "line 5", "could be its cents");
+}
+
+#[test]
+fn a_matching_total_pays_the_stored_amount_whatever_its_format() {
+    let options = FileOptions { expected_total: Some(123_486), ..OPTIONS };
+    for code in ["#,##0", "0%", "#,##0,", "# ?/?", "0.0E+00", r#""on hold""#, ";;;", "[White]0.00"]
+    {
+        let format = create_format(code);
+        let bytes = edit_workbook(|sheet| sheet.write_with_format(4, 3, 1234.56, &format));
+        assert_needs_total(&bytes, "line 5", "cell D5");
+        assert_eq!(read_amounts(bytes, &options), Ok(vec![30, 123_456]), "{code}");
+    }
+}
+
+#[test]
+fn a_matching_total_confirms_no_hidden_merged_struck_or_uncalculated_cell() {
+    let options = FileOptions { expected_total: Some(150_030), ..OPTIONS };
+    // Each cell is also invisible, which alone could be confirmed.
+    let white = Format::new().set_font_color(Color::White);
+    let create_workbook = |edit: &dyn Fn(&mut Worksheet) -> Result<&mut Worksheet, XlsxError>| {
+        edit_workbook(|sheet| edit(sheet.set_range_format(4, 1, 4, 3, &white)?))
+    };
+    let (struck, tiny) = (white.clone().set_font_strikethrough(), Format::new().set_font_size(1));
+    let invisible = create_workbook(&|sheet| Ok(sheet));
+    assert_eq!(read_amounts(&invisible, &options), Ok(vec![30, 150_000]));
+    let merge = r#"</sheetData><mergeCells><mergeCell ref="D4:D5"/></mergeCells>"#;
+    for (bytes, cause) in [
+        (create_workbook(&|sheet| sheet.set_row_hidden(4)), "row that is hidden"),
+        (create_workbook(&|sheet| sheet.set_column_hidden(3)), "hidden column"),
+        (replace_xml(&invisible, "</sheetData>", merge), "merged cell"),
+        (create_workbook(&|sheet| sheet.set_cell_format(4, 3, &struck)), "struck through"),
+        (
+            create_workbook(&|sheet| {
+                sheet.write_rich_string(4, 2, &[(&tiny, "7"), (&struck, "7")])
+            }),
+            "struck through",
+        ),
+        (
+            create_workbook(&|sheet| sheet.write(4, 3, Formula::new("=Z1").set_result("1500"))),
+            "out of date",
+        ),
+    ] {
+        let message = read_amounts(bytes, &options).unwrap_err();
+        assert!(message.contains(cause), "{message}");
+    }
 }

@@ -70,6 +70,7 @@ impl File {
         columns.shuffle(random);
         let [reference, payee, amount, note, gross] = columns;
         let (mut sheet, mut payments, mut row, mut total) = (Worksheet::new(), Vec::new(), 2, 0);
+        sheet.set_column_range_width(1, 5, 22)?;
         sheet.merge_range(0, 0, 0, 5, "Payroll, January 2027", &Format::new().set_bold())?;
         for (column, name) in
             columns.into_iter().zip(["Reference", "External ID", "Amount", "Note", "Gross"])

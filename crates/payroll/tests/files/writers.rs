@@ -2,9 +2,9 @@
 
 use std::io::{Cursor, Read};
 
-use bursa_payroll::read_rows;
+use bursa_payroll::{FileOptions, read_rows};
 
-use crate::{OPTIONS, assert_refused, read_payments};
+use crate::{OPTIONS, assert_needs_total, assert_refused, read_payments};
 
 const WRITERS: [&str; 3] = ["xlsxwriter", "openpyxl", "libreoffice"];
 
@@ -16,17 +16,21 @@ fn read_workbook(writer: &str, case: &str) -> Vec<u8> {
 }
 
 #[track_caller]
-fn assert_paid(bytes: &[u8], skipped_lines: &[u64]) {
+fn assert_paid(bytes: &[u8], options: &FileOptions, skipped_lines: &[u64]) {
     let expected = vec![("e1".into(), 5010), ("e2".into(), 150_000)];
-    assert_eq!(read_payments(bytes, &OPTIONS), Ok(expected));
-    let skipped_rows = read_rows(bytes, &OPTIONS).unwrap().skipped_rows;
+    assert_eq!(read_payments(bytes, options), Ok(expected));
+    let skipped_rows = read_rows(bytes, options).unwrap().skipped_rows;
     assert_eq!(Vec::from_iter(skipped_rows.iter().map(|row| row.line)), skipped_lines);
 }
 
 #[test]
 fn a_report_with_a_heading_a_total_and_a_footer_is_paid() {
     for writer in WRITERS {
-        assert_paid(&read_workbook(writer, "report"), &[4, 6, 7, 9]);
+        let bytes = read_workbook(writer, "report");
+        // The accounting format makes 1500 wider than the standard column.
+        assert_needs_total(&bytes, "line 5: cell C5", "too wide");
+        let options = FileOptions { expected_total: Some(155_010), ..OPTIONS };
+        assert_paid(&bytes, &options, &[1, 4, 6, 7, 9]);
     }
 }
 
@@ -38,7 +42,7 @@ fn formulas_are_paid_once_a_spreadsheet_has_calculated_them() {
         "line 3: cell C3",
         "without a saved result",
     );
-    assert_paid(&read_workbook("libreoffice", "formulas"), &[5, 7]);
+    assert_paid(&read_workbook("libreoffice", "formulas"), &OPTIONS, &[1, 5, 7]);
     assert_refused(read_workbook("libreoffice", "error"), "line 3: amount", "error value");
 }
 

@@ -1,6 +1,7 @@
 //! `bursa payroll`: its arguments, and the steps of each action.
 
 mod batches;
+mod confirmation;
 mod interrupts;
 mod report;
 mod results_file;
@@ -12,12 +13,13 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context as _;
 use bursa_payroll::{
     ColumnHeader, DecimalSeparator, FileOptions, Overrides, PaymentOptions, Payroll, Problem,
-    RowState, read_rows,
+    RowState, read_unconfirmed_rows,
 };
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::runtime::{Builder, Runtime};
 
+use self::confirmation::Confirmation;
 use self::interrupts::{Interrupts, print_notice};
 use self::report::{print_check, print_run, print_status};
 use self::results_file::ResultsFile;
@@ -94,9 +96,12 @@ struct Source {
     /// Stop unless the file has this many rows to pay
     #[arg(long, value_name = "COUNT")]
     expected_rows: Option<usize>,
-    /// Stop unless the amounts sum to this, in major units
+    /// Stop unless the amounts sum to this, in major units. A workbook that is not plain needs it
     #[arg(long, value_name = "AMOUNT")]
     expected_total: Option<String>,
+    /// Skip the row on this line, such as a title that names an account. May be repeated
+    #[arg(long = "skip-line", value_name = "LINE", value_delimiter = ',')]
+    skipped_lines: Vec<u64>,
     /// How to read an amount such as 1,234
     #[arg(long, value_name = "SEPARATOR", value_parser = create_separator_parser())]
     decimal_separator: Option<DecimalSeparator>,
@@ -165,7 +170,7 @@ impl Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let client = &arguments.client;
-    let source = match &arguments.action {
+    let (source, confirmation) = match &arguments.action {
         Action::List { from } => {
             return batches::list_batches(&client.connect().await?, from).await;
         }
@@ -175,9 +180,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::Run { source, checks, options } => {
             return run_payroll(client, source, checks, options).await;
         }
-        Action::Check { source, .. } | Action::Status { source } => source,
+        Action::Check { source, .. } => (source, Confirmation::Refused),
+        Action::Status { source } => (source, Confirmation::NotRequired),
     };
-    let (context, payroll) = source.load_payroll(client, read_input_file(&source.file)?).await?;
+    let bytes = read_input_file(&source.file)?;
+    let (context, payroll) = source.load_payroll(client, bytes, confirmation).await?;
     match (payroll, &arguments.action) {
         (Err(problems), Action::Check { .. }) => refuse_run(&context, problems),
         (Err(problems), _) => Ok(print_problems(&context, &problems).map(|()| Exit::BadInput)?),
@@ -196,6 +203,7 @@ impl Source {
         &self,
         client: &ClientOptions,
         bytes: Vec<u8>,
+        confirmation: Confirmation,
     ) -> anyhow::Result<(Context, Result<Payroll, Vec<Problem>>)> {
         let context = client.connect().await?;
         let parse_total = |text| context.parse_amount("--expected-total", text);
@@ -207,9 +215,15 @@ impl Source {
             decimal_separator: self.decimal_separator,
             expected_row_count: self.expected_rows,
             expected_total: self.expected_total.as_deref().map(parse_total).transpose()?,
+            skipped_lines: &self.skipped_lines,
         };
-        let file = match read_rows(&bytes, &options) {
-            Ok(file) => file,
+        let file = match read_unconfirmed_rows(&bytes, &options) {
+            Ok((file, Some(problem)))
+                if !confirmation.confirm_file(&context, &file, &problem).await? =>
+            {
+                return Ok((context, Err(vec![problem])));
+            }
+            Ok((file, _)) => file,
             Err(problems) => return Ok((context, Err(problems))),
         };
         drop(bytes);
@@ -280,7 +294,7 @@ async fn run_payroll(
     let mut interrupts = Interrupts::install_handlers()?;
     let announce_stop =
         || print_notice("Stopping once the rows are looked up. Interrupt again to stop at once.");
-    let loading = source.load_payroll(client, bytes);
+    let loading = source.load_payroll(client, bytes, Confirmation::Interactive);
     let (context, mut payroll) =
         match interrupts.run_until_second_signal(loading, announce_stop).await {
             Some(Ok((context, Ok(payroll)))) => (context, payroll),

@@ -10,7 +10,7 @@ use crate::exit::Exit;
 use crate::input_file::create_problem_json;
 use crate::table::format_table;
 
-/// Text output lists at most this many rows. `--results` and `--json` list all.
+/// Text output lists at most this many payments. `--results` and `--json` list all.
 const LISTED_ROW_COUNT_MAX: usize = 50;
 
 #[derive(Serialize)]
@@ -187,13 +187,10 @@ fn format_skipped_rows(payroll: &Payroll) -> String {
     if skipped_rows.is_empty() {
         return String::new();
     }
-    let rows = (skipped_rows.iter().take(LISTED_ROW_COUNT_MAX))
+    let rows = skipped_rows
+        .iter()
         .map(|row| [row.line.to_string(), row.reason.get_name().into(), row.text.to_string()]);
-    let table = format_table(["line", "skipped", "text"], rows);
-    match skipped_rows.len().saturating_sub(LISTED_ROW_COUNT_MAX) {
-        0 => table + "\n",
-        count => format!("{table}({count} more skipped rows; use --json to list all)\n\n"),
-    }
+    format_table(["line", "skipped", "text"], rows) + "\n"
 }
 
 fn format_summary(context: &Context, summary: &Summary) -> String {

@@ -1,4 +1,6 @@
-/// Why the content of a cell may not be what a person who opens the workbook sees.
+/// Why the stored value of a cell may not be what a person who opens the workbook sees.
+///
+/// A cell reports its lowest defect, so those that [can be confirmed](Self::is_confirmable) are last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 pub enum Defect {
     #[error(
@@ -18,28 +20,22 @@ pub enum Defect {
     HiddenColumn,
     #[error("is covered by a merged cell; unmerge the cells")]
     Merged,
-    #[error("is covered by a shape, a picture or a chart; move that aside, or delete it")]
-    Covered,
     #[error("is struck through; delete it, or remove the strikethrough")]
     StruckThrough,
-    #[error("is hidden by its color, font size or number format; clear its format or delete it")]
-    Invisible,
-    #[error(
-        "is too wide for its column, so it is shown as ####, rounded or cut off; widen the column"
-    )]
-    TooWide,
-    #[error("has a conditional format that could hide, strike or reformat it; delete that rule")]
-    ConditionalFormat,
-    #[error(
-        "has a conditional format that could give its text the color of its background; change \
-         one of the colors, delete that rule, or if a rule sets both colors, move it to the top of \
-         the list of rules"
-    )]
-    ConditionalColor,
     #[error("looks like a date or a time; change its number format")]
     Date,
     #[error("has an unsupported number format; choose General or Number")]
     UnsupportedFormat,
+    #[error("is hidden by its color, font size or number format")]
+    Invisible,
+    #[error("has a number format that may not show its stored amount")]
+    InexactFormat,
+    #[error("has a conditional format")]
+    ConditionalFormat,
+    #[error("may be covered by a shape, a picture, a chart or a note")]
+    Covered,
+    #[error("may be too wide for its column")]
+    TooWide,
 }
 
 impl Defect {
@@ -50,5 +46,10 @@ impl Defect {
     /// Whether the cell may show a payment although its stored value is none.
     pub fn prevents_skip(self) -> bool {
         self.is_value_unknown() || self == Self::Merged
+    }
+
+    /// Whether the defect only makes the workbook not plain, so that a control total settles it.
+    pub fn is_confirmable(self) -> bool {
+        self >= Self::Invisible
     }
 }

@@ -1,8 +1,6 @@
-//! Excel workbooks. A used cell gives what a person who opens the file sees, or a [`Defect`].
+//! Excel workbooks. A used cell gives its stored value, and a [`Defect`] if it may show another.
 
 mod colors;
-mod comparison;
-mod conditional_format;
 mod defect;
 mod drawing;
 mod number_format;
@@ -141,9 +139,14 @@ fn read_grid(package: &mut Package, path: &str, shared: &mut SharedParts) -> pac
     let mut parser = GridParser::new(shared);
     package.visit_part(path, |node, budget| parser.visit_node(node, budget))?;
     let mut grid = parser.into_grid();
-    if let Some(id) = grid.drawing_id.take() {
-        let drawing = package.read_relationships(path)?.remove(&id);
-        drawing::read_drawing(package, &drawing.ok_or("a drawing has no part")?.path, &mut grid)?;
+    if grid.drawing_ids.iter().any(Option::is_some) {
+        let relationships = package.read_relationships(path)?;
+        let readers = [drawing::read_drawing, drawing::read_legacy_drawing];
+        for (id, read_part) in grid.drawing_ids.iter().zip(readers) {
+            let Some(id) = id else { continue };
+            let part = relationships.get(id).ok_or("a drawing has no part")?;
+            read_part(package, &part.path, &mut grid.regions)?;
+        }
     }
     Ok(grid)
 }

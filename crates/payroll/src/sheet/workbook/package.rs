@@ -69,6 +69,10 @@ impl<'a> Package<'a> {
         Ok(Self { archive, part_indexes, unpacked_bytes: 0, element_count: 0, budget })
     }
 
+    pub fn get_budget(&mut self) -> &mut MemoryBudget {
+        &mut self.budget
+    }
+
     /// Returns the relationships of the part at `path` by id. The empty path is the package.
     pub fn read_relationships(&mut self, path: &str) -> Result<HashMap<String, Relationship>> {
         let (directory, name) = path.split_at(path.rfind('/').map_or(0, |index| index + 1));

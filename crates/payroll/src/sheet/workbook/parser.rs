@@ -1,8 +1,8 @@
 //! Reads the stored cells of a worksheet, and everything that affects how they are shown, in one
 //! pass over its XML.
 
-use super::conditional_format::ConditionalFormat;
-use super::drawing::{Axis, EMU_PER_DIGIT, EMU_PER_POINT};
+use std::ops::RangeInclusive;
+
 use super::package::{Attributes, MemoryBudget, Node, Result, SizeError};
 use super::regions::{Area, COLUMN_COUNT_MAX, ROW_COUNT_MAX, Regions, parse_cell_name};
 use super::strings::Text;
@@ -12,11 +12,11 @@ use super::{Defect, SharedParts};
 const ROW_POINTS_MIN: f64 = 5.0;
 const COLUMN_WIDTH_MIN: f64 = 2.5;
 
-/// Two lines of 10-point text need this height.
-const WRAPPED_ROW_POINTS_MIN: f64 = 22.0;
-
 const DEFAULT_ROW_POINTS: f64 = 15.0;
-pub const DEFAULT_COLUMN_WIDTH: f64 = 9.15;
+
+/// The default width is `baseColWidth` characters, plus padding and rounding.
+const BASE_COLUMN_WIDTH: f64 = 8.0;
+const BASE_COLUMN_MARGIN: f64 = 1.14;
 
 pub struct Grid {
     /// In ascending order, without empty ones.
@@ -24,18 +24,16 @@ pub struct Grid {
     pub regions: Regions,
     /// Whether the file marks the saved results of its formulas as out of date.
     pub has_stale_results: bool,
-    pub row_axis: Axis,
-    pub column_axis: Axis,
-    /// The relationship of the part that holds the sheet's shapes, pictures and charts.
-    pub drawing_id: Option<String>,
+    /// The relationships of the parts that hold the sheet's drawings, in DrawingML and in VML.
+    pub drawing_ids: [Option<String>; 2],
+    column_widths: Vec<(RangeInclusive<u32>, f64)>,
+    default_column_width: f64,
 }
 
 #[derive(Default)]
 pub struct StoredRow {
     pub number: u32,
     pub is_hidden: bool,
-    /// Whether its height is set, and too small for wrapped text.
-    pub is_single_line: bool,
     /// In ascending order, without empty ones.
     pub cells: Box<[StoredCell]>,
 }
@@ -83,11 +81,20 @@ pub struct GridParser<'a> {
     is_in_content: bool,
     is_in_inline_string: bool,
     is_past_cells: bool,
+    /// A conditional format in the extension list has its areas in a child element.
+    is_in_extended_format: bool,
     are_rows_hidden_by_default: bool,
     /// If the default width hides columns, the first one that has no width of its own yet.
     first_default_column: Option<u32>,
     array_formulas: Vec<Area>,
-    conditional_format: ConditionalFormat,
+}
+
+impl Grid {
+    /// In characters, with the padding. `column` is numbered from 1.
+    pub fn get_column_width(&self, column: u32) -> f64 {
+        let entry = self.column_widths.iter().rfind(|(columns, _)| columns.contains(&column));
+        entry.map_or(self.default_column_width, |&(_, width)| width)
+    }
 }
 
 impl<'a> GridParser<'a> {
@@ -97,9 +104,9 @@ impl<'a> GridParser<'a> {
                 rows: Vec::new(),
                 regions: Regions::default(),
                 has_stale_results: shared.has_stale_results,
-                row_axis: Axis::new(DEFAULT_ROW_POINTS * EMU_PER_POINT),
-                column_axis: Axis::new(DEFAULT_COLUMN_WIDTH * EMU_PER_DIGIT),
-                drawing_id: None,
+                drawing_ids: [None, None],
+                column_widths: Vec::new(),
+                default_column_width: BASE_COLUMN_WIDTH + BASE_COLUMN_MARGIN,
             },
             shared,
             row: StoredRow::default(),
@@ -112,10 +119,10 @@ impl<'a> GridParser<'a> {
             is_in_content: false,
             is_in_inline_string: false,
             is_past_cells: false,
+            is_in_extended_format: false,
             are_rows_hidden_by_default: false,
             first_default_column: None,
             array_formulas: Vec::new(),
-            conditional_format: ConditionalFormat::default(),
         }
     }
 
@@ -134,7 +141,7 @@ impl<'a> GridParser<'a> {
             }
             Node::Start(name, attributes) => {
                 self.content.clear();
-                self.is_in_content = matches!(name, "v" | "formula" | "sqref");
+                self.is_in_content = matches!(name, "v" | "sqref");
                 self.start_element(name, attributes, budget)?;
             }
             Node::Text(text) if self.is_in_content => {
@@ -158,7 +165,6 @@ impl<'a> GridParser<'a> {
     ) -> Result<()> {
         match name {
             "c" => self.start_cell(attributes)?,
-            "v" => {}
             "is" => self.is_in_inline_string = true,
             "f" => {
                 self.cell.is_formula = true;
@@ -170,14 +176,20 @@ impl<'a> GridParser<'a> {
                 }
             }
             // An anchor of a form control has elements named `row` and `col` too.
-            "row" if !self.is_past_cells => self.start_row(attributes, budget)?,
+            "row" if !self.is_past_cells => self.start_row(attributes)?,
             "col" if !self.is_past_cells => self.start_columns(attributes, budget)?,
-            "drawing" => self.grid.drawing_id = attributes.get("id").map(String::from),
+            "drawing" => self.grid.drawing_ids[0] = attributes.get("id").map(String::from),
+            "legacyDrawing" => self.grid.drawing_ids[1] = attributes.get("id").map(String::from),
+            "conditionalFormatting" => match attributes.get("sqref") {
+                Some(areas) => add_conditional_format(&areas, &mut self.grid.regions, budget)?,
+                None => self.is_in_extended_format = true,
+            },
             "sheetFormatPr" => {
                 let height = attributes.parse("defaultRowHeight").unwrap_or(DEFAULT_ROW_POINTS);
-                let width = attributes.parse("defaultColWidth").unwrap_or(DEFAULT_COLUMN_WIDTH);
-                self.grid.row_axis = Axis::new(height * EMU_PER_POINT);
-                self.grid.column_axis = Axis::new(width * EMU_PER_DIGIT);
+                let base_width = attributes.parse("baseColWidth").unwrap_or(BASE_COLUMN_WIDTH);
+                let width =
+                    attributes.parse("defaultColWidth").unwrap_or(base_width + BASE_COLUMN_MARGIN);
+                self.grid.default_column_width = width;
                 self.are_rows_hidden_by_default =
                     attributes.get_bool("customHeight") == Some(true) && height < ROW_POINTS_MIN;
                 self.first_default_column = (width < COLUMN_WIDTH_MIN).then_some(1);
@@ -190,12 +202,7 @@ impl<'a> GridParser<'a> {
                 let area = Area::parse(&attributes.get("ref").ok_or("a merge has no range")?)?;
                 self.grid.regions.add_merge(area, budget)?;
             }
-            _ => self.conditional_format.start_element(
-                name,
-                attributes,
-                &self.shared.styles,
-                budget,
-            )?,
+            _ => {}
         }
         Ok(())
     }
@@ -217,12 +224,11 @@ impl<'a> GridParser<'a> {
                     self.grid.regions.add_area(area, Defect::StaleResult, budget)?;
                 }
             }
-            _ => self.conditional_format.end_element(
-                name,
-                &self.content,
-                &mut self.grid.regions,
-                budget,
-            )?,
+            "sqref" if self.is_in_extended_format => {
+                add_conditional_format(&self.content, &mut self.grid.regions, budget)?;
+            }
+            "conditionalFormatting" => self.is_in_extended_format = false,
+            _ => {}
         }
         Ok(())
     }
@@ -237,10 +243,12 @@ impl<'a> GridParser<'a> {
         if width < COLUMN_WIDTH_MIN {
             self.hide_columns(first, last, budget)?;
         }
-        self.grid.column_axis.set_size(first..=last, width * EMU_PER_DIGIT, budget)
+        budget.reserve(3 * size_of::<(RangeInclusive<u32>, f64)>())?;
+        self.grid.column_widths.push((first..=last, width));
+        Ok(())
     }
 
-    fn start_row(&mut self, attributes: Attributes, budget: &mut MemoryBudget) -> Result<()> {
+    fn start_row(&mut self, attributes: Attributes) -> Result<()> {
         let (mut number, mut is_hidden, mut height) = (self.row.number + 1, false, None);
         self.default_style_index = 0;
         for (key, value) in attributes.iter() {
@@ -272,9 +280,7 @@ impl<'a> GridParser<'a> {
         let height = is_hidden.then_some(0.0).or(height);
         let is_hidden = height.map_or(self.are_rows_hidden_by_default, |it| it < ROW_POINTS_MIN);
         (self.row.number, self.row.is_hidden, self.column) = (number, is_hidden, 0);
-        self.row.is_single_line = height.is_some_and(|it| it < WRAPPED_ROW_POINTS_MIN);
-        let Some(height) = height else { return Ok(()) };
-        self.grid.row_axis.set_size(number..=number, height * EMU_PER_POINT, budget)
+        Ok(())
     }
 
     fn start_cell(&mut self, attributes: Attributes) -> Result<()> {
@@ -354,4 +360,15 @@ impl<'a> GridParser<'a> {
         let area = Area { rows: 1..=ROW_COUNT_MAX, columns: first..=last };
         self.grid.regions.add_area(area, Defect::HiddenColumn, budget)
     }
+}
+
+/// The rules are not read: spreadsheets differ in how they combine them.
+fn add_conditional_format(
+    areas: &str,
+    regions: &mut Regions,
+    budget: &mut MemoryBudget,
+) -> Result<()> {
+    (areas.split_whitespace()).try_for_each(|area| {
+        regions.add_area(Area::parse(area)?, Defect::ConditionalFormat, budget)
+    })
 }

@@ -1,18 +1,13 @@
-//! Rectangles of cells that share a defect or a color: hidden columns, merges, array formulas and
+//! Rectangles of cells that share a defect: hidden columns, merges, array formulas, drawings and
 //! conditional formats.
 
 use std::ops::RangeInclusive;
 
 use super::Defect;
-use super::colors::{Gradient, Rgb};
-use super::comparison::Comparison;
 use super::package::{MemoryBudget, Result};
 
 pub const ROW_COUNT_MAX: u32 = 1 << 20;
 pub const COLUMN_COUNT_MAX: u32 = 1 << 14;
-
-/// Bounds the work per cell. A cell with more conditional colors is refused.
-const ACTIVE_EFFECT_COUNT_MAX: usize = 32;
 
 /// Rows and columns are numbered from 1.
 #[derive(Clone)]
@@ -21,37 +16,20 @@ pub struct Area {
     pub columns: RangeInclusive<u32>,
 }
 
-/// What a region does to its cells. Whether a color hides a cell depends on the cell's other colors.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Effect {
-    Defect(Defect),
-    /// A cell takes each color from the matching rule with the lowest `priority` that sets it.
-    Colors {
-        colors: RuleColors,
-        priority: u32,
-    },
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub struct RuleColors {
-    pub text_color: Option<Rgb>,
-    pub background: Option<Gradient>,
-    /// `None` if the rule could match any value.
-    pub comparison: Option<Comparison>,
-}
-
 #[derive(Default)]
-pub struct Regions(Vec<(Area, Effect)>);
+pub struct Regions(Vec<(Area, Defect)>);
 
 /// The regions in one column, which must be queried by ascending row.
 pub struct ColumnRegions {
     /// By descending first row.
-    pending: Vec<(RangeInclusive<u32>, Effect)>,
-    /// The last row to which each effect is known to apply.
-    active: Vec<(Effect, u32)>,
+    pending: Vec<(RangeInclusive<u32>, Defect)>,
+    /// The last row to which each defect is known to apply.
+    active: Vec<(Defect, u32)>,
 }
 
 impl Area {
+    pub const SHEET: Self = Self { rows: 1..=ROW_COUNT_MAX, columns: 1..=COLUMN_COUNT_MAX };
+
     /// Parses `B2`, `B2:C9`, `B:C` or `2:9`.
     pub fn parse(text: &str) -> Result<Self> {
         let (first, last) = text.split_once(':').unwrap_or((text, text));
@@ -64,28 +42,6 @@ impl Area {
     }
 }
 
-impl Effect {
-    /// Returns an effect that hides whatever either hides, if they differ at most in `priority`.
-    fn merge_duplicate(self, other: Self) -> Option<Self> {
-        match (self, other) {
-            (
-                Self::Colors { colors, priority },
-                Self::Colors { colors: other_colors, priority: other_priority },
-            ) if colors == other_colors => {
-                let select_priority = if colors.has_both_colors() { u32::max } else { u32::min };
-                Some(Self::Colors { colors, priority: select_priority(priority, other_priority) })
-            }
-            _ => (self == other).then_some(self),
-        }
-    }
-}
-
-impl RuleColors {
-    pub fn has_both_colors(self) -> bool {
-        self.text_color.is_some() && self.background.is_some()
-    }
-}
-
 impl Regions {
     pub fn add_area(
         &mut self,
@@ -93,18 +49,9 @@ impl Regions {
         defect: Defect,
         budget: &mut MemoryBudget,
     ) -> Result<()> {
-        self.add_effect(area, Effect::Defect(defect), budget)
-    }
-
-    pub fn add_effect(
-        &mut self,
-        area: Area,
-        effect: Effect,
-        budget: &mut MemoryBudget,
-    ) -> Result<()> {
         // Also covers the growth of the vector, and the copies for the used columns.
-        budget.reserve(6 * size_of::<(Area, Effect)>())?;
-        self.0.push((area, effect));
+        budget.reserve(6 * size_of::<(Area, Defect)>())?;
+        self.0.push((area, defect));
         Ok(())
     }
 
@@ -120,30 +67,22 @@ impl Regions {
     pub fn select_column(&self, column: u32) -> ColumnRegions {
         let regions = self.0.iter().filter(|(area, _)| area.columns.contains(&column));
         let mut pending =
-            Vec::from_iter(regions.map(|(area, effect)| (area.rows.clone(), *effect)));
+            Vec::from_iter(regions.map(|(area, defect)| (area.rows.clone(), *defect)));
         pending.sort_unstable_by_key(|(rows, _)| std::cmp::Reverse(*rows.start()));
         ColumnRegions { pending, active: Vec::new() }
     }
 }
 
 impl ColumnRegions {
-    pub fn find_effects(&mut self, row: u32) -> impl Iterator<Item = Effect> + Clone {
-        self.active.retain(|&(_, last_row)| row <= last_row);
-        while let Some((rows, mut effect)) = self.pending.pop_if(|(rows, _)| *rows.start() <= row) {
-            if *rows.end() < row {
-                continue;
-            }
-            let is_new_color = !matches!(effect, Effect::Defect(_))
-                && self.active.iter().all(|(other, _)| other.merge_duplicate(effect).is_none());
-            if is_new_color && self.active.len() >= ACTIVE_EFFECT_COUNT_MAX {
-                effect = Effect::Defect(Defect::ConditionalFormat);
-            }
-            match self.active.iter_mut().find_map(|it| Some((it.0.merge_duplicate(effect)?, it))) {
-                Some((merged, entry)) => *entry = (merged, entry.1.max(*rows.end())),
-                None => self.active.push((effect, *rows.end())),
+    pub fn find_defects(&mut self, row: u32) -> impl Iterator<Item = Defect> {
+        while let Some((rows, defect)) = self.pending.pop_if(|(rows, _)| *rows.start() <= row) {
+            match self.active.iter_mut().find(|(other, _)| *other == defect) {
+                Some((_, last_row)) => *last_row = *rows.end().max(last_row),
+                None => self.active.push((defect, *rows.end())),
             }
         }
-        self.active.iter().map(|&(effect, _)| effect)
+        self.active.retain(|&(_, last_row)| row <= last_row);
+        self.active.iter().map(|&(defect, _)| defect)
     }
 }
 

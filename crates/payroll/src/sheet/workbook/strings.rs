@@ -63,7 +63,7 @@ impl Strings {
             Node::Start(name, attributes) => self.run.apply_element(name, attributes, theme),
             Node::Text(text) if self.is_in_text => {
                 if !text.trim().is_empty() {
-                    self.defect = self.defect.or(self.run.find_defect());
+                    self.defect = self.defect.into_iter().chain(self.run.find_defect()).min();
                     let entry = self.run.text_color.map(|color| (self.start as u32, color));
                     if let Some(entry) = entry.filter(|it| self.run_colors.last() != Some(it)) {
                         budget.reserve(3 * size_of_val(&entry))?;

@@ -11,11 +11,14 @@ use super::package::{Attributes, Node, Package, Result};
 
 const FONT_POINTS_MIN: f64 = 3.0;
 
-/// Bounds the work per cell. Spreadsheets write two or three, and a fill with more is refused.
+/// Bounds the work per cell. Spreadsheets write two or three, and a fill with more is not plain.
 const GRADIENT_STOP_COUNT_MAX: usize = 16;
 
-/// A level of indentation is three spaces wide.
-const DIGITS_PER_INDENT: f64 = 1.3;
+/// A level of indentation is three spaces wide, which is at most this many characters.
+const INDENT_WIDTH: f64 = 2.0;
+
+/// Column widths are in digits of the default typeface. Those of Verdana are 1.4 of Calibri's.
+const OTHER_TYPEFACE_SCALE: f64 = 1.5;
 
 /// An upper bound on the size of a parsed number format, per byte of its code.
 const PARSED_FORMAT_BYTES: usize = 256;
@@ -24,63 +27,33 @@ const PARSED_FORMAT_BYTES: usize = 256;
 pub struct Styles {
     pub theme: Theme,
     cell_styles: Vec<CellStyle>,
-    /// The formats that conditional rules apply.
-    differential_formats: Vec<Appearance>,
 }
 
 pub struct CellStyle {
     pub number_format: Rc<NumberFormat>,
     pub defect: Option<Defect>,
-    /// The font's size relative to the default font, or zero if the text shrinks to fit.
+    /// An upper bound on the font's width relative to the default font, and at least 1.
     pub font_scale: f64,
-    pub alignment: Alignment,
-    /// Those of the number format, followed by that of the font.
-    pub text_colors: Vec<Rgb>,
+    /// In characters.
+    pub indent_width: f64,
     /// The color that the number format gives a value that is text.
     pub text_section_color: Option<Rgb>,
     pub background: Vec<Gradient>,
 }
 
-/// The position of text. Numbers follow only `indent_digits`.
-#[derive(Clone, Copy, Default)]
-pub struct Alignment {
-    pub overflow: Overflow,
-    pub indent_digits: f64,
-}
-
-/// Where text continues that is wider than its cell.
-#[derive(Clone, Copy, Default)]
-pub enum Overflow {
-    #[default]
-    Right,
-    Left,
-    BothSides,
-    NextLine,
-    Clipped,
-}
-
-/// The properties of a font, a fill, a run of rich text or a differential format.
+/// The properties of a font, a fill or a run of rich text.
 #[derive(Clone, Default)]
 pub struct Appearance {
     is_struck: bool,
     font_points: Option<f64>,
-    has_number_format: bool,
+    typeface: Option<Rc<str>>,
     pub text_color: Option<Rgb>,
     /// The share of the cell that has `pattern_color`. `None` if the fill names no pattern.
     pattern_density: Option<f64>,
     pattern_color: Option<Rgb>,
     fill_color: Option<Rgb>,
     gradient_stops: Vec<Rgb>,
-    color_owner: ColorOwner,
-}
-
-/// What the next `color` element belongs to.
-#[derive(Clone, Copy, Default)]
-enum ColorOwner {
-    #[default]
-    Font,
-    Gradient,
-    Border,
+    is_gradient: bool,
 }
 
 impl Styles {
@@ -98,7 +71,7 @@ impl Styles {
             let Node::Start(name, attributes) = node else { return Ok(()) };
             let format_id = attributes.parse("numFmtId").unwrap_or(0);
             let appearances = match (&section[..], name) {
-                ("", "numFmts" | "fonts" | "fills" | "cellXfs" | "dxfs") => {
+                ("", "numFmts" | "fonts" | "fills" | "cellXfs") => {
                     section = name.into();
                     return Ok(());
                 }
@@ -115,12 +88,8 @@ impl Styles {
                         });
                     let number_format = (number_formats.entry(format_id))
                         .or_insert_with(|| NumberFormat::from_builtin_id(format_id).into());
-                    let default_points = fonts.first().and_then(|font| font.font_points);
-                    let font_scale = font.font_points.zip(default_points).map(|(own, it)| {
-                        // A larger font may have a narrower face: Calibri 11 is as wide as Arial 10.
-                        if own > it { (own / it / 1.1).max(1.0) } else { own / it }
-                    });
-                    let (format, font_scale) = (number_format.clone(), font_scale.unwrap_or(1.0));
+                    let font_scale = fonts.first().map_or(1.0, |default| font.get_scale(default));
+                    let format = number_format.clone();
                     let style = CellStyle::new(&font, &fill, format, font_scale, &styles.theme);
                     budget.reserve(3 * size_of::<CellStyle>())?;
                     styles.cell_styles.push(style);
@@ -128,16 +97,13 @@ impl Styles {
                 }
                 ("cellXfs", "alignment") => {
                     if let Some(style) = styles.cell_styles.last_mut() {
-                        style.alignment = Alignment::parse(attributes);
-                        if attributes.get_bool("shrinkToFit") == Some(true) {
-                            style.font_scale = 0.0;
-                        }
+                        let indent: u32 = attributes.parse("indent").unwrap_or(0);
+                        style.indent_width = f64::from(indent) * INDENT_WIDTH;
                     }
                     return Ok(());
                 }
                 ("fonts", _) => &mut fonts,
                 ("fills", _) => &mut fills,
-                ("dxfs", _) => &mut styles.differential_formats,
                 _ => return Ok(()),
             };
             if section.strip_suffix('s') == Some(name) {
@@ -152,10 +118,6 @@ impl Styles {
 
     pub fn get_cell_style(&self, index: u32) -> Option<&CellStyle> {
         self.cell_styles.get(index as usize)
-    }
-
-    pub fn get_differential_format(&self, index: usize) -> Appearance {
-        self.differential_formats.get(index).cloned().unwrap_or_default()
     }
 }
 
@@ -175,39 +137,16 @@ impl CellStyle {
             has_unreadable_pair(text_colors.iter().copied(), background.iter().copied());
         let defect =
             font.find_defect().or(fill.find_defect()).or(is_hidden.then_some(Defect::Invisible));
-        let alignment = Alignment::default();
         let text_section_color =
             number_format.get_text_color_index().and_then(|it| theme.get_palette_color(it));
         Self {
             number_format,
             defect,
             font_scale,
-            alignment,
-            text_colors,
+            indent_width: 0.0,
             text_section_color,
             background,
         }
-    }
-
-    pub fn get_number_format_colors(&self) -> &[Rgb] {
-        self.text_colors.split_last().map_or(&[], |(_, colors)| colors)
-    }
-}
-
-impl Alignment {
-    fn parse(attributes: Attributes) -> Self {
-        let horizontal = attributes.get("horizontal").unwrap_or_default();
-        let overflow = match &*horizontal {
-            "fill" => Overflow::Clipped,
-            "justify" | "distributed" => Overflow::NextLine,
-            _ if attributes.get_bool("wrapText") == Some(true) => Overflow::NextLine,
-            "right" => Overflow::Left,
-            "center" | "centerContinuous" => Overflow::BothSides,
-            _ => Overflow::Right,
-        };
-        let indent = (attributes.parse::<u32>("indent"))
-            .filter(|_| matches!(&*horizontal, "left" | "right" | "distributed"));
-        Self { overflow, indent_digits: f64::from(indent.unwrap_or(0)) * DIGITS_PER_INDENT }
     }
 }
 
@@ -217,27 +156,17 @@ impl Appearance {
         match name {
             "strike" => self.is_struck = attributes.get_bool("val").unwrap_or(true),
             "sz" => self.font_points = attributes.parse("val"),
-            "numFmt" => {
-                let code = attributes.get("formatCode").unwrap_or_default();
-                self.has_number_format =
-                    !matches!(NumberFormat::parse(&code), NumberFormat::General);
-            }
+            "name" => self.typeface = attributes.get("val").map(Rc::from),
             "patternFill" => {
                 self.pattern_density = attributes.get("patternType").map(|it| get_density(&it));
             }
-            "gradientFill" => self.color_owner = ColorOwner::Gradient,
-            "border" => self.color_owner = ColorOwner::Border,
-            "font" => self.color_owner = ColorOwner::Font,
+            "gradientFill" => self.is_gradient = true,
             "color" => {
                 let color = theme.resolve_color(attributes).unwrap_or(BLACK);
-                match self.color_owner {
-                    ColorOwner::Font => self.text_color = Some(color),
-                    ColorOwner::Gradient
-                        if self.gradient_stops.len() <= GRADIENT_STOP_COUNT_MAX =>
-                    {
-                        self.gradient_stops.push(color);
-                    }
-                    _ => {}
+                if !self.is_gradient {
+                    self.text_color = Some(color);
+                } else if self.gradient_stops.len() <= GRADIENT_STOP_COUNT_MAX {
+                    self.gradient_stops.push(color);
                 }
             }
             "fgColor" => self.pattern_color = theme.resolve_color(attributes),
@@ -254,9 +183,11 @@ impl Appearance {
             .or(is_invisible.then_some(Defect::Invisible))
     }
 
-    /// Whether a conditional rule with this format changes what a cell says, in any colors.
-    pub fn alters_content(&self) -> bool {
-        self.has_number_format || self.find_defect().is_some()
+    fn get_scale(&self, default: &Self) -> f64 {
+        let size_scale =
+            self.font_points.zip(default.font_points).map_or(1.0, |(own, it)| own / it);
+        let is_other_typeface = self.typeface.is_some() && self.typeface != default.typeface;
+        (size_scale * if is_other_typeface { OTHER_TYPEFACE_SCALE } else { 1.0 }).max(1.0)
     }
 
     /// Returns the colors of a cell's fill. An automatic pattern is black, also a solid one.
@@ -269,17 +200,6 @@ impl Appearance {
         let base = if density < 1.0 { self.fill_color.unwrap_or(WHITE) } else { pattern };
         // Excel draws the pattern on the base, and LibreOffice mixes the two.
         Some(vec![Gradient(base, mix_colors(base, pattern, density))])
-    }
-
-    /// Returns the colors of a differential fill, whose solid color is its `bgColor`.
-    pub fn get_rule_background(&self) -> Option<Vec<Gradient>> {
-        let solid_color = match self.pattern_density {
-            Some(0.0) => Some(WHITE),
-            Some(1.0) => self.fill_color.or(self.pattern_color),
-            None if self.gradient_stops.is_empty() => self.fill_color,
-            _ => return self.get_background(),
-        };
-        Some(Gradient::from_stops(&[solid_color?]))
     }
 }
 

@@ -1,30 +1,20 @@
-//! Resolves each used cell to what a person who opens the workbook sees.
+//! Resolves each used cell to its value and its lowest [`Defect`].
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use csv::StringRecord;
 
-use super::colors::{BLACK, Gradient, WHITE, has_unreadable_pair};
-use super::comparison::Comparison;
-use super::drawing::EMU_PER_DIGIT;
+use super::colors::{Gradient, WHITE, has_unreadable_pair};
 use super::number_format::{NumberFormat, format_date, format_stored_number};
-use super::parser::{DEFAULT_COLUMN_WIDTH, Grid, StoredCell, StoredRow, Value};
-use super::regions::{Effect, RuleColors};
-use super::strings::Text;
-use super::styles::{Alignment, CellStyle, Overflow};
+use super::parser::{Grid, StoredCell, StoredRow, Value};
+use super::styles::CellStyle;
 use super::{Defect, SharedParts};
 use crate::sheet::{Origin, SheetRow};
 use crate::spreadsheet::trim_cell;
 
-/// Writers differ by this many digits in the standard width of a column.
-const STANDARD_WIDTH_TOLERANCE: f64 = 0.75;
-
-/// In digits. LibreOffice needs up to 3.5 pixels beside a number, and a digit has 7.
-const CELL_PADDING: f64 = 0.55;
-
-/// The empty neighbors over which an amount may extend.
-const OVERFLOW_COLUMN_COUNT_MAX: usize = 8;
+/// The part of a column's stored width, in characters, that holds no text.
+const CELL_PADDING: f64 = 0.71;
 
 pub struct Worksheet {
     pub name: String,
@@ -38,7 +28,7 @@ pub struct UsedColumn {
     pub role: ColumnRole,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum ColumnRole {
     /// Its values must be known and visible.
     Payment,
@@ -68,7 +58,8 @@ impl Worksheet {
         mut visit_row: impl FnMut(SheetRow) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         let select_column = |&column: &UsedColumn| {
-            (column, self.grid.regions.select_column(column.index as u32 + 1))
+            let number = column.index as u32 + 1;
+            (column, self.grid.get_column_width(number), self.grid.regions.select_column(number))
         };
         let mut columns = Vec::from_iter(used_columns.iter().map(select_column));
         let (mut cells, mut resolved_cells) = (StringRecord::new(), Vec::new());
@@ -80,15 +71,10 @@ impl Worksheet {
                 cells.push_field(&format_stored_value(cell, shared));
             }
             resolved_cells.clear();
-            resolved_cells.extend(columns.iter_mut().map(|(column, regions)| {
-                let padded_text = cells.get(column.index).unwrap_or_default();
-                self.resolve_cell(
-                    shared,
-                    row,
-                    *column,
-                    padded_text,
-                    regions.find_effects(row.number),
-                )
+            resolved_cells.extend(columns.iter_mut().map(|(column, width, regions)| {
+                let stored_text = trim_cell(cells.get(column.index).unwrap_or_default());
+                let region_defects = regions.find_defects(row.number);
+                self.resolve_cell(shared, row, (*column, *width), stored_text, region_defects)
             }));
             let origin = Origin::Workbook { resolved_cells: &resolved_cells };
             visit_row(SheetRow { line: row.number.into(), cells: &cells, origin })?;
@@ -96,113 +82,54 @@ impl Worksheet {
         ControlFlow::Continue(())
     }
 
-    /// In digits.
-    fn get_column_width(&self, column_index: usize) -> f64 {
-        f64::from(self.grid.column_axis.get_size(column_index as u32 + 1)) / EMU_PER_DIGIT
-    }
-
-    /// Programs leave widths unset, so the standard width says nothing about the author's view,
-    /// unless the author has indented the cell.
-    fn exceeds_column(&self, column_index: usize, text_width: f64, alignment: Alignment) -> bool {
-        let width = self.get_column_width(column_index);
-        alignment.indent_digits + text_width + CELL_PADDING > width
-            && (alignment.indent_digits > 0.0
-                || (width - DEFAULT_COLUMN_WIDTH).abs() > STANDARD_WIDTH_TOLERANCE)
-    }
-
-    /// Unlike a number, text extends over empty neighbors, and is cut off without a mark.
-    fn is_text_clipped(
-        &self,
-        row: &StoredRow,
-        column_index: usize,
-        text: &str,
-        font_scale: f64,
-        alignment: Alignment,
-    ) -> bool {
-        let text = match alignment.overflow {
-            Overflow::Right | Overflow::Clipped => text.trim_end(),
-            Overflow::Left => text.trim_start(),
-            Overflow::BothSides | Overflow::NextLine => text.trim(),
-        };
-        // Text that only reaches into the padding is legible.
-        let width = font_scale * measure_text(text) - CELL_PADDING;
-        if !self.exceeds_column(column_index, width, alignment) {
-            return false;
-        }
-        let is_empty =
-            |index: &usize| row.cells.iter().all(|it| usize::from(it.column_index) != *index);
-        let measure_space = |indexes: &mut dyn Iterator<Item = usize>| -> f64 {
-            let indexes = indexes.take(OVERFLOW_COLUMN_COUNT_MAX).take_while(is_empty);
-            indexes.map(|index| self.get_column_width(index)).sum()
-        };
-        let (left, right) =
-            (measure_space(&mut (0..column_index).rev()), measure_space(&mut (column_index + 1..)));
-        let space = match alignment.overflow {
-            Overflow::Right => right,
-            Overflow::Left => left,
-            Overflow::BothSides => 2.0 * left.min(right),
-            Overflow::NextLine => return row.is_single_line,
-            Overflow::Clipped => 0.0,
-        };
-        self.exceeds_column(column_index, width - space, alignment)
-    }
-
     fn resolve_cell(
         &self,
         shared: &SharedParts,
         row: &StoredRow,
-        UsedColumn { index: column_index, role }: UsedColumn,
-        padded_text: &str,
-        effects: impl Iterator<Item = Effect> + Clone,
+        (UsedColumn { index: column_index, role }, column_width): (UsedColumn, f64),
+        stored_text: &str,
+        region_defects: impl Iterator<Item = Defect>,
     ) -> ResolvedCell {
-        let stored_text = trim_cell(padded_text);
         let cell = row.cells.iter().find(|cell| usize::from(cell.column_index) == column_index);
         let cell = cell.copied().unwrap_or_default();
         let style = shared.styles.get_cell_style(cell.style_index);
         let format = style.map_or(&NumberFormat::General, |style| &style.number_format);
-        let font_scale = style.map_or(1.0, |style| style.font_scale);
-        let alignment = style.map(|style| style.alignment).unwrap_or_default();
-        let mut is_too_wide = false;
+        // An amount is its stored value, but an identifier is the text that its format gives.
+        let unsupported_defect = match role {
+            ColumnRole::Amount => Defect::InexactFormat,
+            _ => Defect::UnsupportedFormat,
+        };
         let (shown_text, value_defect) = match (cell.value, format) {
             (Value::Missing, _) => (None, cell.is_formula.then_some(Defect::MissingResult)),
-            (_, NumberFormat::Unsupported) => (None, Some(Defect::UnsupportedFormat)),
+            (_, NumberFormat::Unsupported) => (None, Some(unsupported_defect)),
             (Value::Number(_), NumberFormat::Date) => (None, Some(Defect::Date)),
             // Spreadsheets disagree on whether a format such as `"EMP"@` applies to a number.
             (Value::Number(_), NumberFormat::Custom(format)) if format.is_text_format() => {
-                (None, Some(Defect::UnsupportedFormat))
+                (None, Some(unsupported_defect))
             }
-            (Value::Number(number), _) => {
-                let shown_text = format.format_number(number, stored_text);
-                let text = shown_text.as_deref().unwrap_or_else(|| trim_float_error(stored_text));
-                // `format_number` appends a space.
-                let text = text.strip_suffix(' ').unwrap_or(text);
-                is_too_wide =
-                    self.exceeds_column(column_index, font_scale * measure_text(text), alignment);
-                (shown_text.filter(|text| !is_plain_spelling(text.trim(), stored_text)), None)
-            }
-            (Value::Text(text), _) => {
-                is_too_wide = matches!(role, ColumnRole::Amount)
-                    && self.is_text_clipped(row, column_index, padded_text, font_scale, alignment);
-                (format.format_text(stored_text), text.defect)
-            }
+            (Value::Number(number), _) => (format.format_number(number, stored_text), None),
+            (Value::Text(_), _) => (format.format_text(stored_text), None),
         };
-        let shown_text = shown_text.map(|text| String::from(trim_cell(&text)));
-        let region_defects = effects.clone().filter_map(|effect| match effect {
-            Effect::Defect(defect) => Some(defect),
-            _ => None,
-        });
-        let is_indented_past_column = alignment.indent_digits > 0.0
-            && alignment.indent_digits + 1.0 > self.get_column_width(column_index);
+        let is_number = matches!(cell.value, Value::Number(_));
+        let text_width = match &shown_text {
+            _ if !is_number && role != ColumnRole::Amount => 1.0,
+            // A format appends a space.
+            Some(text) => measure_text(text.strip_suffix(' ').unwrap_or(text)),
+            None if is_number => measure_text(trim_float_error(stored_text)),
+            None => measure_text(&format_stored_value(&cell, shared)),
+        };
+        let cell_width =
+            style.map_or(text_width, |it| it.indent_width + it.font_scale * text_width);
+        let shown_text = shown_text.as_deref().map(trim_cell);
         let defects = [
             value_defect,
-            is_too_wide.then_some(Defect::TooWide),
-            region_defects.min(),
-            find_color_defect(shared, cell.value, style, effects),
-            is_indented_past_column.then_some(Defect::TooWide),
+            if let Value::Text(text) = cell.value { text.defect } else { None },
             style.and_then(|style| style.defect),
             (cell.is_formula && self.grid.has_stale_results).then_some(Defect::StaleResult),
             row.is_hidden.then_some(Defect::HiddenRow),
-            shown_text.as_ref().is_some_and(String::is_empty).then_some(Defect::Invisible),
+            (shown_text == Some("") || has_unreadable_text(shared, cell.value, style))
+                .then_some(Defect::Invisible),
+            (cell_width + CELL_PADDING >= column_width).then_some(Defect::TooWide),
         ];
         // An empty cell hides nothing.
         let is_relevant = |defect: &Defect| match role {
@@ -212,92 +139,37 @@ impl Worksheet {
             ColumnRole::Currency => defect.is_value_unknown(),
             ColumnRole::PayeeName => {
                 !stored_text.is_empty()
-                    && matches!(
-                        defect,
-                        Defect::StruckThrough
-                            | Defect::ConditionalFormat
-                            | Defect::ConditionalColor
-                    )
+                    && matches!(defect, Defect::StruckThrough | Defect::ConditionalFormat)
             }
         };
+        let is_distinct = |text: &&str| {
+            let is_same =
+                *text == stored_text || (is_number && is_plain_spelling(text, stored_text));
+            !(is_same || text.is_empty() || stored_text.is_empty())
+        };
+        let defects = defects.into_iter().flatten().chain(region_defects);
         ResolvedCell {
             column_index,
-            is_number: matches!(cell.value, Value::Number(_)),
-            shown_text: shown_text.filter(|text| !stored_text.is_empty() && text != stored_text),
+            is_number,
+            shown_text: shown_text.filter(is_distinct).map(String::from),
             currency_locale: format.get_currency_locale(),
-            defect: defects.into_iter().flatten().filter(is_relevant).min(),
+            defect: defects.filter(is_relevant).min(),
         }
     }
 }
 
-/// Compares the colors of a cell's style with those of its runs and of its conditional `effects`.
-fn find_color_defect(
-    shared: &SharedParts,
-    value: Value,
-    style: Option<&CellStyle>,
-    effects: impl Iterator<Item = Effect> + Clone,
-) -> Option<Defect> {
-    let (text_colors, background) = match style {
-        Some(style) => (&style.text_colors[..], &style.background[..]),
-        None => (&[BLACK][..], &[Gradient(WHITE, WHITE)][..]),
-    };
-    let text = if let Value::Text(text) = value { text } else { Text::default() };
-    let section_color =
-        style.filter(|_| matches!(value, Value::Text(_))).and_then(|it| it.text_section_color);
-    let value_colors = shared.strings.get_run_colors(text).chain(section_color);
-    let text_colors = text_colors.iter().copied().chain(value_colors.clone());
-    if has_unreadable_pair(text_colors.clone(), background.iter().copied()) {
-        return Some(Defect::Invisible);
-    }
-    // How text compares with a number depends on the spreadsheet.
-    let could_apply = |comparison: Option<Comparison>| match (comparison, value) {
-        (Some(comparison), Value::Number(number)) => comparison.could_match(number),
-        _ => true,
-    };
-    let rules = effects.filter_map(|effect| match effect {
-        Effect::Colors { colors, priority } if could_apply(colors.comparison) => {
-            Some((colors, priority))
-        }
-        _ => None,
-    });
-    let single_color_rules = rules.clone().filter(|(colors, _)| !colors.has_both_colors());
-    let text_colors =
-        text_colors.chain(single_color_rules.clone().filter_map(|it| it.0.text_color));
-    let background = background
-        .iter()
-        .copied()
-        .chain(single_color_rules.clone().filter_map(|it| it.0.background));
-    // No rule replaces the colors of a number format or of a run.
-    let format_colors = style.map_or(&[][..], CellStyle::get_number_format_colors);
-    let fixed_colors = format_colors.iter().copied().chain(value_colors);
-    // A rule with both colors replaces those of the cell, but an earlier rule can replace either.
-    let is_pair_hidden = |(pair, priority): (RuleColors, u32)| {
-        if has_unreadable_pair(fixed_colors.clone(), pair.background.into_iter()) {
-            return true;
-        }
-        single_color_rules.clone().filter(|it| it.1 <= priority).any(|(earlier, _)| {
-            let text_color = earlier.text_color.or(pair.text_color);
-            has_unreadable_pair(
-                text_color.into_iter(),
-                earlier.background.or(pair.background).into_iter(),
-            )
-        })
-    };
-    (has_unreadable_pair(text_colors, background)
-        || rules.filter(|(colors, _)| colors.has_both_colors()).any(is_pair_hidden))
-    .then_some(Defect::ConditionalColor)
+/// Compares the colors that only text has, those of its runs and of its format, with the fill.
+fn has_unreadable_text(shared: &SharedParts, value: Value, style: Option<&CellStyle>) -> bool {
+    let Value::Text(text) = value else { return false };
+    let background = style.map_or(&[Gradient(WHITE, WHITE)][..], |style| &style.background);
+    let section_color = style.and_then(|style| style.text_section_color);
+    let colors = shared.strings.get_run_colors(text).chain(section_color);
+    has_unreadable_pair(colors, background.iter().copied())
 }
 
-/// Returns the width of `text` in digits, as in Calibri and Arial. For a letter it is a lower bound.
+/// Returns an upper bound on the width of `text` in digits. `W` and `円` take nearly two.
 fn measure_text(text: &str) -> f64 {
-    let get_width = |character: char| match character {
-        '\'' => 0.4,
-        '.' | ',' | '-' | '(' | ')' => 0.5,
-        _ if character.is_whitespace() => 0.45,
-        _ if character.is_alphabetic() => 0.6,
-        _ => 1.0,
-    };
-    text.chars().map(get_width).sum()
+    text.chars().map(|character| if character.is_alphabetic() { 2.0 } else { 1.0 }).sum()
 }
 
 /// The General format rounds decimals to fit, which hides nothing if they are floating-point error.
