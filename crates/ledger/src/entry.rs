@@ -11,6 +11,7 @@ use bursa_protocol::{AccountId, Amount, DetailList, Details, RecordBatch, Record
 use serde::{Deserialize, Serialize};
 
 use crate::closures::ClosureStep;
+use crate::heights::HeightUpdate;
 use crate::ledger::RecoveryStep;
 use crate::pair::{Halt, Window};
 use crate::payroll::{BatchKey, BatchUpdate, Cutoffs};
@@ -27,8 +28,8 @@ pub const NO_DIGEST: u64 = 0;
 /// The most transfers, and the most incoming receipts, that an entry may hold.
 pub const SECTION_LENGTH_MAX: usize = 1 << 21;
 
-/// An entry applies in this order: `audit_epoch`, `pair_updates`, transfers, credits,
-/// `account_updates`, `seal`.
+/// An entry applies in this order: `audit_epoch`, `height_updates`, `pair_updates`, transfers,
+/// credits, `account_updates`, `seal`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Header {
     /// The digest of the state that the leader built the entry against, or [`NO_DIGEST`].
@@ -45,6 +46,9 @@ pub struct Header {
     pub backlog: u64,
     pub account_updates: Vec<AccountUpdate>,
     pub seal: Option<Seal>,
+    /// An entry has them in a section of their own.
+    #[serde(skip)]
+    pub height_updates: Vec<(ShardId, HeightUpdate)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -122,6 +126,7 @@ pub type IncomingDetails = Vec<(ShardId, u64, Details)>;
 #[derive(Serialize, Deserialize)]
 enum EntrySection<'a> {
     Details { transfers: Cow<'a, DetailList>, receipts: Cow<'a, IncomingDetails> },
+    HeightUpdates(Cow<'a, [(ShardId, HeightUpdate)]>),
 }
 
 pub fn encode_entry(
@@ -147,6 +152,12 @@ pub fn encode_entry(
             (Cow::Borrowed(&transfers.details), Cow::Borrowed(receipt_details));
         encode_value(&EntrySection::Details { transfers, receipts }, &mut output);
     }
+    if !header.height_updates.is_empty() {
+        encode_value(
+            &EntrySection::HeightUpdates(Cow::Borrowed(&header.height_updates)),
+            &mut output,
+        );
+    }
     output
 }
 
@@ -163,7 +174,7 @@ pub struct EncodedRecords<'a> {
 
 pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), DecodeError> {
     let format_version = take_version(&mut input)?;
-    let header = take_value(&mut input)?;
+    let mut header: Header = take_value(&mut input)?;
     let transfers = EncodedReceipts::take(&mut input, SECTION_LENGTH_MAX)?;
     let kinds = KindColumn::new(take_column(&mut input, transfers.length)?, transfers.length)?;
     let fees = take_column(&mut input, transfers.length)?;
@@ -174,6 +185,7 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     }
     while !input.is_empty() {
         match take_value(&mut input)? {
+            EntrySection::HeightUpdates(updates) => header.height_updates = updates.into_owned(),
             EntrySection::Details { transfers, receipts } => {
                 (transfer_details, receipt_details) =
                     (transfers.into_owned(), receipts.into_owned());

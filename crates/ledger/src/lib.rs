@@ -12,6 +12,7 @@ mod backlog;
 mod closures;
 mod dense_map;
 mod entry;
+mod heights;
 mod holds;
 mod leader;
 mod ledger;

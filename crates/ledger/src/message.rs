@@ -116,7 +116,7 @@ pub struct Delivery {
     pub demand: Option<Demand>,
 }
 
-/// A source leader's current need for window. A hint: no promise depends on it.
+/// A source leader's current need for window, which is only a hint, and its report to a witness.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Demand {
     pub serial: Serial,
@@ -125,6 +125,8 @@ pub struct Demand {
     pub offered_count: u64,
     pub height: u64,
     pub losing_bids: LosingBids,
+    /// For the destination to commit, if it is a witness of the source. Otherwise zero.
+    pub reported_height: u64,
 }
 
 /// The attempts that lost the source's latest auction.
@@ -156,6 +158,8 @@ pub struct Feedback {
     /// on every other field, and the source must not take one's skipped indexes for accounts.
     pub skipped_account_count: u64,
     pub closure_log_end: LogPosition,
+    /// The greatest `Demand::reported_height` that the destination has committed.
+    pub heard_height: u64,
     pub backlog: u64,
     /// Present while the destination is congested and this source exceeds its fair share.
     pub base_fee: Option<Amount>,

@@ -29,6 +29,7 @@ mod shard_set;
 mod source_demand;
 mod speculative_state;
 mod waiting_demand;
+mod witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -50,6 +51,7 @@ use self::refunds::{Refunds, WAITING_REFUNDS_MAX};
 use self::requests::{OpenRequests, Slot};
 use self::sender::{Sender, WAITING_LEGS_MAX};
 use self::speculative_state::{EntryEffects, SpeculativeState};
+use self::witnesses::Witnesses;
 use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
 use crate::ledger::Ledger;
 use crate::message::{Body, PairMessage};
@@ -91,6 +93,7 @@ pub struct Leader {
     reconciler: Reconciler,
     refunds: Refunds,
     closer: Closer,
+    witnesses: Witnesses,
 }
 
 pub type RequestId = u64;
@@ -142,6 +145,7 @@ impl Leader {
             reconciler: Reconciler::new(ledger, nonce),
             refunds: Refunds::new(nonce),
             closer: Closer::new(nonce),
+            witnesses: Witnesses::new(ledger),
         }
     }
 
@@ -207,7 +211,12 @@ impl Leader {
                 self.closer.announcer.receive_report(ledger, peer, report)
             }
             Body::Delivery(delivery) => self.receiver.receive_delivery(ledger, peer, &delivery),
-            Body::Feedback(feedback) => self.sender.receive_feedback(peer, feedback),
+            Body::Feedback(feedback) => {
+                if self.witnesses.receive_feedback(ledger, peer, &feedback) {
+                    self.reconciler.record_rollback(peer);
+                }
+                self.sender.receive_feedback(peer, feedback)
+            }
             Body::OriginalQuery(query) => self.refunds.receive_query(peer, query),
             Body::OriginalReply(reply) => {
                 self.refunds.record_totals(Subject::Payments { requester: self.shard }, reply)
@@ -265,6 +274,7 @@ impl Leader {
         self.sender.have_peers_confirmed(ledger)
             && self.receiver.have_peers_confirmed()
             && !ledger.has_halted_pair()
+            && !self.reconciler.is_rolled_back()
             && !ledger.get_peers().any(|peer| self.closer.copier.is_behind(peer))
     }
 
@@ -361,6 +371,12 @@ impl Leader {
         if header.seal.is_some() {
             self.closer.plan_seal(ledger, &mut header);
         }
+        self.witnesses.plan_entry(
+            ledger,
+            effects.records.get_records(),
+            &mut self.sender,
+            &mut header,
+        );
         self.reconciler.plan_entry(ledger, &self.closer.copier, now, &mut header);
         let carried_count = receipts.carried.len();
         receipts.carried.append(&mut receipts.enqueued);

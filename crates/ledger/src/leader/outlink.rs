@@ -222,6 +222,7 @@ impl Outlink {
                 offered_count,
                 height: self.demand.height,
                 losing_bids: self.queue.losing_bids,
+                reported_height: ledger.get_reported_height(peer),
             });
             output.messages.push((peer, ledger.create_message(Body::Delivery(delivery))));
         }

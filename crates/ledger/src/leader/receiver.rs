@@ -9,6 +9,7 @@ use super::shard_set::ShardSet;
 use super::source_demand::{FairShare, SourceDemand};
 use super::{LeaderOptions, Output};
 use crate::entry::{CreditRun, Header, PairUpdate, Seal};
+use crate::heights::HeightUpdate;
 use crate::ledger::Ledger;
 use crate::limits::{Limits, OVERDUE_AGE_BLOCKS};
 use crate::message::{Body, Delivery, Feedback, Serial};
@@ -381,6 +382,10 @@ impl Receiver {
             } else if link.window != ledger.incoming[peer as usize].window {
                 header.pair_updates.push((peer, PairUpdate::Incoming(link.window)));
             }
+            let height = link.demand.reported_height;
+            if height > 0 && height > ledger.get_heard_height(peer) {
+                header.height_updates.push((peer, HeightUpdate::Heard(height)));
+            }
             Reply { peer, confirmation: link.confirm(), is_halting: link.halt.is_some() }
         };
         self.due.take().into_iter().map(create_reply).collect()
@@ -409,6 +414,7 @@ impl Receiver {
                 skipped_account_count: ledger.accounts.get_index_end()
                     - ledger.accounts.get_count(),
                 closure_log_end: ledger.closures.get_log_end(),
+                heard_height: ledger.get_heard_height(peer),
                 backlog: ledger.progress.open_block.backlog,
                 base_fee: self.congestion.base_fee.filter(|_| is_charged),
             };

@@ -28,6 +28,8 @@ pub struct Reconciler {
     /// The peers with which either shard has a halted end. Normally there is none.
     pairs: BTreeMap<ShardId, PairReconciler>,
     has_work: bool,
+    /// A witness that has heard a height which the shard has not reported.
+    contradicting_witness: Option<ShardId>,
     is_reopening_allowed: bool,
     /// The ends that the entry in flight changes, which the links then have to reload.
     changed_ends: Vec<(Side, ShardId)>,
@@ -39,6 +41,7 @@ impl Reconciler {
             serial: Serial { nonce, number: 0 },
             pairs: BTreeMap::new(),
             has_work: false,
+            contradicting_witness: None,
             is_reopening_allowed: true,
             changed_ends: Vec::new(),
         };
@@ -77,6 +80,15 @@ impl Reconciler {
     pub fn set_reopening_allowed(&mut self, is_allowed: bool) {
         self.has_work |= is_allowed && !self.is_reopening_allowed;
         self.is_reopening_allowed = is_allowed;
+    }
+
+    /// Makes the next entry stop the shard.
+    pub fn record_rollback(&mut self, witness: ShardId) {
+        (self.contradicting_witness, self.has_work) = (Some(witness), true);
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.contradicting_witness.is_some()
     }
 
     pub fn receive_report(&mut self, ledger: &Ledger, peer: ShardId, report: StateReport) {
@@ -261,9 +273,9 @@ impl Reconciler {
         header: &mut Header,
     ) -> Vec<RecoveryStep> {
         let mut pairs = self.pairs.iter_mut();
-        if let Some(witness) =
-            pairs.find_map(|(&peer, pair)| pair.shows_rewind(ledger).then_some(peer))
-        {
+        let find_witness =
+            || pairs.find_map(|(&peer, pair)| pair.shows_rewind(ledger).then_some(peer));
+        if let Some(witness) = self.contradicting_witness.or_else(find_witness) {
             return vec![RecoveryStep::Stop { witness }];
         }
         let mut steps = self.plan_funded_copies(ledger, Side::Destination);

@@ -131,6 +131,13 @@ impl Sender {
         self.links[peer as usize].retransmitter.require_confirmation()
     }
 
+    /// A link that awaits an answer sends by itself.
+    pub fn send_probe_if_idle(&mut self, peer: ShardId) {
+        if !self.links[peer as usize].is_unanswered() {
+            self.send_probe(peer);
+        }
+    }
+
     pub fn is_confirmed(&self, peer: ShardId, probe_number: u64) -> bool {
         self.links[peer as usize].retransmitter.is_confirmed(probe_number)
     }

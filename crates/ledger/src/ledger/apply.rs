@@ -63,6 +63,10 @@ impl Ledger {
             self.enter_audit_epoch(header.audit_epoch);
         }
         self.prefetch_pairs(&header);
+        for &(peer, update) in &header.height_updates {
+            ensure!(self.is_peer(peer), "{update:?} for shard {peer}, which is not a peer");
+            self.apply_height_update(peer, update);
+        }
         for &(peer, update) in &header.pair_updates {
             self.apply_pair_update(peer, update, &mut emit)?;
         }

@@ -24,6 +24,7 @@ pub(crate) use self::recovery::{ENTRY_COPIES_MAX, RecoveryStep};
 use crate::accounts::{Accounts, get_genesis_count};
 use crate::backlog::Backlogs;
 use crate::closures::Closures;
+use crate::heights::Heights;
 use crate::holds::Holds;
 use crate::limits::Limits;
 use crate::message::{Body, Delivery, PairMessage};
@@ -52,6 +53,7 @@ pub struct Ledger {
     /// Shared, so that a clone for a snapshot copies no batches.
     pub(crate) payroll: Arc<PayrollBatches>,
     pub(crate) closures: Closures,
+    pub(crate) heights: Heights,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -106,6 +108,7 @@ impl Ledger {
             recovery: RecoveryState::default(),
             payroll: Arc::default(),
             closures: Closures::default(),
+            heights: Heights::default(),
         }
     }
 

@@ -24,11 +24,18 @@ enum SnapshotSection {
     ReceiptDetails,
     Closures,
     FreezeVersions,
+    Heights,
 }
 
 impl SnapshotSection {
-    const ALL: &[Self] =
-        &[Self::Payroll, Self::Holds, Self::ReceiptDetails, Self::Closures, Self::FreezeVersions];
+    const ALL: &[Self] = &[
+        Self::Payroll,
+        Self::Holds,
+        Self::ReceiptDetails,
+        Self::Closures,
+        Self::FreezeVersions,
+        Self::Heights,
+    ];
 
     /// Returns the sections that a snapshot of `version` has without tags.
     fn list_untagged(version: u8) -> &'static [Self] {
@@ -110,6 +117,7 @@ impl Ledger {
                     encode_value(&(&outgoing.details, &incoming.details), output);
                 }
             }
+            SnapshotSection::Heights => encode_value(&self.heights, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
         }
@@ -133,6 +141,7 @@ impl Ledger {
                     (outgoing.details, incoming.details) = take_value(input)?;
                 }
             }
+            SnapshotSection::Heights => self.heights = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,
         }

@@ -19,3 +19,4 @@ mod rewinds;
 mod standby;
 mod steady_floods;
 mod transfer_rules;
+mod witnesses;

@@ -1,0 +1,97 @@
+//! Reports the shard's height to its witnesses, which are the shards before it.
+
+use bursa_protocol::{RecordBatch, RecordKind, ShardId};
+
+use super::sender::Sender;
+use crate::closures::ClosureStep;
+use crate::entry::{AccountUpdate, Header};
+use crate::heights::HeightUpdate;
+use crate::ledger::Ledger;
+use crate::message::Feedback;
+
+const WITNESS_COUNT: u32 = 3;
+
+#[derive(Clone, Debug)]
+pub struct Witnesses {
+    links: Vec<WitnessLink>,
+}
+
+#[derive(Clone, Debug)]
+struct WitnessLink {
+    peer: ShardId,
+    /// From the latest feedback of this term.
+    heard_height: Option<u64>,
+    /// Whether the shard may have unwitnessed changes since its last report.
+    has_changes: bool,
+}
+
+impl Witnesses {
+    pub fn new(ledger: &Ledger) -> Self {
+        let shard_count = ledger.config.shard_count;
+        let create_link = |distance| WitnessLink {
+            peer: (ledger.shard + shard_count - distance) % shard_count,
+            heard_height: None,
+            has_changes: ledger.get_height() > 0,
+        };
+        Self { links: (1..=WITNESS_COUNT.min(shard_count - 1)).map(create_link).collect() }
+    }
+
+    /// Returns whether `feedback` proves that the shard was rolled back. As with any contradiction, a
+    /// deposed leader can be wrong about that, and cannot commit the stop.
+    #[must_use]
+    pub fn receive_feedback(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        feedback: &Feedback,
+    ) -> bool {
+        let Some(link) = self.links.iter_mut().find(|link| link.peer == peer) else { return false };
+        let pair = &ledger.outgoing[peer as usize];
+        let is_current = feedback.resume_count == pair.resume_count && pair.halt.is_none();
+        link.heard_height = is_current.then_some(feedback.heard_height);
+        link.heard_height > Some(ledger.get_reported_height(peer))
+    }
+
+    /// A report waits until the witness has confirmed the previous one. The new blocks of a shard that
+    /// was rolled back therefore never hide that from a witness that answers late.
+    pub fn plan_entry(
+        &mut self,
+        ledger: &Ledger,
+        records: &RecordBatch,
+        sender: &mut Sender,
+        header: &mut Header,
+    ) {
+        let has_changes = has_unwitnessed_changes(ledger, records, header);
+        for link in &mut self.links {
+            link.has_changes |= has_changes;
+            let Some(heard_height) = link.heard_height.filter(|_| header.seal.is_some()) else {
+                continue;
+            };
+            let reported_height = ledger.get_reported_height(link.peer);
+            let is_new_report =
+                heard_height == reported_height && std::mem::take(&mut link.has_changes);
+            if is_new_report {
+                let update = HeightUpdate::Reported(ledger.get_height() + 1);
+                header.height_updates.push((link.peer, update));
+            }
+            if is_new_report || heard_height < reported_height {
+                sender.send_probe_if_idle(link.peer);
+            }
+        }
+    }
+}
+
+/// Whether the entry has a change whose loss no pair would expose or repair. A debit counts only once
+/// its receipt has waited for a whole block.
+fn has_unwitnessed_changes(ledger: &Ledger, records: &RecordBatch, header: &Header) -> bool {
+    let is_copied = |update: &AccountUpdate| {
+        matches!(
+            update,
+            AccountUpdate::Recovery(_) | AccountUpdate::Closure(ClosureStep::Copy { .. })
+        )
+    };
+    let mut oldest_receipts = ledger.outgoing.iter().filter_map(|pair| pair.outbox.front());
+    records.kind.iter().any(|&kind| kind != RecordKind::Debit)
+        || !header.account_updates.iter().all(is_copied)
+        || header.seal.is_some() && oldest_receipts.any(|saved| saved.height < ledger.get_height())
+}
