@@ -37,8 +37,8 @@ pub enum PlantedBug {
     RepairByFile,
     /// A node that finds damage in its WAL starts a new one.
     DeleteDamagedWal,
-    /// A majority of copies recovers the shard without an operator.
-    RecoveryWithoutOperator,
+    /// A majority of stale replicas continues the shard without an operator.
+    StaleMajorityTrusted,
     /// A recovery reports its whole log as intact, uncommitted entries included.
     ReportAtLogEnd,
     /// A recovery reports its commits as intact, although its replica missed an earlier recovery.
@@ -49,10 +49,14 @@ pub enum PlantedBug {
     HistoryNotRetained,
     /// A follower does not tell a recovery command that it has a leader.
     FollowerHidesLeader,
-    /// A node that continues on a copy does not tell its witnesses that the original is behind.
-    ReplacedDiskTrusted,
-    /// A node asks its witnesses only about its latest start.
-    EarlierStartsUnchecked,
+    /// A replica stays verified through a reboot.
+    RebootedDiskTrusted,
+    /// A verified replica votes for logs below the best one that its peers have reported.
+    VoteFloorIgnored,
+    /// A verified replica may vote again in a term in which an earlier process has voted.
+    VoteNotSpent,
+    /// Raft receives the messages of a process whose replica has been verified again since.
+    EarlierIncarnationAdmitted,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -120,9 +120,9 @@ impl TokenInfo {
             Request::Delegate(Query::Audit { .. }) => self.require_whole_cluster(Scope::Read),
             Request::Delegate(Query::FindBurn { .. }) => self.require_whole_cluster(Scope::Mint),
             // These need a key, since a node without a majority cannot know of a revocation.
-            Request::RecoverShard { .. } | Request::RetainedHistory { .. } => {
-                Err(RequestError::Unauthorized)
-            }
+            Request::RecoverShard { .. }
+            | Request::VerifyWithoutNodes { .. }
+            | Request::RetainedHistory { .. } => Err(RequestError::Unauthorized),
             Request::Backup { .. } | Request::ProbeArchive { .. } => {
                 self.require_scope(Scope::Admin)
             }

@@ -22,6 +22,9 @@ pub enum Request {
     ConfirmRevocation { digest: [u8; 32] },
     /// Makes this node's replica the only voter of `shard`. Needs a key. Answered with `ShardRecovered`.
     RecoverShard { shard: ShardId, plan: Box<RecoveryPlan> },
+    /// Lets the verification that this node's replica of `shard` runs take `lost_nodes` as empty. Needs a
+    /// key. Answered with `NodeStatus`.
+    VerifyWithoutNodes { shard: ShardId, lost_nodes: Vec<NodeId> },
     /// For one of this node's retained histories. Needs a key.
     RetainedHistory { id: RetainedId, action: RetainedAction },
     /// The node runs the query as a client would, and returns its response.

@@ -35,8 +35,11 @@ pub use self::stall_backoff::StallBackoff;
 use crate::context::NodeContext;
 use crate::output::ReplicaOutput;
 use crate::raft_group::{OutgoingMessage, RaftGroup};
-use crate::raft_types::{EntryKind, ReplicaId, draw_replica_id, get_node, get_recovery_epoch};
+use crate::raft_types::{
+    EntryKind, LogPosition, ReplicaId, draw_replica_id, get_node, get_recovery_epoch,
+};
 use crate::recovery::RecoveryStateMachine;
+use crate::verification::{IncarnationTable, VerificationRecord};
 use crate::wal_record::ReplicaValidity;
 use crate::wal_writer::{RecordSequence, WalWriter};
 
@@ -44,6 +47,9 @@ pub struct ConsensusReplica {
     shard: ShardId,
     pub raft: RaftGroup,
     pub state: RecoveryStateMachine,
+    pub incarnations: IncarnationTable,
+    /// That of this start.
+    wal_nonce: u64,
     pub last_leader_contact: Duration,
     /// Repeated in the replies to this replica's queries.
     pub query_nonce: u64,
@@ -62,6 +68,7 @@ impl ConsensusReplica {
         shard: ShardId,
         raft: RaftGroup,
         validity: ReplicaValidity,
+        verification: VerificationRecord,
         log_repair: LogRepair,
         rng: &mut SmallRng,
         context: &NodeContext,
@@ -71,7 +78,14 @@ impl ConsensusReplica {
             shard,
             election: Election::new(raft.get_term()),
             raft,
-            state: RecoveryStateMachine::new(validity, draw_replica_id(context.node, rng), now),
+            state: RecoveryStateMachine::new(
+                validity,
+                verification.floor,
+                draw_replica_id(context.node, rng),
+                now,
+            ),
+            incarnations: verification.incarnations,
+            wal_nonce: context.wal_nonce,
             query_nonce: rng.random(),
             log_repair,
             last_leader_contact: now,
@@ -88,9 +102,6 @@ impl ConsensusReplica {
     /// Raft's role.
     pub fn observe_role(&mut self, rng: &mut SmallRng, context: &NodeContext) -> Option<u64> {
         self.observe_election(rng, context);
-        if self.get_leader_node().is_some() {
-            self.state.record_leader();
-        }
         (self.raft.is_leader() && self.state.is_active()).then(|| self.raft.get_term())
     }
 
@@ -119,6 +130,11 @@ impl ConsensusReplica {
     pub fn write_state(&mut self, wal: &mut WalWriter) -> RecordSequence {
         let was_complete = self.state.is_complete();
         let validity = self.state.record_log(self.raft.get_log().get_last());
+        wal.set_verification(&VerificationRecord {
+            wal_nonce: Some(self.wal_nonce),
+            floor: self.state.get_vote_floor(LogPosition::default()),
+            incarnations: self.incarnations.clone(),
+        });
         let sequence = wal.push_state(self.raft.get_durable_state(validity));
         if !was_complete {
             self.record_promotion(sequence);
@@ -144,14 +160,11 @@ impl ConsensusReplica {
             && unapplied.all(|entry| entry.kind != EntryKind::Membership)
     }
 
-    /// A comparison needs only the voters to be settled. All of them can be suspended at once, and no
-    /// leader could then commit a pending membership entry.
-    pub fn is_membership_comparable(&self) -> bool {
-        let membership = self.raft.get_membership();
-        let mut unapplied = self.raft.get_unapplied_entries();
-        !membership.is_joint()
-            && (self.state.was_vote_suspended()
-                || !unapplied.any(|entry| membership.may_change_voters(entry)))
+    /// Returns the incarnations that a message to `addressee` carries. With five voters, a leader may
+    /// learn only from a third replica that an acknowledgement has been superseded.
+    pub fn select_incarnations(&self, addressee: ReplicaId) -> IncarnationTable {
+        let (id, membership) = (self.raft.get_id(), self.raft.get_membership());
+        self.incarnations.select(|it| it == id || it == addressee || membership.contains(it))
     }
 
     pub fn is_leading(&self) -> bool {

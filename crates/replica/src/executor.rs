@@ -18,6 +18,7 @@ mod rejoin;
 mod standby;
 mod status;
 mod summary;
+mod verification;
 
 use std::mem;
 use std::time::Duration;
@@ -36,6 +37,8 @@ use self::files::{FileOutcome, Files};
 use self::peer_check::PeerCheck;
 use self::standby::Standby;
 pub use self::summary::ExecutorSummary;
+use self::verification::Verification;
+pub use self::verification::get_placement;
 use crate::consensus_replica::{ConsensusReplica, LogRepair};
 use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
@@ -44,10 +47,10 @@ use crate::message::{Report, ShardMessage};
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogPosition, ReplicaId};
-use crate::recovery::StateLossEvidence;
 use crate::shard_pipeline::{PipelineOutcome, ShardPipeline};
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
+use crate::verification::VerificationRecord;
 use crate::wal_record::{DurableState, ReplicaValidity};
 
 /// The node ticks all its replicas together, so that their heartbeats share packets.
@@ -68,6 +71,7 @@ pub struct ShardExecutor {
     maintainer: HistoryMaintainer,
     /// Absent until a replica that joins has installed its first snapshot.
     machine: Option<StateMachine>,
+    verification: Verification,
     peer_check: PeerCheck,
     leader_check: Option<LeaderCheck>,
     next_retry: Duration,
@@ -80,6 +84,8 @@ pub struct ShardExecutor {
 /// A replica as it was found on disk.
 pub struct StoredReplica {
     pub state: DurableState,
+    /// Has a floor only if it vouches for this start.
+    pub verification: VerificationRecord,
     pub snapshot: SnapshotHeader,
     pub machine: Option<StateMachine>,
     pub entries: Vec<StoredEntry>,
@@ -90,7 +96,7 @@ pub struct StoredReplica {
 
 /// Everything that can change an executor, apart from polls.
 pub enum ShardInput {
-    /// The node has finished booting.
+    /// Precedes the node's first tick.
     Start,
     Tick,
     Message {
@@ -132,10 +138,8 @@ pub enum ShardInput {
     PeerRestart(NodeId),
     /// The named shard has a new leader, or this shard's leader has announced itself again.
     LeaderChange(ShardId),
-    /// A peer has proven that the node's disk was rolled back.
-    Rollback,
-    /// A copy or an image of the node's disk may have run in place of this process.
-    Supersession,
+    /// An operator has declared these nodes lost, so the running verification does not wait for them.
+    LostNodes(Vec<NodeId>),
     /// The replica should stop needing the oldest part of the WAL.
     Checkpoint,
     TrimLog {
@@ -211,6 +215,7 @@ impl StoredReplica {
                 commit_index: 0,
                 last_entry: LogPosition::default(),
             },
+            verification: VerificationRecord::for_new_replica(),
             snapshot: SnapshotHeader { wal_position, ..SnapshotHeader::default() },
             machine: None,
             entries: Vec::new(),
@@ -227,7 +232,7 @@ impl ShardExecutor {
 
     fn with_output(
         shard: ShardId,
-        StoredReplica { state, snapshot, machine, entries, promise, log_repair }: StoredReplica,
+        StoredReplica { state, verification, snapshot, machine, entries, promise, log_repair }: StoredReplica,
         output: ReplicaOutput,
         seed: u64,
         context: &NodeContext,
@@ -244,10 +249,12 @@ impl ShardExecutor {
                 shard,
                 raft,
                 state.validity,
+                verification,
                 log_repair,
                 &mut rng,
                 context,
             ),
+            verification: Verification::default(),
             peer_check: PeerCheck::default(),
             leader_check: None,
             machine,
@@ -260,9 +267,6 @@ impl ShardExecutor {
             snapshot_sender: None,
             snapshot_receiver: None,
         };
-        if executor.machine.is_none() {
-            executor.consensus.state.mark_created();
-        }
         // The snapshot's map can be newer than the one that the node has cached.
         executor.publish_map();
         executor.write_state();
@@ -275,7 +279,6 @@ impl ShardExecutor {
         let mut executor = Self::with_output(self.shard, stored, output, seed, context);
         executor.maintainer.inherit_id_indexer(&self.maintainer);
         *self = Self { file_scheduler: self.file_scheduler, ..executor };
-        self.consensus.state.mark_created();
     }
 
     pub fn handle(&mut self, input: ShardInput, context: &NodeContext) {
@@ -334,8 +337,7 @@ impl ShardExecutor {
                     pipeline.handle_peer_leader_change(shard, context)
                 });
             }
-            ShardInput::Rollback => self.record_evidence(StateLossEvidence::DiskRollback, context),
-            ShardInput::Supersession => self.suspend_vote(context),
+            ShardInput::LostNodes(nodes) => self.declare_lost_nodes(nodes),
             ShardInput::Checkpoint => self.request_checkpoint(context),
             ShardInput::TrimLog { size_bytes } => self.trim_log(size_bytes, context),
             ShardInput::Scrub(target) => self.run_maintainer(context, |maintainer, replica| {
@@ -366,6 +368,11 @@ impl ShardExecutor {
             ShardMessage::Committed(position) => {
                 self.consensus.receive_commit_notice(peer, position)
             }
+            ShardMessage::VerificationRequest(request) => {
+                self.answer_verification_request(peer, request, context)
+            }
+            ShardMessage::VerificationReply(reply) => self.receive_verification_reply(peer, *reply),
+            ShardMessage::IncarnationNotice(notice) => self.receive_notice(notice, context),
             ShardMessage::MembershipQuery(query) => self.answer_query(peer, query, context),
             ShardMessage::MembershipReply(reply) => self.receive_membership_reply(reply, context),
             ShardMessage::ContainmentQuery { nonce, tail } => {
@@ -429,6 +436,7 @@ impl ShardExecutor {
             self.tick_standby(context);
         }
         self.consensus.tick_readiness(context);
+        self.tick_verification(context);
         if let Some(pending) = &mut self.files.recovery_request {
             pending.record_tick();
         }
@@ -436,7 +444,6 @@ impl ShardExecutor {
             self.next_retry = context.get_time() + RETRY_INTERVAL;
             self.send_membership_queries(context);
             self.consensus.tick_log_repair(self.machine.is_some(), context, &mut self.output);
-            self.compare_logs(context);
             self.announce_divergence(context);
             self.announce_peer_check();
             self.consensus.invite_placed_nodes(context, &mut self.output);
@@ -460,6 +467,7 @@ impl ShardExecutor {
     /// Does the rest of what the inputs have made possible, except proposing an entry.
     pub fn poll_state(&mut self, context: &NodeContext) {
         self.apply_committed_entries(context);
+        self.poll_verification(context);
         self.poll_peer_check(context);
         if self.consensus.state.is_active() {
             self.poll_leader_check(context);

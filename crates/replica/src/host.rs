@@ -37,8 +37,6 @@ pub struct Host {
     /// The node started without state and has not compared its map with a peer's, so the map may
     /// list tokens that were revoked.
     pub is_map_unverified: bool,
-    /// Set by [`Action::RecordResumedCopy`], until the next tick.
-    pub has_resumed_copy: bool,
 }
 
 impl Host {
@@ -84,7 +82,6 @@ impl Host {
             Action::AdoptMap(map) => self.adopt_map(&map),
             Action::LearnLeader(hint) => self.learn_leader(shard, hint),
             Action::RecordTerm(term) => self.context.router.record_term(shard, term),
-            Action::RecordResumedCopy => self.has_resumed_copy = true,
             Action::AnnounceLeader(hint) => {
                 for (node, _) in self.context.map.clone().get_members() {
                     self.send_routed(node, RoutedMessage::Leader { shard, hint });

@@ -4,7 +4,6 @@
 //! A driver feeds [`Input`]s to a [`Node`] and carries out the [`Effect`]s that it returns. The
 //! server and the simulator are two such drivers.
 
-mod boot;
 mod bulk;
 mod checkpoint;
 mod consensus_replica;
@@ -44,6 +43,7 @@ mod state_machine;
 mod stored_map;
 #[cfg(test)]
 mod test_fixtures;
+mod verification;
 mod wal_queue;
 mod wal_record;
 mod wal_replay;

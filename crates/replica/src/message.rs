@@ -16,17 +16,12 @@ use crate::raft_group::LogPromise;
 use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId};
 use crate::recovery::Containment;
 use crate::router::Direction;
+use crate::verification::{IncarnationNotice, VerificationReply, VerificationRequest};
 
 /// Changes whenever the encoding of [`Packet`] does.
 pub const PEER_PROTOCOL_VERSION: u32 = 4;
 
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
-
-/// Marks a `WatermarkReply` with a witness's record that a running process is behind.
-pub const NOTICE_NONCE: u64 = 0;
-
-/// Marks a `WatermarkReply` with the watermark of the process that sent the packet.
-const SENDER_NONCE: u64 = 1;
 
 /// The messages for one peer and lane from one poll.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,27 +30,9 @@ pub struct Packet {
 }
 
 impl Packet {
-    /// A packet with a message for a replica ends with `sender`, the watermark of its process, since
-    /// two processes of one node can alternate between any two packets.
-    pub(crate) fn new(mut messages: Vec<Message>, sender: DiskWatermark) -> Self {
-        if messages.iter().any(|message| matches!(message, Message::Shard { .. })) {
-            let watermarks = vec![sender];
-            messages.push(Message::WatermarkReply { nonce: SENDER_NONCE, watermarks });
-        }
-        Self { messages }
-    }
-
-    /// Removes what [`Self::new`] has appended.
-    pub(crate) fn take_sender_watermark(&mut self) -> Option<DiskWatermark> {
-        let sender = self.messages.last()?.get_sender_watermark()?;
-        self.messages.pop();
-        Some(sender)
-    }
-
-    /// Returns roughly the encoded size. The few bytes of the sender's watermark are not counted.
+    /// Returns roughly the encoded size.
     pub fn get_size_hint(&self) -> usize {
-        let messages = self.messages.iter().filter(|it| it.get_sender_watermark().is_none());
-        messages.map(Message::get_size_hint).sum()
+        self.messages.iter().map(Message::get_size_hint).sum()
     }
 
     /// Moves the cross-shard messages into their own packet, so that a simulation can delay them
@@ -94,64 +71,14 @@ pub enum Message {
         message: RoutedMessage,
     },
     Health(Health),
-    /// Asks for the highest watermark that the peer has seen of each disk incarnation. `nonce` names this boot.
-    WatermarkQuery {
-        nonce: u64,
-    },
-    /// With [`NOTICE_NONCE`] or [`SENDER_NONCE`] it answers no query, so earlier versions ignore it.
-    WatermarkReply {
-        nonce: u64,
-        watermarks: Vec<DiskWatermark>,
-    },
-    /// Withheld until the peer has answered the `WatermarkQuery`.
-    Watermark {
-        watermark: DiskWatermark,
-        /// The node's replicas have continued from these, so any disk of one is behind.
-        replaced_incarnations: Vec<u64>,
-    },
-    /// The peer has persisted a watermark of this boot epoch.
-    WatermarkPersisted {
-        disk_incarnation: u64,
-        boot_epoch: u64,
-    },
     ClusterMap(Arc<ClusterMap>),
     Archive(ArchiveMessage),
 }
 
-/// How far a node's disk has come. A disk behind its own earlier watermark was rolled back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct DiskWatermark {
-    /// Drawn anew whenever the node starts over. Only watermarks of one disk incarnation are comparable.
-    pub disk_incarnation: u64,
-    pub boot_epoch: u64,
-    pub wal_position: u64,
-}
-
-impl DiskWatermark {
-    /// Returns the record of an incarnation from which an active copy continues. That copy may be a
-    /// drill's clone, so the record is evidence only against a node that starts.
-    pub fn for_replaced(disk_incarnation: u64) -> Self {
-        Self { disk_incarnation, boot_epoch: u64::MAX, wal_position: 0 }
-    }
-
-    /// Returns the record of an incarnation whose replica ids another one has taken over. This is
-    /// evidence against a running node too.
-    pub fn for_superseded(disk_incarnation: u64) -> Self {
-        Self { disk_incarnation, boot_epoch: u64::MAX, wal_position: u64::MAX }
-    }
-
-    /// Includes a superseded incarnation.
-    pub fn is_replaced(self) -> bool {
-        self >= Self::for_replaced(self.disk_incarnation)
-    }
-
-    pub fn is_superseded(self) -> bool {
-        self == Self::for_superseded(self.disk_incarnation)
-    }
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Health {
+    /// Drawn at each start, so that a peer notices a restart.
+    pub process_nonce: u64,
     /// Zero while the node doubts its map, which makes the peer send its own.
     pub map_revision: MapRevision,
     pub disk_full: bool,
@@ -170,6 +97,9 @@ pub enum ShardMessage {
     Raft(RaftMessage),
     /// The leader has committed this entry. Needs no answer.
     Committed(LogPosition),
+    VerificationRequest(VerificationRequest),
+    VerificationReply(Box<VerificationReply>),
+    IncarnationNotice(IncarnationNotice),
     MembershipQuery(MembershipQuery),
     MembershipReply(MembershipReply),
     /// Asks the leader whether its history holds the last events of a replica that it has replaced.
@@ -224,10 +154,6 @@ pub struct MembershipReply {
     pub last_entry: LogPosition,
     pub applied_index: u64,
     pub membership: Membership,
-    /// The log is complete as far as the replica knows, and holds no unapplied membership change.
-    pub is_comparable: bool,
-    /// Its files were restored, and it has not caught up since.
-    pub is_restored: bool,
     /// The replica leads, and every voter knows that `membership` is committed.
     pub is_membership_final: bool,
     /// The replica leads, and lacks a page that the asker, a former member, may hold.
@@ -410,13 +336,6 @@ impl RoutedMessage {
 }
 
 impl Message {
-    fn get_sender_watermark(&self) -> Option<DiskWatermark> {
-        match self {
-            Self::WatermarkReply { nonce: SENDER_NONCE, watermarks } => watermarks.first().copied(),
-            _ => None,
-        }
-    }
-
     pub fn get_lane(&self) -> Lane {
         match self {
             // Empty appends too, since they must not overtake the entries before them.

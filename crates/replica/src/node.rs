@@ -2,6 +2,7 @@
 
 pub(crate) mod archive_peers;
 mod archive_probe;
+mod file_writer;
 mod history;
 mod load;
 mod maintenance;
@@ -23,10 +24,10 @@ use bursa_protocol::{
 };
 use bursa_storage::{HistoryView, StorageError};
 
+use self::file_writer::NodeFileWriter;
 use self::history::HistoryState;
 pub use self::open::{create_state, write_first_snapshot};
 use self::wal_maintenance::WalMaintenance;
-use crate::boot::Boot;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;
 use crate::io::Outcome;
@@ -43,7 +44,9 @@ const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 pub struct Node {
     host: Host,
     replicas: BTreeMap<ShardId, ExecutorSlot>,
-    boot: Boot,
+    file_writer: NodeFileWriter,
+    /// See [`crate::message::Health::process_nonce`].
+    process_nonce: u64,
     pacer: Pacer,
     history: HistoryState,
     wal_maintenance: WalMaintenance,
@@ -90,18 +93,14 @@ impl Node {
         if let Some(error) = self.fatal_error.take() {
             return Err(error);
         }
-        if self.boot.poll(&self.raft_peers, &mut self.host) {
-            self.handle_boot_progress();
-        }
+        self.file_writer.poll(&mut self.host);
         // A node that reports a map must have stopped using the archive of an earlier one.
         self.update_archive();
         self.host.bulk_pacer.refill_budget(&self.host.context.limits.bulk_budget, now);
         if now >= self.next_tick {
             self.tick();
         }
-        if self.boot.is_running() {
-            self.poll_replicas(now);
-        }
+        self.poll_replicas(now);
 
         self.push_map();
 
@@ -124,8 +123,7 @@ impl Node {
         if is_full_flush {
             self.pacer.record_flush(now);
         }
-        let sender = self.boot.get_watermark(host);
-        host.outbox.flush(is_full_flush, sender, |peer, effect| {
+        host.outbox.flush(is_full_flush, |peer, effect| {
             host.context.peers.get_mut(peer).last_sent = now;
             host.counters.packets_sent += 1;
             effects.push(effect);
@@ -160,6 +158,7 @@ impl Node {
         if let Request::Shard { shard, .. }
         | Request::Forwarded { shard, .. }
         | Request::Backup { shard, .. }
+        | Request::VerifyWithoutNodes { shard, .. }
         | Request::RecoverShard { shard, .. } = request
             && shard >= self.host.context.map.ledger.shard_count
         {
@@ -203,9 +202,6 @@ impl Node {
             Request::Backup { shard, request } => {
                 self.dispatch(shard, ShardInput::Backup { id, request })
             }
-            Request::RecoverShard { .. } if !self.boot.is_running() => {
-                return Err(RequestError::Unavailable("the node is starting".into()));
-            }
             Request::RecoverShard { shard, .. } if !self.replicas.contains_key(&shard) => {
                 let node = self.host.context.node;
                 return Err(RequestError::Invalid(format!(
@@ -215,6 +211,11 @@ impl Node {
             Request::RecoverShard { shard, plan } => {
                 tracing::info!(shard, action = "recover the shard", "admin action");
                 self.dispatch(shard, ShardInput::Recover { id, plan })
+            }
+            Request::VerifyWithoutNodes { shard, lost_nodes } => {
+                tracing::info!(shard, ?lost_nodes, action = "declare nodes lost", "admin action");
+                self.dispatch(shard, ShardInput::LostNodes(lost_nodes));
+                self.handle_request(id, Request::GetNodeStatus)?
             }
             Request::RetainedHistory { id: history, action } => {
                 self.handle_retained_request(id, history, action)?
@@ -237,7 +238,9 @@ impl Node {
                 host.update_wal_status();
             }
             Outcome::WalScrubbed(outcome) => self.complete_wal_scrub(outcome),
-            Outcome::NodeFileWritten(result) => self.boot.complete_write(result, host),
+            Outcome::NodeFileWritten(result) => {
+                self.file_writer.complete_write(result, host.get_time())
+            }
             Outcome::MapFileWritten { revision, result } => {
                 self.is_writing_map = false;
                 match result {
@@ -292,14 +295,14 @@ impl Node {
             Some(_) => map.get_assigned_shards(node).all(is_ready),
             None => map.is_member(node) && map.get_members().any(is_heard),
         };
-        let are_writes_failing = self.boot.are_writes_failing()
+        let are_writes_failing = self.file_writer.are_writes_failing()
             || self.map_write_failures.is_persistent()
             || summaries.iter().any(|summary| summary.are_writes_failing);
         NodeStatus {
             node,
-            ready: self.boot.is_running() && can_serve,
+            ready: can_serve,
             map_version: host.context.map.version,
-            boot_epoch: self.boot.get_epoch(),
+            boot_epoch: self.file_writer.get_boot_epoch(),
             disk_free_bytes: host.context.disk_free_bytes.unwrap_or(0),
             disk_full: host.context.is_disk_full(),
             disk_stalled: host.context.wal.is_stalled(now.monotonic)
@@ -325,6 +328,11 @@ impl Node {
         let is_reachable = |(node, _)| context.peers.get(node).is_reachable(context.get_time());
         self.replicas.values().any(ExecutorSlot::is_ready)
             || self.replicas.is_empty() && context.map.get_members().any(is_reachable)
+    }
+
+    /// Whether no replica depends on a particular peer: for its verification, or to reach its vote floor.
+    pub fn is_verified(&self) -> bool {
+        self.get_summaries().iter().all(|summary| summary.is_verified)
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {

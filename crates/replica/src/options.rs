@@ -51,9 +51,10 @@ pub struct NodeOptions {
     /// Messages between two shards that this node leads leave as packets to itself. Only for the
     /// simulator, which can then delay them like those of every other pair.
     pub sends_to_self: bool,
-    /// How many nodes that share no shard with this one store its watermark. Only they can expose a
-    /// rollback of all disks of a shard whose lost transfers were within it.
-    pub outside_witness_count: usize,
+    /// Skips the verification after a reboot, unless there is evidence that the disk is old. A shard then
+    /// needs only a majority after a power loss, but a restored disk image can lose confirmed transfers.
+    /// Only for operators who never restore images. See journal/verification.md.
+    pub trusts_rebooted_disks: bool,
     /// The replicas of a node that is silent for this long are rebuilt elsewhere.
     pub dead_node_timeout: Duration,
     pub scrub: ScrubOptions,
@@ -107,7 +108,7 @@ impl Default for NodeOptions {
             disk_reserve_bytes: 512 << 20,
             entry_interval: None,
             sends_to_self: false,
-            outside_witness_count: 3,
+            trusts_rebooted_disks: false,
             routing: Routing::Automatic,
             large_step_bytes: None,
             dead_node_timeout: Duration::from_secs(300),

@@ -5,7 +5,7 @@ use std::mem;
 
 use bursa_protocol::NodeId;
 
-use crate::message::{DiskWatermark, Message};
+use crate::message::Message;
 use crate::{Effect, Lane, Packet};
 
 /// A packet is closed once it is this large, which keeps it far below `PACKET_BYTES_MAX`.
@@ -32,21 +32,11 @@ impl Outbox {
         batch.messages.push(message);
     }
 
-    /// Makes the next flush send every message that is queued now.
-    pub fn mark_all_urgent(&mut self) {
-        self.batches.values_mut().for_each(|batch| batch.is_urgent = true);
-    }
-
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }
 
-    pub fn flush(
-        &mut self,
-        is_full_flush: bool,
-        sender: DiskWatermark,
-        mut emit: impl FnMut(NodeId, Effect),
-    ) {
+    pub fn flush(&mut self, is_full_flush: bool, mut emit: impl FnMut(NodeId, Effect)) {
         for ((peer, lane), batch) in
             self.batches.extract_if(.., |_, batch| is_full_flush || batch.is_urgent)
         {
@@ -58,7 +48,7 @@ impl Outbox {
                     size >= PACKET_BYTES_TARGET
                 });
                 let rest = length.map_or_else(Vec::new, |last| messages.split_off(last + 1));
-                let packet = Packet::new(mem::replace(&mut messages, rest), sender);
+                let packet = Packet { messages: mem::replace(&mut messages, rest) };
                 emit(peer, Effect::Send { peer, lane, packet });
             }
         }

@@ -62,8 +62,6 @@ pub enum Action {
     LearnLeader(LeaderHint),
     /// A message has shown that the shard reached this term.
     RecordTerm(u64),
-    /// The replica's files are a copy, and it has resumed under its id beside an intact majority.
-    RecordResumedCopy,
     /// Tells every node.
     AnnounceLeader(LeaderHint),
     /// Tells `node`, without a relay.

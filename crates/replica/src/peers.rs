@@ -30,6 +30,8 @@ pub struct Peers {
 pub struct Peer {
     pub last_received: Option<Duration>,
     pub last_sent: Duration,
+    /// That of its last health message.
+    pub process_nonce: Option<u64>,
     pub next_map_send: Duration,
     /// Its connection closed, and it has shown no sign of life since.
     pub is_down: bool,
@@ -69,6 +71,7 @@ impl Peers {
     pub fn record_health(&mut self, node: NodeId, health: Health, now: Duration) {
         let peer = self.get_mut(node);
         peer.is_down = false;
+        peer.process_nonce = Some(health.process_nonce);
         peer.disk_full = health.disk_full;
         peer.is_congested = health.is_congested;
         let can_lead = health.is_locally_fit && !health.is_awaiting_replication;

@@ -1,49 +1,69 @@
 //! Safety rules whose races need an exact order of messages. The test plays every peer of node 0.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, Role, Time};
 use bursa_storage::MemoryDisk;
 
-use crate::message::{
-    DiskWatermark, MembershipQuery, MembershipReply, Message, NOTICE_NONCE, ShardMessage,
-};
+use crate::message::{MembershipQuery, MembershipReply, Message, ShardMessage};
 use crate::raft_types::{
-    EntryKind, FIRST_INCARNATION, GENESIS, Membership, RaftMessage, RaftMessageKind, ReplicaId,
-    create_replica_id,
+    EntryKind, FIRST_INCARNATION, GENESIS, LogPosition, Membership, RaftMessage, RaftMessageKind,
+    ReplicaId, create_replica_id,
 };
 use crate::test_fixtures::create_map;
+use crate::verification::{
+    Incarnation, IncarnationTable, Placement, ReplicaReport, VerificationRequest,
+};
 use crate::{Effect, Input, Node, NodeConfig, NodeOptions, Packet, create_state};
 
 const STEP: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(10);
-const PEER_WATERMARK: DiskWatermark =
-    DiskWatermark { disk_incarnation: 7, boot_epoch: 3, wal_position: 0 };
+const LATER_INCARNATION: Incarnation = Incarnation { counter: 7, nonce: 0 };
 
 /// Node 0 of a shard on nodes 0 to 2. Node 3 holds no replica.
 struct TestNode {
     node: Node,
     now: Time,
     sent_messages: Vec<ShardMessage>,
-    sent_watermarks: Vec<DiskWatermark>,
-    query_nonce: u64,
-    /// Does not answer the watermark query.
-    silent_peer: Option<NodeId>,
+    /// What each peer answers to a verification request. A peer without a report is silent.
+    reports: BTreeMap<NodeId, ReplicaReport>,
+    /// What the peers' Raft messages carry.
+    incarnations: IncarnationTable,
 }
 
 const fn get_id(node: NodeId) -> ReplicaId {
     create_replica_id(node, FIRST_INCARNATION)
 }
 
+fn create_report(node: NodeId) -> ReplicaReport {
+    ReplicaReport {
+        replica: get_id(node),
+        recovery_epoch: 0,
+        term: GENESIS.term,
+        last_entry: GENESIS,
+        promised_entry: GENESIS,
+        applied_index: GENESIS.index,
+        membership: Membership::from_voters([0, 1, 2].map(get_id).into()),
+        later_memberships: Vec::new(),
+        incarnations: IncarnationTable::default(),
+        is_stale: false,
+    }
+}
+
 impl TestNode {
-    fn start(is_restored: bool) -> Self {
+    /// Returns a verified node, whose peers are at genesis.
+    fn start() -> Self {
+        let mut node = Self::start_unverified();
+        node.wait_until_verified();
+        node
+    }
+
+    fn start_unverified() -> Self {
         let initial_map = Arc::new(create_map());
         let disk = Arc::new(MemoryDisk::new());
         create_state(disk.clone(), 0, &initial_map).unwrap();
-        if is_restored {
-            disk.copy_image(disk.get_image());
-        }
         let options = NodeOptions::default();
         let config = NodeConfig { node: 0, initial_map, recover: false, seed: 1, options };
         let now = Time { monotonic: Duration::ZERO, unix_ms: 0 };
@@ -52,19 +72,42 @@ impl TestNode {
             node,
             now,
             sent_messages: Vec::new(),
-            sent_watermarks: Vec::new(),
-            query_nonce: 0,
-            silent_peer: None,
+            reports: [1, 2].map(|node| (node, create_report(node))).into(),
+            incarnations: IncarnationTable::default(),
         }
     }
 
-    fn answer_watermark_query(&mut self, peer: NodeId) {
-        let reply = Message::WatermarkReply { nonce: self.query_nonce, watermarks: Vec::new() };
-        self.receive_node_messages(peer, vec![reply]);
+    fn wait_until_verified(&mut self) {
+        let deadline = self.now.monotonic + TIMEOUT;
+        while self.get_role() == Role::Recovering {
+            assert!(self.now.monotonic < deadline, "node 0 is unverified after {TIMEOUT:?}");
+            self.step();
+        }
     }
 
-    fn receive_node_messages(&mut self, peer: NodeId, messages: Vec<Message>) {
-        self.node.handle(Input::Packet { peer, packet: Packet { messages } }, self.now);
+    fn answer_verification_request(&mut self, peer: NodeId, request: VerificationRequest) {
+        let Some(report) = self.reports.get_mut(&peer) else { return };
+        report.incarnations.raise(request.replica, request.incarnation.unwrap_or_default());
+        self.incarnations.raise(request.replica, request.incarnation.unwrap_or_default());
+        let placement = Placement { map_version: 0, nodes: vec![0, 1, 2] };
+        let reply = request.create_reply(placement, Some(report.clone()));
+        self.receive(peer, ShardMessage::VerificationReply(Box::new(reply)));
+    }
+
+    /// Registers [`LATER_INCARNATION`] for `peer`, and returns the report of node 0.
+    fn register(&mut self, peer: NodeId) -> ReplicaReport {
+        let request = VerificationRequest {
+            nonce: 0,
+            replica: get_id(peer),
+            recovery_epoch: 0,
+            incarnation: Some(LATER_INCARNATION),
+            voters: vec![get_id(0)],
+        };
+        self.receive(peer, ShardMessage::VerificationRequest(request));
+        self.wait_for_message(|message| match message {
+            ShardMessage::VerificationReply(reply) => reply.report,
+            _ => None,
+        })
     }
 
     /// Discards the shard messages that node 0 sends within `duration`.
@@ -76,14 +119,29 @@ impl TestNode {
         self.sent_messages.clear();
     }
 
-    /// Returns whether the vote of node 2 elects node 0 if it follows `messages` from node 2.
-    fn count_vote_after(&mut self, messages: Vec<Message>) -> bool {
+    /// Runs until node 0 is a candidate in term 2.
+    fn wait_for_campaign(&mut self) {
         self.wait_for_raft_message(RaftMessageKind::PreVote);
         self.receive_raft_message(1, RaftMessageKind::PreVoteResponse, 2);
         self.wait_for_raft_message(RaftMessageKind::Vote);
-        self.receive_node_messages(2, messages);
+    }
+
+    /// Returns whether the vote of node 2 elects node 0.
+    fn count_vote(&mut self) -> bool {
         self.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
         self.get_role() == Role::Leader
+    }
+
+    /// Elects node 0, and has node 1 acknowledge its first entry. Returns that entry.
+    fn commit_first_entry(&mut self) -> LogPosition {
+        self.wait_for_campaign();
+        assert!(self.count_vote());
+        let append = self.wait_for_raft_message(RaftMessageKind::Append);
+        let log = append.entries.last().expect("a new leader appends an entry").position;
+        let response = self.create_raft_message(1, RaftMessageKind::AppendResponse, 2);
+        self.receive(1, ShardMessage::Raft(RaftMessage { log, ..response }));
+        self.run_for(Duration::from_millis(100));
+        log
     }
 
     /// Runs until node 0 has sent a message that `select` accepts.
@@ -109,22 +167,28 @@ impl TestNode {
                 Effect::Send { peer, packet, .. } => {
                     for message in packet.messages {
                         match message {
+                            Message::Shard {
+                                message: ShardMessage::VerificationRequest(request),
+                                ..
+                            } => self.answer_verification_request(peer, request),
                             Message::Shard { message, .. } => self.sent_messages.push(message),
-                            Message::Watermark { watermark, .. } => {
-                                self.sent_watermarks.push(watermark)
-                            }
-                            Message::WatermarkQuery { nonce } => {
-                                self.query_nonce = nonce;
-                                if self.silent_peer != Some(peer) {
-                                    self.answer_watermark_query(peer);
-                                }
-                            }
                             _ => {}
                         }
                     }
                 }
                 _ => {}
             }
+        }
+    }
+
+    #[track_caller]
+    fn assert_no_raft_message(&mut self, duration: Duration) {
+        let deadline = self.now.monotonic + duration;
+        while self.now.monotonic < deadline {
+            self.step();
+            let message =
+                self.sent_messages.drain(..).find(|it| matches!(it, ShardMessage::Raft(_)));
+            assert!(message.is_none(), "node 0 has sent {message:?}");
         }
     }
 
@@ -136,13 +200,13 @@ impl TestNode {
     }
 
     fn receive(&mut self, peer: NodeId, message: ShardMessage) {
-        let packet = Packet::new(vec![Message::Shard { shard: 0, message }], PEER_WATERMARK);
+        let packet = Packet { messages: vec![Message::Shard { shard: 0, message }] };
         self.node.handle(Input::Packet { peer, packet }, self.now);
     }
 
     /// The sender's log and commit are at genesis.
-    fn receive_raft_message(&mut self, peer: NodeId, kind: RaftMessageKind, term: u64) {
-        let message = RaftMessage {
+    fn create_raft_message(&self, peer: NodeId, kind: RaftMessageKind, term: u64) -> RaftMessage {
+        RaftMessage {
             kind,
             from: get_id(peer),
             to: get_id(0),
@@ -153,8 +217,12 @@ impl TestNode {
             reject_hint: 0,
             context: Default::default(),
             entries: Vec::new(),
-        };
-        self.receive(peer, ShardMessage::Raft(message));
+            incarnations: self.incarnations.clone(),
+        }
+    }
+
+    fn receive_raft_message(&mut self, peer: NodeId, kind: RaftMessageKind, term: u64) {
+        self.receive(peer, ShardMessage::Raft(self.create_raft_message(peer, kind, term)));
     }
 
     fn request_vote(&mut self, candidate: NodeId, term: u64) -> bool {
@@ -175,8 +243,6 @@ impl TestNode {
             last_entry: GENESIS,
             applied_index: GENESIS.index,
             membership: Membership::from_voters([0, 1, 2].map(get_id).into()),
-            is_comparable: true,
-            is_restored: false,
             is_membership_final: false,
             needs_copy: false,
             archived_segment_count: 0,
@@ -199,153 +265,101 @@ impl TestNode {
 
 /// Node 1 may hold its forgotten vote in term 5, so a vote for node 2 could elect a second leader.
 #[test]
-fn a_restored_replica_does_not_vote_again_in_the_current_term() {
-    let mut node = TestNode::start(true);
-    for peer in [1, 2] {
-        let reply = node.prepare_reply(peer, 5);
-        node.receive(peer, ShardMessage::MembershipReply(reply));
-    }
+fn a_verified_replica_does_not_vote_again_in_the_current_term() {
+    let mut node = TestNode::start_unverified();
+    node.reports.get_mut(&1).unwrap().term = 5;
+    node.wait_until_verified();
     assert!(!node.request_vote(2, 5));
     assert!(node.request_vote(2, 6));
 }
 
-/// The voter may know of a rollback, and its answer may be slower than its vote.
 #[test]
-fn a_vote_counts_only_once_the_voter_has_answered_the_watermark_query() {
-    let mut node = TestNode::start(false);
-    node.silent_peer = Some(2);
-    node.wait_for_raft_message(RaftMessageKind::PreVote);
-    node.receive_raft_message(1, RaftMessageKind::PreVoteResponse, 2);
-    node.wait_for_raft_message(RaftMessageKind::Vote);
-    node.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
-    assert_ne!(node.get_role(), Role::Leader);
-    node.answer_watermark_query(2);
-    node.receive_raft_message(2, RaftMessageKind::VoteResponse, 2);
-    assert_eq!(node.get_role(), Role::Leader);
+fn a_verified_replica_neither_votes_nor_campaigns_below_the_best_log() {
+    let (mut node, floor) = (TestNode::start_unverified(), LogPosition { term: 1, index: 9 });
+    let report = node.reports.get_mut(&1).unwrap();
+    (report.last_entry, report.promised_entry) = (floor, floor);
+    node.wait_until_verified();
+    node.receive_raft_message(2, RaftMessageKind::Vote, 2);
+    node.assert_no_raft_message(TIMEOUT);
+    let request = node.create_raft_message(1, RaftMessageKind::Vote, 2);
+    node.receive(1, ShardMessage::Raft(RaftMessage { log: floor, ..request }));
+    assert!(!node.wait_for_raft_message(RaftMessageKind::VoteResponse).reject);
 }
 
-/// The original may vote before its own report arrives, and before any notice reaches it.
+/// The silent voter may hold the only copy of a commit.
 #[test]
-fn a_vote_counts_unless_a_copy_has_taken_over_the_voter() {
-    let report = |watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() };
-    let image = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 1, ..PEER_WATERMARK };
-    let disk_incarnation = PEER_WATERMARK.disk_incarnation;
-    let superseded = report(DiskWatermark::for_superseded(disk_incarnation));
-    let (query, original) = (Message::WatermarkQuery { nonce: 9 }, report(PEER_WATERMARK));
-    let clone = report(DiskWatermark { boot_epoch: image.boot_epoch + 1, ..image });
-    let image = report(image);
-    for (sender, messages, is_counted) in [
-        ("a copy", vec![original.clone(), superseded.clone()], false),
-        ("an image, and then the original", vec![image.clone(), original.clone()], false),
-        ("a clone, and then a copy", vec![original.clone(), image.clone(), superseded], false),
-        (
-            "a clone, and then an image",
-            vec![original.clone(), image.clone(), query.clone(), clone.clone()],
-            false,
-        ),
-        ("an image", vec![original.clone(), query.clone(), image.clone()], false),
-        ("an image that started before the witness", vec![image.clone()], false),
-        ("an image and its clone", vec![image.clone(), clone.clone()], false),
-        ("a copy in a drill", vec![report(DiskWatermark::for_replaced(disk_incarnation))], true),
-        ("an image in a drill", vec![original.clone(), image.clone(), clone], true),
-        (
-            "an image, with a report of the original after its query",
-            vec![original.clone(), query.clone(), original.clone(), image.clone()],
-            false,
-        ),
-        ("the same, at a witness with no earlier record", vec![query, original, image], false),
-    ] {
-        let mut node = TestNode::start(false);
-        assert_eq!(node.count_vote_after(messages), is_counted, "after the report of {sender}");
+fn no_timeout_ends_a_verification() {
+    let mut node = TestNode::start_unverified();
+    let report = node.reports.remove(&2).unwrap();
+    for kind in [RaftMessageKind::Vote, RaftMessageKind::Heartbeat, RaftMessageKind::Append] {
+        node.receive_raft_message(1, kind, 2);
+        node.assert_no_raft_message(Duration::from_secs(600));
     }
+    let status = node.node.get_status(node.now).replicas[0].verification.clone().unwrap();
+    assert_eq!((status.awaited_nodes, status.is_blocked), (vec![2], false));
+    node.reports.insert(2, report);
+    node.wait_until_verified();
 }
 
-/// A stray query expires while the original keeps reporting. A restart's own report ends its query at once.
 #[test]
-fn a_vote_counts_after_a_drills_report_if_the_voters_last_query_has_ended() {
-    let create_report = |boot_epoch| Message::Watermark {
-        watermark: DiskWatermark { boot_epoch, ..PEER_WATERMARK },
-        replaced_incarnations: Vec::new(),
+fn a_vote_counts_only_from_the_latest_incarnation() {
+    let mut node = TestNode::start();
+    node.wait_for_campaign();
+    assert_eq!(node.register(2).incarnations.get(get_id(2)), LATER_INCARNATION);
+    assert!(!node.count_vote());
+    let notice = node.wait_for_message(|message| match message {
+        ShardMessage::IncarnationNotice(notice) => Some(notice),
+        _ => None,
+    });
+    node.incarnations = notice.incarnations;
+    assert!(node.count_vote());
+}
+
+/// The vote was cast for an earlier process of node 0.
+#[test]
+fn a_message_for_an_earlier_incarnation_is_dropped() {
+    let mut node = TestNode::start();
+    node.wait_for_campaign();
+    node.incarnations = IncarnationTable::default();
+    assert!(!node.count_vote());
+}
+
+/// With five voters, node 0 can be outside the quorum with which node 2 has registered.
+#[test]
+fn a_third_replica_fences_an_earlier_incarnation() {
+    let mut node = TestNode::start();
+    node.wait_for_campaign();
+    let mut message = node.create_raft_message(1, RaftMessageKind::PreVoteResponse, 2);
+    message.incarnations.raise(get_id(2), LATER_INCARNATION);
+    node.receive(1, ShardMessage::Raft(message));
+    assert!(!node.count_vote());
+}
+
+/// A heartbeat with the former match index would make the follower give up its replica.
+#[test]
+fn a_registration_resets_the_progress_of_a_follower() {
+    let mut node = TestNode::start();
+    let entry = node.commit_first_entry();
+    let wait_for_commit_index = |node: &mut TestNode| {
+        node.wait_for_message(|message| match message {
+            ShardMessage::Raft(it)
+                if (it.kind, it.to) == (RaftMessageKind::Heartbeat, get_id(1)) =>
+            {
+                Some(it.commit.index)
+            }
+            _ => None,
+        })
     };
-    let epoch = PEER_WATERMARK.boot_epoch;
-    for (first_epoch, query_age_s, is_counted) in
-        [(epoch, 4, false), (epoch, 5, true), (epoch - 1, 0, true)]
-    {
-        let mut node = TestNode::start(false);
-        let query = Message::WatermarkQuery { nonce: 9 };
-        node.receive_node_messages(2, vec![create_report(first_epoch), query]);
-        node.run_for(Duration::from_secs(query_age_s));
-        node.receive_node_messages(2, vec![create_report(epoch), create_report(epoch + 1)]);
-        let description = format!("first_epoch {first_epoch}, query_age_s {query_age_s}");
-        assert_eq!(node.count_vote_after(Vec::new()), is_counted, "{description}");
-    }
+    assert_eq!(wait_for_commit_index(&mut node), entry.index);
+    assert!(node.register(1).last_entry >= entry);
+    assert_eq!(wait_for_commit_index(&mut node), 0);
 }
 
-/// The witness receives the same messages from a real image whose original still runs.
+/// The other process may be paused in turn, so the new incarnation must exceed its own.
 #[test]
-#[should_panic(expected = "the live voter's vote is ignored")]
-fn known_issue_a_drills_report_within_5_s_of_a_stray_query_makes_a_witness_ignore_a_live_voter() {
-    let clone = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 2, ..PEER_WATERMARK };
-    let [original, clone] = [PEER_WATERMARK, clone]
-        .map(|watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() });
-    let messages = vec![Message::WatermarkQuery { nonce: 9 }, original, clone];
-    assert!(TestNode::start(false).count_vote_after(messages), "the live voter's vote is ignored");
-}
-
-/// The image's first report takes 6 s, as on a slow disk, and the original runs meanwhile.
-#[test]
-#[should_panic(expected = "the original's vote is counted")]
-fn known_issue_an_image_passes_for_a_drills_if_the_original_reports_long_after_its_query() {
-    let mut node = TestNode::start(false);
-    node.receive_node_messages(2, vec![Message::WatermarkQuery { nonce: 9 }]);
-    node.run_for(Duration::from_secs(6));
-    let image = DiskWatermark { boot_epoch: PEER_WATERMARK.boot_epoch + 1, ..PEER_WATERMARK };
-    let reports = [PEER_WATERMARK, image]
-        .map(|watermark| Message::Watermark { watermark, replaced_incarnations: Vec::new() });
-    assert!(!node.count_vote_after(reports.into()), "the original's vote is counted");
-}
-
-/// The image or the copy that ran in its place may be paused too, and has the same replica id.
-#[test]
-fn an_original_that_resumes_its_replica_supersedes_the_other_processes() {
-    let mut node = TestNode::start(false);
-    node.run_for(Duration::from_secs(2));
-    let own = *node.sent_watermarks.last().unwrap();
-    let image = DiskWatermark { boot_epoch: own.boot_epoch + 1, ..own };
-    let copy = DiskWatermark { disk_incarnation: 99, ..own };
-    let notice = Message::WatermarkReply { nonce: NOTICE_NONCE, watermarks: vec![image, copy] };
-    node.receive_node_messages(3, vec![notice]);
-    node.run_for(Duration::from_secs(1));
-    assert_eq!(node.get_role(), Role::Recovering);
-    for peer in [1, 2] {
-        let reply = node.prepare_reply(peer, 2);
-        node.receive(peer, ShardMessage::MembershipReply(reply));
-    }
-    node.run_for(Duration::from_secs(1));
-    for rival in [image, copy] {
-        let expected = DiskWatermark::for_superseded(rival.disk_incarnation);
-        assert!(node.sent_watermarks.contains(&expected), "{rival:?} is not superseded");
-    }
-}
-
-/// A drill's clone can ask the leader for admission while the drill cuts it off from its followers.
-#[test]
-fn a_suspended_leader_resumes_with_an_uncommitted_membership_entry() {
-    let mut node = TestNode::start(false);
-    assert!(node.count_vote_after(Vec::new()));
-    let append = node.wait_for_raft_message(RaftMessageKind::Append);
-    node.receive(
-        1,
-        ShardMessage::Raft(RaftMessage {
-            kind: RaftMessageKind::AppendResponse,
-            from: get_id(1),
-            to: get_id(0),
-            log: append.entries.last().expect("a new leader appends an entry").position,
-            entries: Vec::new(),
-            ..append
-        }),
-    );
-    node.run_for(Duration::from_millis(100));
+fn a_superseded_leader_is_verified_again_beside_an_uncommitted_membership_entry() {
+    let mut node = TestNode::start();
+    node.commit_first_entry();
     let join_as = Some(create_replica_id(2, FIRST_INCARNATION + 1));
     let query = MembershipQuery { replica: get_id(2), nonce: 0, join_as };
     node.receive(2, ShardMessage::MembershipQuery(query));
@@ -355,25 +369,30 @@ fn a_suspended_leader_resumes_with_an_uncommitted_membership_entry() {
         }
         _ => None,
     });
-    let own = *node.sent_watermarks.last().unwrap();
-    let watermarks = vec![DiskWatermark::for_superseded(own.disk_incarnation)];
-    node.receive_node_messages(
-        3,
-        vec![Message::WatermarkReply { nonce: NOTICE_NONCE, watermarks }],
-    );
-    node.run_for(Duration::from_secs(2));
+    node.incarnations.raise(get_id(0), LATER_INCARNATION);
+    node.reports.get_mut(&1).unwrap().incarnations = node.incarnations.clone();
+    node.receive_raft_message(1, RaftMessageKind::HeartbeatResponse, 2);
     assert_eq!(node.get_role(), Role::Recovering);
-    for peer in [1, 2] {
-        let reply = MembershipReply { is_restored: true, ..node.prepare_reply(peer, 2) };
-        node.receive(peer, ShardMessage::MembershipReply(reply));
-    }
-    assert_ne!(node.get_role(), Role::Recovering);
+    node.wait_until_verified();
+    assert!(node.incarnations.get(get_id(0)).counter > LATER_INCARNATION.counter);
+}
+
+/// An image from a drill has higher incarnations of all voters. So do the peers of a paused original,
+/// if all have rebooted since its copy ran.
+#[test]
+fn unknown_incarnations_supersede_a_replica_only_as_a_quorum() {
+    let mut node = TestNode::start();
+    (0..3).for_each(|peer| assert!(node.incarnations.raise(get_id(peer), LATER_INCARNATION)));
+    node.receive_raft_message(1, RaftMessageKind::Heartbeat, 2);
+    assert_eq!(node.get_role(), Role::Follower);
+    node.receive_raft_message(2, RaftMessageKind::Heartbeat, 2);
+    assert_eq!(node.get_role(), Role::Recovering);
 }
 
 /// A voter that has not applied the removal still needs this replica for a majority.
 #[test]
 fn a_removed_replica_votes_until_the_membership_is_final() {
-    let mut node = TestNode::start(false);
+    let mut node = TestNode::start();
     let membership = Membership::from_voters([1, 2, 3].map(get_id).into());
     let reply = MembershipReply { membership, applied_index: 9, ..node.prepare_reply(1, 2) };
     node.receive(1, ShardMessage::MembershipReply(reply.clone()));
@@ -386,7 +405,7 @@ fn a_removed_replica_votes_until_the_membership_is_final() {
 
 #[test]
 fn a_membership_is_final_only_once_every_voter_knows_it() {
-    let mut node = TestNode::start(false);
+    let mut node = TestNode::start();
     for (request, response) in [
         (RaftMessageKind::PreVote, RaftMessageKind::PreVoteResponse),
         (RaftMessageKind::Vote, RaftMessageKind::VoteResponse),

@@ -4,6 +4,7 @@
 //! those has a test in `tests`.
 
 mod convert;
+mod fencing;
 mod log;
 mod persistence;
 mod promise;
@@ -300,7 +301,7 @@ impl RaftGroup {
     /// Enters `term` with its vote spent, for a replica that may have voted in it and forgotten.
     pub fn enter_term_without_vote(&mut self, term: u64) {
         let raft = &mut self.node.raft;
-        raft.become_follower(term, INVALID_ID);
+        raft.become_follower(term.max(raft.term), INVALID_ID);
         if raft.vote == INVALID_ID {
             raft.vote = SPENT_VOTE;
         }
@@ -389,6 +390,16 @@ impl RaftGroup {
             group.apply_membership_change(&entry.data)?;
         }
         Ok(group.membership)
+    }
+
+    /// Returns the index of each membership change that is not applied, and the membership after it.
+    pub fn list_later_memberships(&self) -> Vec<(u64, Membership)> {
+        let entries = self.get_unapplied_entries().filter(|it| it.kind == EntryKind::Membership);
+        let entries = Vec::from_iter(entries.cloned());
+        let predict = |last: usize| {
+            Some((entries[last].position.index, self.predict_membership(&entries[..=last]).ok()?))
+        };
+        (0..entries.len()).map_while(predict).collect()
     }
 
     /// Applies the membership change of the entry that was just recorded as applied.

@@ -10,8 +10,10 @@ use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-/// A Raft id: an incarnation in the high bits and the node in the low bits. A replica that lost
-/// state takes a new incarnation, so it can never go back on a vote or an acknowledgement.
+use crate::verification::IncarnationTable;
+
+/// A Raft id: a random number in the high bits and the node in the low bits. A replica that lost
+/// state takes a new id, so it can never go back on a vote or an acknowledgement.
 pub type ReplicaId = u64;
 
 const NODE_BITS: u32 = NODE_COUNT_MAX.ilog2();
@@ -168,6 +170,8 @@ pub struct RaftMessage {
     pub reject_hint: u64,
     pub context: Bytes,
     pub entries: Vec<LogEntry>,
+    /// Those that the sender knows of the members, of itself and of the addressee.
+    pub incarnations: IncarnationTable,
 }
 
 /// The message types that cross the network. A snapshot travels as `ShardMessage::SnapshotOffer`.

@@ -4,13 +4,8 @@
 //! that a majority without it has all the data. The old state is then discarded if the leader's
 //! history contains it, and retained otherwise.
 //!
-//! A replica whose files were copied may be intact. It compares its log with those of *all* other
-//! voters. If they are an intact majority, whatever it acknowledged and forgot is in the best log, so
-//! it may vote for any candidate whose log is at least that good. A majority of copies proves
-//! nothing, and waits for the operator.
-//!
-//! A running replica compares its log too if a copy of its node may have voted in its place. It does not
-//! wait for the operator, since a drill's clones can cast that doubt on every intact replica at once.
+//! A replica that cannot prove its disk current is unverified until [`crate::verification`] has given
+//! it a floor. It is also stale if there is evidence that the disk is old.
 
 mod decision;
 mod disposal;
@@ -19,7 +14,6 @@ mod rewind;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
@@ -27,25 +21,17 @@ pub use self::decision::RecoveryDecision;
 pub use self::disposal::{Containment, Disposal, DisposalStep, Successor};
 pub use self::evidence::StateLossEvidence;
 pub use self::rewind::Rewind;
-use crate::message::MembershipReply;
-use crate::raft_types::{GENESIS, LogPosition, ReplicaId};
+use crate::raft_types::{LogPosition, ReplicaId};
 use crate::wal_record::ReplicaValidity;
 
-/// Copies of a first state wait this long for a node that has seen their shard get further.
-const COMPARISON_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// A suspect replica also asks for a new id this long after that timeout. A copy that started a little
-/// later than the others thereby resumes, before their first leader can admit it a second time.
-const REJOIN_DELAY: Duration = Duration::from_secs(1);
+/// A stale replica that is unverified for this long also asks for a new id. A leader can admit that
+/// without the voter that the verification waits for.
+const REJOIN_DELAY: Duration = Duration::from_secs(4);
 
 pub struct RecoveryStateMachine {
     phase: Phase,
     /// An unused id, under which the replica rejoins if it has to.
     new_id: ReplicaId,
-    /// The state was read from disk at start, and no comparison or recovery has vouched for it since.
-    is_loaded: bool,
-    /// It became suspect while it was active, and has had no leader since.
-    was_vote_suspended: bool,
     suspension: Option<Suspension>,
 }
 
@@ -59,10 +45,10 @@ enum Phase {
     /// Takes part, but votes only for logs at or above `floor`, and does not campaign.
     Compared {
         floor: LogPosition,
+        is_stale: bool,
     },
-    Suspect {
-        deadline: Duration,
-        replies: BTreeMap<ReplicaId, MembershipReply>,
+    Unverified {
+        stale_since: Option<Duration>,
     },
     Lost(Disposal),
     /// The shard's replicas hold conflicting commits. Only `recover-shard` ends this.
@@ -76,55 +62,25 @@ enum Phase {
     },
 }
 
-impl Phase {
-    fn for_suspect(now: Duration) -> Self {
-        Self::Suspect { deadline: now + COMPARISON_TIMEOUT, replies: BTreeMap::new() }
-    }
-}
-
-/// A replica's own side of a comparison.
-#[derive(Clone, Copy)]
-pub struct OwnLog<'a> {
-    pub replica: ReplicaId,
-    pub term: u64,
-    pub last_entry: LogPosition,
-    pub voters: &'a [ReplicaId],
-    /// The highest term in which the node has heard of a leader of the shard.
-    pub announced_term: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ComparisonResult {
-    Pending,
-    /// The replica takes part again, and must enter `term` with its vote spent.
-    Resumed {
-        term: u64,
-    },
-    /// A commit may be in none of the logs, of which `best_replica` has the best.
-    AwaitsOperator {
-        best_replica: ReplicaId,
-    },
-}
-
 impl RecoveryStateMachine {
-    pub fn new(validity: ReplicaValidity, new_id: ReplicaId, now: Duration) -> Self {
-        let phase = match validity {
-            ReplicaValidity::Valid => Phase::Valid,
-            ReplicaValidity::Suspect => Phase::for_suspect(now),
-            ReplicaValidity::Lost => Phase::Lost(Disposal::new(false)),
-            ReplicaValidity::Diverged => Phase::Diverged,
+    /// `floor` is present if the replica is verified.
+    pub fn new(
+        validity: ReplicaValidity,
+        floor: Option<LogPosition>,
+        new_id: ReplicaId,
+        now: Duration,
+    ) -> Self {
+        let is_stale = validity == ReplicaValidity::Suspect;
+        let phase = match (validity, floor) {
+            (ReplicaValidity::Lost, _) => Phase::Lost(Disposal::new(false)),
+            (ReplicaValidity::Diverged, _) => Phase::Diverged,
+            (ReplicaValidity::Valid, Some(floor)) if floor == LogPosition::default() => {
+                Phase::Valid
+            }
+            (_, Some(floor)) => Phase::Compared { floor, is_stale },
+            (_, None) => Phase::Unverified { stale_since: is_stale.then_some(now) },
         };
-        Self { phase, new_id, is_loaded: true, was_vote_suspended: false, suspension: None }
-    }
-
-    /// Records that the state was created after the start, so that no rollback concerns it.
-    pub fn mark_created(&mut self) {
-        self.is_loaded = false;
-    }
-
-    /// Whether [`StateLossEvidence::DiskRollback`] concerns the state.
-    pub fn is_loaded(&self) -> bool {
-        self.is_loaded && self.get_validity() != ReplicaValidity::Lost
+        Self { phase, new_id, suspension: None }
     }
 
     /// Returns whether the replica's validity has changed, which the caller must persist.
@@ -139,82 +95,47 @@ impl RecoveryStateMachine {
         }
         self.phase = match (&self.phase, evidence) {
             (Phase::Lost(_) | Phase::Removed | Phase::Stopped { .. }, _) => return false,
-            (_, DiskRollback) if !self.is_loaded => return false,
             // The leader that has replaced it is one side of the conflict.
             (Phase::Diverged, Replaced | ConflictingCommits) => return false,
             (_, ConflictingCommits) => Phase::Diverged,
-            _ => Phase::Lost(Disposal::new(evidence == Replaced && self.is_active())),
+            (Phase::Unverified { stale_since: Some(_) }, _) => Phase::Lost(Disposal::new(false)),
+            _ => Phase::Lost(Disposal::new(evidence == Replaced)),
         };
         true
     }
 
-    /// Makes an active replica suspect, which the caller must persist.
-    pub fn suspend_vote(&mut self, now: Duration) {
-        (self.phase, self.was_vote_suspended) = (Phase::for_suspect(now), true);
-    }
-
-    /// Does the same to a replica that was active until it stopped for a pending recovery. Returns
-    /// whether its validity must be persisted.
-    pub fn suspend_vote_during_recovery(&mut self, now: Duration) -> bool {
-        let was_active =
-            |it: &mut Suspension| matches!(it.phase, Phase::Valid | Phase::Compared { .. });
-        let is_affected = self.suspension.take_if(was_active).is_some();
-        if is_affected {
-            self.suspend_vote(now);
-            self.stop_for_recovery();
-        }
-        is_affected
-    }
-
-    pub fn was_vote_suspended(&self) -> bool {
-        self.was_vote_suspended
-    }
-
-    /// Records that the replica leads or follows a leader.
-    pub fn record_leader(&mut self) {
-        self.was_vote_suspended = false;
-    }
-
-    pub fn record_reply(&mut self, reply: MembershipReply) {
-        if let Phase::Suspect { replies, .. } = &mut self.phase {
-            replies.insert(reply.replica, reply);
+    /// Makes a replica that is active or unverified both unverified and stale. The caller must persist that.
+    pub fn mark_stale(&mut self, now: Duration) {
+        if !matches!(self.phase, Phase::Unverified { stale_since: Some(_) }) {
+            self.phase = Phase::Unverified { stale_since: Some(now) };
         }
     }
 
-    pub fn compare_logs(&mut self, own: OwnLog, now: Duration) -> ComparisonResult {
-        let Phase::Suspect { deadline, replies } = &self.phase else {
-            return ComparisonResult::Pending;
-        };
-        let is_comparable =
-            |reply: &&MembershipReply| reply.is_comparable && reply.membership.voters == own.voters;
-        let others = own.voters.iter().filter(|&&voter| voter != own.replica);
-        let others: Option<Vec<_>> =
-            others.map(|voter| replies.get(voter).filter(is_comparable)).collect();
-        let Some(others) = others.filter(|_| own.voters.contains(&own.replica)) else {
-            return ComparisonResult::Pending;
-        };
+    /// Ends a verification, or replaces the floor of an earlier one. The caller must persist that.
+    pub fn mark_verified(&mut self, floor: LogPosition) {
+        let is_stale = self.get_validity() == ReplicaValidity::Suspect;
+        self.phase = Phase::Compared { floor, is_stale };
+    }
 
-        let logs = others.iter().map(|reply| (reply.last_entry, reply.replica));
-        let (floor, best_replica) = logs.fold((own.last_entry, own.replica), Ord::max);
-        let copy_count = 1 + others.iter().filter(|reply| reply.is_restored).count();
-        let has_never_run = floor == GENESIS
-            && own.announced_term <= GENESIS.term
-            && replies.values().all(|reply| reply.last_entry <= GENESIS);
-        if copy_count <= own.voters.len() / 2 {
-            self.is_loaded = false;
-        } else if !has_never_run && !self.was_vote_suspended {
-            return ComparisonResult::AwaitsOperator { best_replica };
-        } else if has_never_run && now < *deadline {
-            return ComparisonResult::Pending;
+    pub fn is_unverified(&self) -> bool {
+        matches!(self.phase, Phase::Unverified { .. })
+    }
+
+    /// Whether the replica is unverified, or below its floor.
+    pub fn is_verifying(&self) -> bool {
+        matches!(self.phase, Phase::Unverified { .. } | Phase::Compared { .. })
+    }
+
+    pub fn get_unmet_floor(&self) -> Option<LogPosition> {
+        match self.phase {
+            Phase::Compared { floor, .. } => Some(floor),
+            _ => None,
         }
-        let term = others.iter().map(|reply| reply.term).fold(own.term, u64::max);
-        self.phase = Phase::Compared { floor };
-        ComparisonResult::Resumed { term }
     }
 
     /// Takes the last entry that was written to the WAL, and returns the validity to write after it.
     pub fn record_log(&mut self, last_entry: LogPosition) -> ReplicaValidity {
-        if matches!(self.phase, Phase::Compared { floor } if last_entry >= floor) {
+        if matches!(self.phase, Phase::Compared { floor, .. } if last_entry >= floor) {
             self.phase = Phase::Valid;
         }
         self.get_validity()
@@ -266,8 +187,12 @@ impl RecoveryStateMachine {
 
     pub fn get_validity(&self) -> ReplicaValidity {
         match self.phase {
-            Phase::Valid => ReplicaValidity::Valid,
-            Phase::Compared { .. } | Phase::Suspect { .. } => ReplicaValidity::Suspect,
+            Phase::Compared { is_stale: true, .. } | Phase::Unverified { stale_since: Some(_) } => {
+                ReplicaValidity::Suspect
+            }
+            Phase::Valid | Phase::Compared { .. } | Phase::Unverified { .. } => {
+                ReplicaValidity::Valid
+            }
             Phase::Lost(_) | Phase::Removed => ReplicaValidity::Lost,
             Phase::Diverged => ReplicaValidity::Diverged,
             Phase::Stopped { validity, .. } => validity,
@@ -278,16 +203,19 @@ impl RecoveryStateMachine {
     pub fn get_new_id(&self) -> Option<ReplicaId> {
         matches!(
             self.phase,
-            Phase::Suspect { .. } | Phase::Lost(_) | Phase::Stopped { can_rejoin: true, .. }
+            Phase::Unverified { .. } | Phase::Lost(_) | Phase::Stopped { can_rejoin: true, .. }
         )
         .then_some(self.new_id)
     }
 
     /// Returns that id once the replica should ask for it.
     pub fn get_requested_id(&self, now: Duration) -> Option<ReplicaId> {
-        let is_comparing =
-            matches!(self.phase, Phase::Suspect { deadline, .. } if now < deadline + REJOIN_DELAY);
-        self.get_new_id().filter(|_| !is_comparing)
+        self.get_new_id().filter(|_| match self.phase {
+            Phase::Unverified { stale_since } => {
+                stale_since.is_some_and(|it| now >= it + REJOIN_DELAY)
+            }
+            _ => true,
+        })
     }
 
     /// Whether the replica exchanges Raft messages.
@@ -308,13 +236,13 @@ impl RecoveryStateMachine {
     /// Returns the lowest log that a replica with `own_log` would vote for, or `None` if it is inactive.
     pub fn get_vote_floor(&self, own_log: LogPosition) -> Option<LogPosition> {
         match self.phase {
-            Phase::Compared { floor } => Some(floor.max(own_log)),
+            Phase::Compared { floor, .. } => Some(floor.max(own_log)),
             _ => self.is_active().then_some(own_log),
         }
     }
 
     pub fn can_vote_for(&self, candidate_log: LogPosition) -> bool {
-        !matches!(self.phase, Phase::Compared { floor } if candidate_log < floor)
+        !matches!(self.phase, Phase::Compared { floor, .. } if candidate_log < floor)
     }
 
     /// Whether a [`Disposal`] has found that the state is no longer needed.

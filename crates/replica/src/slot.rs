@@ -89,12 +89,6 @@ impl ExecutorSlot {
         }
     }
 
-    pub fn has_queued_rollback(&self) -> bool {
-        let is_rollback =
-            |input| matches!(input, &ShardInput::Rollback | &ShardInput::Supersession);
-        matches!(&self.state, State::Running { inputs, .. } if inputs.iter().any(is_rollback))
-    }
-
     /// While a job runs, this and the following methods describe the executor before the job.
     pub fn get_summary(&self, context: &NodeContext) -> ExecutorSummary {
         match &self.state {

@@ -19,11 +19,8 @@ pub enum RecordHeader {
         commit_index: u64,
     },
     /// The body is the entry's data.
-    Entry {
-        position: LogPosition,
-        previous_term: u64,
-        kind: EntryKind,
-    },
+    Entry { position: LogPosition, previous_term: u64, kind: EntryKind },
+    /// The body is a [`crate::verification::VerificationRecord`], or empty before format 7.
     State(DurableState),
     /// The shard began empty with these voters, so its log from the start can replace a snapshot.
     Genesis(Membership),
@@ -59,7 +56,7 @@ impl DurableState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum ReplicaValidity {
     Valid,
-    /// Its files were copied into place, so they may be old.
+    /// Stale: there is evidence that its disk is old, and it has not caught up since.
     Suspect,
     /// It is known to have lost something, and never votes under this id again.
     Lost,
@@ -67,8 +64,8 @@ pub enum ReplicaValidity {
     Diverged,
 }
 
-pub fn encode_state(shard: ShardId, state: DurableState) -> WalRecord {
-    encode_record(shard, &RecordHeader::State(state), Bytes::new())
+pub fn encode_state(shard: ShardId, state: DurableState, verification: Bytes) -> WalRecord {
+    encode_record(shard, &RecordHeader::State(state), verification)
 }
 
 pub fn encode_entry(shard: ShardId, entry: &LogEntry, previous_term: u64) -> WalRecord {
@@ -90,9 +87,9 @@ pub fn decode_header(header: &[u8]) -> Result<RecordHeader, DecodeError> {
     decode_value(header)
 }
 
-/// Appends `records`, and has the WAL keep a second copy of each shard's last state record.
+/// Appends `records`, and has the WAL keep a second copy of the header of each shard's last state record.
 pub fn append_records(wal: &mut Wal, records: &[WalRecord]) -> Result<(), StorageError> {
-    for record in records.iter().filter(|record| record.body.is_empty()) {
+    for record in records {
         if let Ok(RecordHeader::State(_)) = decode_header(&record.header) {
             wal.set_group_state(record.group, &record.header);
         }

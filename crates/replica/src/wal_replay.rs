@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::ShardId;
+use bursa_protocol::wire::decode_value;
 use bursa_storage::WalRecovery;
 use bytes::Bytes;
 
 use crate::log_fragments::{LinkedEntry, LogFragments};
 use crate::raft_group::{LogPromise, StoredEntry};
 use crate::raft_types::{LogEntry, LogPosition, Membership};
+use crate::verification::VerificationRecord;
 use crate::wal_record::{DurableState, RecordHeader, decode_header};
 
 /// Folds one shard's WAL records, in order.
@@ -20,6 +22,8 @@ pub struct ShardReplay {
     /// The log of each state record.
     promises: Vec<LogPromise>,
     pub genesis: Option<Membership>,
+    /// The last body of a state record, with its WAL position.
+    verification: Option<(u64, Bytes)>,
     /// No record of the shard is lost at or after this WAL position.
     damage_end: u64,
     damage_start: Option<u64>,
@@ -83,6 +87,9 @@ impl ShardReplay {
             Ok(RecordHeader::State(state)) => {
                 self.push_state(wal_position, state);
                 self.record_promise();
+                if !data.is_empty() {
+                    self.verification = Some((wal_position, data));
+                }
             }
             Ok(RecordHeader::Format1State { replica, validity, term, vote, commit_index }) => {
                 let last_entry = LogPosition::default();
@@ -103,7 +110,7 @@ impl ShardReplay {
         if let Some(previous) = self.state.filter(|old| old.state.replica != state.replica) {
             self.entries.drain(..previous.entry_count);
             self.promises.clear();
-            self.genesis = None;
+            (self.genesis, self.verification) = (None, None);
         }
         let (last_entry_position, entry_count) = (wal_position, self.entries.len());
         self.state = Some(ReplayedState { state, wal_position, last_entry_position, entry_count });
@@ -133,6 +140,15 @@ impl ShardReplay {
     /// Returns the last readable state.
     pub fn get_state(&self) -> Option<DurableState> {
         self.state.map(|replayed| replayed.state)
+    }
+
+    /// Returns the last readable record. It vouches for nothing if a later one may be lost, since that
+    /// may have registered a peer's incarnation.
+    pub fn get_verification(&self) -> VerificationRecord {
+        let Some((position, body)) = &self.verification else { return Default::default() };
+        let record: VerificationRecord = decode_value(body).unwrap_or_default();
+        let wal_nonce = record.wal_nonce.filter(|_| self.damage_end <= *position);
+        VerificationRecord { wal_nonce, ..record }
     }
 
     pub fn get_state_position(&self) -> Option<u64> {

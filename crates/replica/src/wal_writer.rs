@@ -6,9 +6,12 @@
 use std::collections::VecDeque;
 
 use bursa_protocol::ShardId;
+use bursa_protocol::wire::encode_value;
 use bursa_storage::WalRecord;
+use bytes::Bytes;
 
 use crate::raft_types::LogEntry;
+use crate::verification::VerificationRecord;
 use crate::wal_queue::{AppendSequence, WalStatus};
 use crate::wal_record::{DurableState, encode_entry, encode_state};
 
@@ -18,6 +21,8 @@ pub type RecordSequence = u64;
 #[derive(Default)]
 pub struct WalWriter {
     shard: ShardId,
+    /// The body of each state record.
+    verification: Bytes,
     records: Vec<WalRecord>,
     last_sequence: RecordSequence,
     durable_sequence: RecordSequence,
@@ -31,7 +36,14 @@ impl WalWriter {
     }
 
     pub fn push_state(&mut self, state: DurableState) -> RecordSequence {
-        self.push_record(encode_state(self.shard, state))
+        self.push_record(encode_state(self.shard, state, self.verification.clone()))
+    }
+
+    /// Adds `record` to every later state record.
+    pub fn set_verification(&mut self, record: &VerificationRecord) {
+        let mut encoded = Vec::new();
+        encode_value(record, &mut encoded);
+        self.verification = encoded.into();
     }
 
     pub fn push_entry(&mut self, entry: &LogEntry, previous_term: u64) {

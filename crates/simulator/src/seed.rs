@@ -179,7 +179,7 @@ impl SeedRun {
         }
         self.run_with_load(Duration::from_millis(200))?;
 
-        self.heal_majority();
+        self.heal_majority()?;
         self.verify_progress()?;
 
         self.harness.cluster.network.clear_faults();

@@ -120,7 +120,7 @@ impl ConsensusReplica {
                 self.extend_handover(successor, context);
             }
         } else if self.is_election_in_grace(context) {
-            // A node drops Raft messages until its boot is complete, so one repetition is not enough.
+            // A replica drops Raft messages until it is verified, so one repetition is not enough.
             for &voter in &self.election.restarted_voters {
                 self.raft.repeat_vote_request(voter);
             }
@@ -207,6 +207,21 @@ impl ConsensusReplica {
     pub fn handle_peer_restart(&mut self, peer: NodeId) {
         let voters = self.raft.get_membership().voters.iter();
         self.election.restarted_voters.extend(voters.filter(|&&voter| get_node(voter) == peer));
+    }
+
+    /// Takes a `replica` whose incarnation has risen. Its new process does not lead this term.
+    pub fn forget_process(
+        &mut self,
+        replica: ReplicaId,
+        id_index: IdIndexState,
+        context: &NodeContext,
+    ) {
+        self.raft.forget_member_state(replica);
+        self.reset_flow(replica);
+        if self.state.is_active() && self.raft.get_leader() == Some(replica) {
+            self.raft.step_down();
+            self.schedule_early_campaign(id_index, context);
+        }
     }
 
     fn schedule_early_campaign(&mut self, id_index: IdIndexState, context: &NodeContext) {

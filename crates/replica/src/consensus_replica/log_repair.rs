@@ -27,7 +27,7 @@ pub struct LogRepair {
     fragments: LogFragments,
     /// Present while fragments from this replica's own WAL are kept: a lower bound on where.
     wal_position: Option<u64>,
-    /// The log that each damaged peer requires of a candidate.
+    /// The log that each damaged peer requires of a candidate, and this replica's own floor.
     peer_promises: BTreeMap<NodeId, LogPromise>,
     /// Where the logs of valid peers have ended since this replica started.
     peer_ends: BTreeMap<ReplicaId, LogPosition>,
@@ -48,6 +48,12 @@ impl ConsensusReplica {
 
     pub fn discard_fragments(&mut self) {
         self.log_repair = LogRepair::default();
+    }
+
+    /// Fetches the entries up to `last_entry` from any replica, while the shard has no leader.
+    pub fn fetch_log(&mut self, last_entry: LogPosition, context: &NodeContext) {
+        let promise = LogPromise { last_entry, commit_index: 0 };
+        self.log_repair.peer_promises.insert(context.node, promise);
     }
 
     pub fn tick_log_repair(

@@ -52,14 +52,6 @@ impl ConsensusReplica {
         self.raft.get_commit_index().max(if term == self.raft.get_term() { index } else { 0 })
     }
 
-    /// Returns the term and the commit index of this leader, or of the last message from one.
-    pub fn get_leader_commit(&self) -> LogPosition {
-        match self.raft.is_leader() {
-            true => LogPosition { term: self.raft.get_term(), index: self.raft.get_commit_index() },
-            false => self.readiness.last_leader_commit,
-        }
-    }
-
     pub fn is_ready_voter(&self, wal: &WalWriter) -> bool {
         // A leader may only be waiting for its followers.
         self.state.is_complete()

@@ -88,6 +88,7 @@ impl ConsensusReplica {
         output: &mut ReplicaOutput,
     ) {
         let peer = get_node(message.to);
+        message.incarnations = self.select_incarnations(message.to);
         if message.kind == RaftMessageKind::HeartbeatResponse {
             message.log.index = self.append_monitor.partial_packet_count;
         }
@@ -116,6 +117,13 @@ impl ConsensusReplica {
             message.entries.truncate(1);
         }
         output.push(Action::SendOnLane { peer, lane, message: ShardMessage::Raft(message) });
+    }
+
+    /// Forgets which appends are on their way to `member`.
+    pub(super) fn reset_flow(&mut self, member: ReplicaId) {
+        if self.replication.flows.remove(&member).is_some() {
+            self.raft.set_append_limit(member, APPENDS_IN_FLIGHT_MAX);
+        }
     }
 
     /// Must follow the messages of each `Ready`.

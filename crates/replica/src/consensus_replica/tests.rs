@@ -14,7 +14,8 @@ fn create_follower(node: NodeId) -> (ConsensusReplica, NodeContext) {
     let raft = create_raft_group(get_id(node), (0..3).map(get_id).collect());
     let context = NodeContext { node, ..create_context(Arc::new(MemoryDisk::new())) };
     let (validity, rng) = (ReplicaValidity::Valid, &mut SmallRng::seed_from_u64(1));
-    (ConsensusReplica::new(0, raft, validity, LogRepair::default(), rng, &context), context)
+    let (verification, log_repair) = (VerificationRecord::for_new_replica(), LogRepair::default());
+    (ConsensusReplica::new(0, raft, validity, verification, log_repair, rng, &context), context)
 }
 
 /// Returns the number of ticks after which the replica on `node` campaigns.

@@ -30,6 +30,7 @@ impl ShardExecutor {
         }
         self.replace_if_readmitted(&message, context);
         if !self.admit_message(message.to, message.term, context)
+            || !self.admit_incarnations(message.from, &message.incarnations, context)
             || !self.check_raft_message(&message, context)
         {
             return;

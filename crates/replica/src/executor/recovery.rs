@@ -25,6 +25,7 @@ use crate::raft_types::{
 use crate::recovery::{Containment, RecoveryDecision, Rewind};
 use crate::snapshot::{SnapshotHeader, read_snapshot_header, write_snapshot_if};
 use crate::state_machine::StateMachine;
+use crate::verification::VerificationRecord;
 use crate::wal_record::{DurableState, ReplicaValidity};
 use crate::wal_writer::RecordSequence;
 use crate::write_failures::PERSISTENT_FAILURE_DURATION;
@@ -462,6 +463,7 @@ impl ShardExecutor {
         }
         let stored = StoredReplica {
             state: DurableState::for_first_entry(snapshot.replica, snapshot.last_entry),
+            verification: VerificationRecord::for_new_replica(),
             snapshot,
             machine: Some(machine),
             entries: Vec::new(),

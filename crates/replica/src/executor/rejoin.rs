@@ -3,8 +3,7 @@
 
 use std::time::Duration;
 
-use bursa_ledger::{PlantedBug, is_planted};
-use bursa_protocol::{NodeId, RecoveryPlan};
+use bursa_protocol::NodeId;
 use rand::Rng;
 
 use super::{ShardExecutor, StoredReplica};
@@ -12,7 +11,7 @@ use crate::context::NodeContext;
 use crate::message::{MembershipQuery, MembershipReply, ShardMessage};
 use crate::output::Action;
 use crate::raft_types::{RaftMessage, ReplicaId, get_first_term, get_node, get_recovery_epoch};
-use crate::recovery::{ComparisonResult, OwnLog, StateLossEvidence};
+use crate::recovery::StateLossEvidence;
 use crate::wal_record::ReplicaValidity;
 
 /// A voter that has no leader for this long asks whether it is still a member.
@@ -80,26 +79,7 @@ impl ShardExecutor {
         self.record_inactivity(context);
     }
 
-    /// Takes the replica out of consensus until its log is compared, or a leader has replaced it.
-    pub(super) fn suspend_vote(&mut self, context: &NodeContext) {
-        if self.consensus.state.suspend_vote_during_recovery(context.get_time()) {
-            return self.record_inactivity(context);
-        }
-        if self.is_empty() || !self.consensus.state.is_active() {
-            return;
-        }
-        tracing::warn!(
-            shard = self.shard,
-            "a copy of this node may have voted, so the replica compares its log with all other voters"
-        );
-        // The compared log must include the entries that Raft has accepted.
-        self.process_ready(context);
-        self.consensus.state.suspend_vote(context.get_time());
-        self.consensus.raft.step_down();
-        self.record_inactivity(context);
-    }
-
-    fn record_inactivity(&mut self, context: &NodeContext) {
+    pub(super) fn record_inactivity(&mut self, context: &NodeContext) {
         // Every reply from now on follows the replica's last event.
         self.consensus.query_nonce = self.rng.random();
         self.snapshot_receiver = None;
@@ -193,9 +173,6 @@ impl ShardExecutor {
             last_entry: self.consensus.raft.get_promised_position(),
             applied_index: self.consensus.raft.get_applied_index(),
             membership: self.consensus.raft.get_membership().clone(),
-            is_comparable: self.consensus.state.get_validity() < ReplicaValidity::Lost
-                && self.consensus.is_membership_comparable(),
-            is_restored: self.consensus.state.get_validity() == ReplicaValidity::Suspect,
             is_membership_final: self.consensus.is_membership_final(),
         };
         self.output.send(peer, ShardMessage::MembershipReply(reply));
@@ -240,9 +217,6 @@ impl ShardExecutor {
             {
                 self.mark_removed();
             }
-        } else if is_same_epoch {
-            self.consensus.state.record_reply(reply);
-            self.compare_logs(context);
         }
     }
 
@@ -254,42 +228,5 @@ impl ShardExecutor {
             && self.consensus.state.get_validity() == ReplicaValidity::Lost
             && raft.get_membership().voters == [raft.get_id()]
             && raft.get_term() == get_first_term(self.consensus.get_recovery_epoch())
-    }
-
-    pub(super) fn compare_logs(&mut self, context: &NodeContext) {
-        if self.consensus.state.is_active() || !self.consensus.is_membership_comparable() {
-            return;
-        }
-        let own = OwnLog {
-            replica: self.consensus.raft.get_id(),
-            term: self.consensus.raft.get_term(),
-            last_entry: self.consensus.raft.get_promised_position(),
-            voters: &self.consensus.raft.get_membership().voters,
-            announced_term: context.router.get_highest_term(self.shard),
-        };
-        match self.consensus.state.compare_logs(own, context.get_time()) {
-            ComparisonResult::Resumed { term } => {
-                // Copies of a first state resume without an intact majority, and stay loaded.
-                if !self.consensus.state.is_loaded() {
-                    self.output.push(Action::RecordResumedCopy);
-                }
-                self.consensus.raft.enter_term_without_vote(term);
-                self.update_leadership(context);
-                self.write_state();
-                self.start(context);
-            }
-            ComparisonResult::AwaitsOperator { best_replica }
-                if is_planted(PlantedBug::RecoveryWithoutOperator)
-                    && best_replica == own.replica =>
-            {
-                let plan = RecoveryPlan {
-                    last_entry: own.last_entry,
-                    unix_ms: context.now.unix_ms,
-                    ..RecoveryPlan::default()
-                };
-                let _ = self.request_recovery(None, &plan, context);
-            }
-            ComparisonResult::AwaitsOperator { .. } | ComparisonResult::Pending => {}
-        }
     }
 }

@@ -47,7 +47,7 @@ impl ShardExecutor {
                 .get_leader()
                 .zip(machine)
                 .map(|(leader, machine)| leader.get_load(&machine.ledger)),
-            verification: None,
+            verification: self.get_verification_status(),
         }
     }
 

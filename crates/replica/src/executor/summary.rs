@@ -1,33 +1,21 @@
 //! What the node needs to know about an executor, in a form that outlasts a borrow of it.
 
-use std::time::Duration;
-
 use bursa_protocol::{NodeId, ReplicaStatus};
 
 use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::message::ShardReport;
-use crate::raft_types::{LogPosition, ReplicaId};
-use crate::wal_record::ReplicaValidity;
 
 #[derive(Clone)]
 pub struct ExecutorSummary {
-    pub replica_id: ReplicaId,
     pub status: ReplicaStatus,
     /// Present on a leader.
     pub report: Option<ShardReport>,
     /// With repetitions.
     pub peer_nodes: Vec<NodeId>,
-    /// A rollback before the node's start would cost the replica its vote.
-    pub is_loaded: bool,
-    /// It has state, and takes part in consensus.
-    pub is_active: bool,
     pub is_ready: bool,
-    pub last_quorum_contact: Duration,
-    /// The term and the commit index of its leader.
-    pub leader_commit: LogPosition,
-    /// It has no state, or may not vote with it, even after a restart.
-    pub is_vote_suspended: bool,
+    /// It is not unverified, and has reached its vote floor.
+    pub is_verified: bool,
     pub is_catching_up: bool,
     pub is_receiving_snapshot: bool,
     pub is_missing_appends: bool,
@@ -62,18 +50,11 @@ impl ShardExecutor {
                 .min(machine.history.get_manifest().get_segment_count()),
         });
         ExecutorSummary {
-            replica_id: self.consensus.raft.get_id(),
             status: self.get_status(context),
             report: self.get_report(context),
             peer_nodes: self.get_peer_nodes(context).collect(),
-            is_loaded: self.consensus.state.is_loaded(),
-            is_active: self.machine.is_some() && self.consensus.state.is_active(),
+            is_verified: !self.consensus.state.is_verifying(),
             is_ready: self.is_ready(),
-            last_quorum_contact: self.consensus.get_last_quorum_contact(),
-            leader_commit: self.consensus.get_leader_commit(),
-            is_vote_suspended: self.is_empty()
-                || !self.consensus.state.is_active()
-                    && self.consensus.state.get_validity() != ReplicaValidity::Valid,
             is_catching_up: self.is_catching_up(),
             is_receiving_snapshot: self.snapshot_receiver.is_some(),
             is_missing_appends: self.consensus.is_missing_appends(),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
+use bursa_ledger::{PlantedBug, is_planted};
 use bursa_protocol::ShardId;
 use bursa_storage::{StorageError, WalRecovery, parse_segment_name};
 
@@ -16,6 +17,7 @@ use crate::recovery::StateLossEvidence;
 use crate::retained::restore_retained_segments;
 use crate::snapshot::{SnapshotHeader, parse_snapshot_name, read_snapshot};
 use crate::state_machine::StateMachine;
+use crate::verification::VerificationRecord;
 use crate::wal_record::{DurableState, ReplicaValidity};
 use crate::wal_replay::{ShardReplay, replay_shards};
 
@@ -79,9 +81,12 @@ fn load_replica(
         commit_index: 0,
         last_entry: LogPosition::default(),
     });
+    let mut verification = replay.get_verification();
     // The snapshot commits a recovery. The WAL ends before it, so the new epoch has logged nothing.
     if is_state_final && snapshot.is_recovery() && state.last_entry < snapshot.last_entry {
         state = DurableState::for_first_entry(snapshot.replica, snapshot.last_entry);
+        let wal_nonce = verification.wal_nonce;
+        verification = VerificationRecord { wal_nonce, ..VerificationRecord::for_new_replica() };
     }
     let state_position = replay.get_state_position().unwrap_or(context.wal.position);
     let first_position = replay.get_first_position().unwrap_or(state_position);
@@ -109,6 +114,13 @@ fn load_replica(
         true => state.validity.max(validity),
         false => StateLossEvidence::WalEndUnknown.get_validity(),
     };
+    if context.options.trusts_rebooted_disks && state.validity == ReplicaValidity::Valid {
+        verification.floor.get_or_insert_default();
+    } else if verification.wal_nonce != Some(context.wal_nonce)
+        && !is_planted(PlantedBug::RebootedDiskTrusted)
+    {
+        verification.floor = None;
+    }
     if state.validity != ReplicaValidity::Valid {
         tracing::warn!(shard, validity = ?state.validity, is_state_final, "the replica does not vote until its peers have confirmed or replaced it");
     }
@@ -132,7 +144,8 @@ fn load_replica(
         true => LogRepair::new(log.fragments, first_position),
         false => LogRepair::default(),
     };
-    Ok(Some(StoredReplica { state, snapshot, machine, entries: log.entries, promise, log_repair }))
+    let entries = log.entries;
+    Ok(Some(StoredReplica { state, verification, snapshot, machine, entries, promise, log_repair }))
 }
 
 /// Falls back on the genesis state while the WAL still starts there.

@@ -41,19 +41,15 @@ impl Node {
         let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
         self.pacer.record_event_count(event_count, self.host.get_time());
         self.adjust_bulk_rate();
-        self.boot.tick(summaries, &mut self.host);
-        for shard in self.boot.list_unconfirmable_shards(summaries, self.host.get_time()) {
-            self.dispatch(shard, ShardInput::Supersession);
-        }
         self.host.context.is_missing_appends = summaries.iter().any(|it| it.is_missing_appends);
         self.send_health(summaries);
         self.store_map();
-        self.boot.record_recovery_terms(&self.host);
+        self.file_writer.record_recovery_terms(&self.host);
         if self.tick_count % TICKS_PER_DISK_CHECK == 1 {
             self.measure_free_space(summaries);
         }
-        if !self.boot.is_running() {
-            return;
+        if self.tick_count == 1 {
+            self.broadcast(|| ShardInput::Start);
         }
         self.broadcast(|| ShardInput::Tick);
         self.trim_logs(summaries);
@@ -65,16 +61,8 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_boot_progress(&mut self) {
-        self.next_tick = Duration::ZERO;
-        if self.boot.is_running() {
-            self.broadcast(|| ShardInput::Start);
-        }
-    }
-
-    pub(super) fn update_raft_peers(&mut self, summaries: &[ExecutorSummary]) {
+    fn update_raft_peers(&mut self, summaries: &[ExecutorSummary]) {
         self.raft_peers = summaries.iter().flat_map(|summary| summary.peer_nodes.clone()).collect();
-        self.boot.update_witnesses(&self.raft_peers, &self.host);
     }
 
     /// Creates the replicas that the map has newly placed here.
@@ -102,6 +90,7 @@ impl Node {
             .map(|summary| (summary.status.shard, summary.status.id_index))
             .filter(|&(_, state)| state != IdIndexState::Complete);
         let health = Health {
+            process_nonce: self.process_nonce,
             map_revision: if host.is_map_unverified {
                 MapRevision::default()
             } else {
@@ -110,8 +99,7 @@ impl Node {
             disk_full: host.context.is_disk_full(),
             is_awaiting_replication: host.context.is_missing_appends
                 || summaries.iter().any(|summary| summary.is_receiving_snapshot),
-            is_locally_fit: self.boot.is_running()
-                && host.context.is_locally_fit()
+            is_locally_fit: host.context.is_locally_fit()
                 && !summaries.iter().any(|it| it.is_catching_up && !it.is_receiving_snapshot),
             is_congested: host.congestion.is_congested(),
             id_indexes: id_indexes.collect(),

@@ -6,8 +6,10 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, MapRevision, Node
 
 use super::Node;
 use crate::context::NodeContext;
-use crate::executor::ShardInput;
-use crate::message::{Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage};
+use crate::executor::{ShardInput, get_placement};
+use crate::message::{
+    Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage, ShardMessage,
+};
 use crate::raft_types::{get_first_term, get_recovery_epoch};
 use crate::slot::ExecutorSlot;
 use crate::{Lane, Packet};
@@ -15,17 +17,12 @@ use crate::{Lane, Packet};
 const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Node {
-    pub(super) fn receive_packet(&mut self, peer: NodeId, mut packet: Packet) {
+    pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
         let now = self.host.get_time();
         let sender = self.host.context.peers.get_mut(peer);
         sender.record_packet(now);
         if packet.messages.first().is_some_and(|message| message.get_lane() == Lane::Bulk) {
             sender.last_part_received = now;
-        }
-        if let Some(sender) = packet.take_sender_watermark()
-            && !self.boot.admit_process(peer, sender, &mut self.host)
-        {
-            packet.messages.retain(|message| !matches!(message, Message::Shard { .. }));
         }
         for message in packet.messages {
             self.receive_message(peer, message);
@@ -35,10 +32,16 @@ impl Node {
     fn receive_message(&mut self, peer: NodeId, message: Message) {
         let host = &mut self.host;
         match message {
+            Message::Shard { shard, message: ShardMessage::VerificationRequest(request) }
+                if shard < host.context.map.ledger.shard_count
+                    && !self.replicas.contains_key(&shard) =>
+            {
+                let reply = request.create_reply(get_placement(shard, &host.context), None);
+                let message = ShardMessage::VerificationReply(Box::new(reply));
+                host.send(peer, Message::Shard { shard, message })
+            }
             Message::Shard { shard, message } => {
-                if self.boot.is_running() && !self.boot.is_awaiting(peer, shard) {
-                    self.dispatch(shard, ShardInput::Message { peer, message });
-                }
+                self.dispatch(shard, ShardInput::Message { peer, message })
             }
             Message::Routed { target, message, .. } if target == host.context.node => {
                 if let Some(origin) = message.get_requester() {
@@ -57,27 +60,6 @@ impl Node {
                 host.enqueue_message(hop, message, false);
             }
             Message::Health(health) => self.receive_health(peer, health),
-            Message::WatermarkQuery { nonce } => {
-                self.boot.answer_query(peer, nonce, host);
-                self.broadcast(|| ShardInput::PeerRestart(peer));
-            }
-            Message::WatermarkReply { nonce, watermarks } => {
-                let shards = self.boot.receive_reply(peer, nonce, &watermarks, host);
-                let is_superseded = self.boot.receive_notice(peer, &watermarks, host);
-                for shard in shards.into_iter().flatten() {
-                    self.dispatch(shard, ShardInput::Rollback);
-                }
-                if is_superseded {
-                    self.broadcast(|| ShardInput::Supersession);
-                }
-                self.finish_rollback();
-            }
-            Message::Watermark { watermark, replaced_incarnations } => {
-                self.boot.record_peer_report(peer, watermark, &replaced_incarnations, host)
-            }
-            Message::WatermarkPersisted { disk_incarnation, boot_epoch } => {
-                self.boot.receive_persisted(peer, disk_incarnation, boot_epoch)
-            }
             Message::Archive(message) => {
                 // An earlier message may have changed the map.
                 self.update_archive();
@@ -92,6 +74,9 @@ impl Node {
 
     fn receive_health(&mut self, peer: NodeId, health: Health) {
         let now = self.host.get_time();
+        if self.host.context.peers.get(peer).process_nonce != Some(health.process_nonce) {
+            self.broadcast(|| ShardInput::PeerRestart(peer));
+        }
         self.send_map_if_newer(peer, health.map_revision);
         self.host.context.peers.record_health(peer, health, now);
     }
@@ -150,7 +135,7 @@ impl Node {
             }
             RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
                 let is_repeated = self.host.context.router.get_leader(shard) == hint;
-                if is_repeated && self.boot.is_running() && self.replicas.contains_key(&shard) {
+                if is_repeated && self.replicas.contains_key(&shard) {
                     self.dispatch(shard, ShardInput::LeaderChange(shard));
                 }
                 self.host.learn_leader(shard, hint)

@@ -11,13 +11,14 @@ use bursa_storage::{
     Continuity, Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery,
     read_file, remove_temporary_files, upgrade_reserved_space, write_file,
 };
-use rand::SeedableRng;
+use bytes::Bytes;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 
 use super::Node;
+use super::file_writer::NodeFileWriter;
 use super::load::load_replicas;
-use crate::boot::{Boot, DiskOrigin};
 use crate::bulk::BulkPacer;
 use crate::context::{NodeContext, SharedLimits};
 use crate::host::Host;
@@ -58,11 +59,11 @@ pub fn create_state(
             write_first_snapshot(&*disk, node, map, shard, &[])?;
             records.push(encode_genesis(shard, get_first_membership(map, shard)));
         }
-        records.push(encode_state(shard, DurableState::for_genesis(replica)));
+        records.push(encode_state(shard, DurableState::for_genesis(replica), Bytes::new()));
     }
     append_records(&mut wal, &records)?;
     write_map(&*disk, map)?;
-    NodeFile::for_first_state(map.cluster_id, node).write(&*disk, wal.get_position(), false)
+    NodeFile::for_first_state(map.cluster_id, node).write(&*disk, wal.get_position())
 }
 
 /// The file also names the cluster, in case the node file is damaged.
@@ -107,16 +108,16 @@ impl Node {
             .unwrap_or_else(|| initial_map.clone());
         remove_temporary_files(&*disk)?;
         let (mut wal, recovery) = open_wal(&disk, &options)?;
-        let origin = read_origin(&*disk, file, wal.get_position(), &recovery, recover)?;
+        let is_restored = detect_restore(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
         let continuity = match recovery.continuity {
-            Continuity::Unproven if origin.is_restored => Continuity::Stale,
+            Continuity::Unproven if is_restored => Continuity::Stale,
             continuity => continuity,
         };
         wal.record_start(continuity, seed)?;
         let wal_nonce = wal.get_nonce();
         tracing::info!(?continuity, "opened the WAL");
         upgrade_reserved_space(&*disk)?;
-        // `remove-node` trusts the first status, which can precede the end of the boot.
+        // `remove-node` trusts the first status, which can precede the first tick.
         let retained_ids = list_retained_histories(&*disk)?;
         let cache = Arc::new(HistoryCache::new(options.history_cache_bytes).with_hash_seed(seed));
         let bulk_pacer = BulkPacer::new(options.bulk_bytes_per_second_min);
@@ -160,13 +161,12 @@ impl Node {
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
             is_map_unverified: false,
-            has_resumed_copy: false,
         };
 
-        let validity = match (recover, origin.is_restored) {
+        let validity = match (recover, continuity) {
             (true, _) => StateLossEvidence::OperatorRequest.get_validity(),
-            (false, true) => StateLossEvidence::CopiedFiles.get_validity(),
-            (false, false) => ReplicaValidity::Valid,
+            (false, Continuity::Stale) => StateLossEvidence::StaleDisk.get_validity(),
+            (false, _) => ReplicaValidity::Valid,
         };
         host.counters.damaged_files_found += u64::from(recovery.damage_end > 0);
         let replicas = load_replicas(recovery, validity, &mut host)?;
@@ -177,7 +177,8 @@ impl Node {
                 .flatten()
                 .all(|replica| replica.machine.is_none() && replica.entries.is_empty());
         let mut node = Self {
-            boot: Boot::new(&origin, &mut host),
+            file_writer: NodeFileWriter::new(file.unwrap_or_default(), &mut host),
+            process_nonce: host.rng.random(),
             stored_map_revision: stored_map_revision.unwrap_or_default(),
             pushed_map_revision: Default::default(),
             host,
@@ -200,30 +201,27 @@ impl Node {
         }
         node.pushed_map_revision = node.get_map().get_revision();
         node.update_replica_set();
-        // `Boot::poll` runs before the first tick, and waits for no watermark if `raft_peers` is empty.
-        let summaries = node.get_summaries();
-        node.update_raft_peers(&summaries);
-        node.boot.record_start(origin.is_restored, &summaries, &node.host)?;
+        node.file_writer.wait_for_wal(&node.host);
         Ok(node)
     }
 }
 
-fn read_origin(
+/// Returns whether any file comes from a copy.
+fn detect_restore(
     disk: &dyn Disk,
-    file: Option<NodeFile>,
+    file: Option<&NodeFile>,
     wal_end: u64,
     recovery: &WalRecovery,
-    is_distrusted: bool,
-) -> Result<DiskOrigin, StorageError> {
-    let is_restored = recovery.is_restored
-        || file.as_ref().map_or(Ok(true), |file| file.detect_restore(disk, wal_end))?;
+) -> Result<bool, StorageError> {
+    let is_restored =
+        recovery.is_restored || file.map_or(Ok(true), |file| file.detect_restore(disk, wal_end))?;
     if is_restored {
         // Copy tools do not sync, and the replicas are about to depend on these files.
         for name in disk.list_files()? {
             disk.open_file(&name, OpenMode::Cached)?.sync()?;
         }
     }
-    Ok(DiskOrigin { file, is_restored, is_new_wal: recovery.is_end_unknown, is_distrusted })
+    Ok(is_restored)
 }
 
 fn read_map(disk: &dyn Disk, cluster_id: Uuid) -> Result<Option<Arc<ClusterMap>>, StorageError> {

@@ -68,16 +68,6 @@ impl Node {
         for input in slot.complete_job(executor) {
             self.dispatch(shard, input);
         }
-        self.finish_rollback();
-    }
-
-    /// The next node file erases the evidence, so every replica must have acted on it.
-    pub(super) fn finish_rollback(&mut self) {
-        if self.boot.is_rolling_back()
-            && !self.replicas.values().any(ExecutorSlot::has_queued_rollback)
-        {
-            self.boot.finish_rollback(&mut self.host);
-        }
     }
 
     pub(super) fn poll_replicas(&mut self, now: Duration) {
@@ -148,7 +138,7 @@ impl Node {
 
     pub(super) fn get_replica_deadlines(&self) -> impl Iterator<Item = Duration> {
         let context = &self.host.context;
-        let slots = self.replicas.values().filter(|_| self.boot.is_running());
+        let slots = self.replicas.values();
         let deadlines = slots.flat_map(move |slot| {
             let poll_time = slot.get_executor().and_then(|executor| executor.get_deadline(context));
             get_next_entry_time(slot, &self.pacer, context).into_iter().chain(poll_time)

@@ -123,6 +123,7 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             context: message.context,
             entries: message.entries.into_iter().map(LogEntry::from).collect(),
+            incarnations: Default::default(),
         })
     }
 
@@ -179,6 +180,7 @@ mod tests {
                 reject_hint: 8,
                 context: "context".into(),
                 entries: entries.to_vec(),
+                incarnations: Default::default(),
             };
             assert_eq!(RaftMessage::from_raft(message.clone().into_raft()), Some(message));
         }

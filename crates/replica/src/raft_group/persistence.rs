@@ -13,7 +13,7 @@ pub struct PendingReady {
     sequence: RecordSequence,
     number: u64,
     term: u64,
-    messages: Vec<eraftpb::Message>,
+    pub(super) messages: Vec<eraftpb::Message>,
 }
 
 pub enum OutgoingMessage {

@@ -7,7 +7,7 @@ use raft::INVALID_ID;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::RaftGroup;
+use super::{RaftGroup, SPENT_VOTE};
 use crate::raft_types::{LogEntry, LogPosition, RaftMessage, RaftMessageKind};
 
 /// The end of a log, and how much of that log is known to be committed.
@@ -74,7 +74,8 @@ impl RaftGroup {
         let is_requested = is_eligible
             && message.term < raft.term
             && self.unelected_term.take() == Some(raft.term)
-            && (raft.vote, raft.leader_id) == (INVALID_ID, INVALID_ID);
+            && [INVALID_ID, SPENT_VOTE].contains(&raft.vote)
+            && raft.leader_id == INVALID_ID;
         if is_requested {
             raft.msgs.push(Message {
                 msg_type: MessageType::MsgTimeoutNow,

@@ -66,6 +66,7 @@ fn create_group(membership: Membership) -> RaftGroup {
 
 fn create_message(kind: RaftMessageKind, from: ReplicaId, term: u64) -> RaftMessage {
     RaftMessage {
+        incarnations: Default::default(),
         kind,
         from,
         to: 1,

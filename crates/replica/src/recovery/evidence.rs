@@ -4,14 +4,14 @@ use crate::wal_record::ReplicaValidity;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StateLossEvidence {
-    /// Its files were copied into place, so they may be old.
-    CopiedFiles,
+    /// Its files were copied into place, or lack what its last process had written.
+    StaleDisk,
     /// The node was started with `--recover`.
     OperatorRequest,
     /// Damage hides how far its log had come.
     WalEndUnknown,
-    /// A peer has seen the node's disk further ahead.
-    DiskRollback,
+    /// A peer was verified while this replica's node had no state of it, or was declared lost.
+    FencedByVerification,
     /// The leader counts on entries that the log lacks.
     MissingEntries,
     /// The shard was recovered from another replica, and has reached `term`.
@@ -28,7 +28,7 @@ impl StateLossEvidence {
     /// Returns the best validity that a replica with this evidence can have.
     pub fn get_validity(self) -> ReplicaValidity {
         match self {
-            Self::CopiedFiles => ReplicaValidity::Suspect,
+            Self::StaleDisk => ReplicaValidity::Suspect,
             Self::ConflictingCommits => ReplicaValidity::Diverged,
             _ => ReplicaValidity::Lost,
         }

@@ -1,8 +1,6 @@
 use super::*;
 use crate::event_tail::EventTail;
-use crate::raft_types::Membership;
 
-const VOTERS: [ReplicaId; 3] = [1, 2, 3];
 const NEW_ID: ReplicaId = 9;
 const START: Duration = Duration::ZERO;
 const LAST_ENTRY: LogPosition = LogPosition { term: 4, index: 70 };
@@ -11,33 +9,7 @@ const RECOVERED_SUCCESSOR: Successor =
     Successor { node: 2, recovery_epoch: 5, is_same_epoch: false };
 
 fn create_machine(validity: ReplicaValidity) -> RecoveryStateMachine {
-    RecoveryStateMachine::new(validity, NEW_ID, START)
-}
-
-fn create_reply(replica: ReplicaId, last_entry: LogPosition, is_restored: bool) -> MembershipReply {
-    MembershipReply {
-        nonce: 0,
-        replica,
-        term: last_entry.term,
-        last_entry,
-        applied_index: last_entry.index,
-        membership: Membership::from_voters(VOTERS.to_vec()),
-        is_comparable: true,
-        is_restored,
-        is_membership_final: false,
-        needs_copy: false,
-        archived_segment_count: 0,
-    }
-}
-
-fn create_own_log(last_entry: LogPosition) -> OwnLog<'static> {
-    OwnLog { replica: 1, term: last_entry.term, last_entry, voters: &VOTERS, announced_term: 0 }
-}
-
-fn create_first_copies() -> RecoveryStateMachine {
-    let mut machine = create_machine(ReplicaValidity::Suspect);
-    [2, 3].into_iter().for_each(|id| machine.record_reply(create_reply(id, GENESIS, true)));
-    machine
+    RecoveryStateMachine::new(validity, Some(LogPosition::default()), NEW_ID, START)
 }
 
 fn advance_disposal(machine: &mut RecoveryStateMachine, successor: Successor) -> DisposalStep {
@@ -61,51 +33,25 @@ fn run_check(
 }
 
 #[test]
-fn a_single_copy_resumes_once_every_voter_has_answered_and_votes_only_for_the_best_log() {
-    let mut machine = create_machine(ReplicaValidity::Suspect);
-    let (own, best) = (create_own_log(LAST_ENTRY), LogPosition { term: 6, index: 90 });
-    machine.record_reply(create_reply(2, best, false));
-    assert_eq!(machine.compare_logs(own, START), ComparisonResult::Pending);
-    machine.record_reply(create_reply(3, LAST_ENTRY, false));
-    assert_eq!(machine.compare_logs(own, START), ComparisonResult::Resumed { term: 6 });
-
-    assert!(machine.can_vote_for(best) && !machine.can_vote_for(LAST_ENTRY));
+fn a_verified_replica_votes_only_for_the_floor_and_is_stale_until_it_reaches_it() {
+    let mut machine = RecoveryStateMachine::new(ReplicaValidity::Suspect, None, NEW_ID, START);
+    assert!(!machine.is_active() && machine.get_vote_floor(LAST_ENTRY).is_none());
+    let floor = LogPosition { term: 6, index: 90 };
+    machine.mark_verified(floor);
+    assert!(machine.can_vote_for(floor) && !machine.can_vote_for(LAST_ENTRY));
     assert_eq!(machine.record_log(LAST_ENTRY), ReplicaValidity::Suspect);
-    assert_eq!(machine.record_log(best), ReplicaValidity::Valid);
-    assert!(!machine.record_evidence(StateLossEvidence::DiskRollback));
+    assert!(machine.is_active() && !machine.is_complete());
+    assert_eq!(machine.record_log(floor), ReplicaValidity::Valid);
+    assert!(machine.is_complete());
 }
 
 #[test]
-fn a_majority_of_copies_waits_for_the_operator() {
-    for is_third_restored in [false, true] {
-        let mut machine = create_machine(ReplicaValidity::Suspect);
-        machine.record_reply(create_reply(2, LAST_ENTRY, true));
-        machine.record_reply(create_reply(3, LAST_ENTRY, is_third_restored));
-        let result = machine.compare_logs(create_own_log(LAST_ENTRY), Duration::MAX);
-        assert_eq!(result, ComparisonResult::AwaitsOperator { best_replica: 3 });
-        assert!(!machine.is_active());
-    }
-}
-
-#[test]
-fn copies_of_a_first_state_start_after_the_timeout_and_still_heed_a_late_watermark() {
-    let (mut machine, own) = (create_first_copies(), create_own_log(GENESIS));
-    assert_eq!(machine.compare_logs(own, START), ComparisonResult::Pending);
-    let result = machine.compare_logs(own, COMPARISON_TIMEOUT);
-    assert_eq!(result, ComparisonResult::Resumed { term: GENESIS.term });
-    assert!(machine.record_evidence(StateLossEvidence::DiskRollback));
-}
-
-#[test]
-fn copies_of_a_first_state_do_not_start_once_any_node_has_seen_the_shard_run() {
-    let (own, expected) =
-        (create_own_log(GENESIS), ComparisonResult::AwaitsOperator { best_replica: 3 });
-    let announced = OwnLog { announced_term: 2, ..own };
-    assert_eq!(create_first_copies().compare_logs(announced, Duration::MAX), expected);
-
-    let mut machine = create_first_copies();
-    machine.record_reply(create_reply(4, LAST_ENTRY, false));
-    assert_eq!(machine.compare_logs(own, Duration::MAX), expected);
+fn only_a_stale_replica_asks_for_a_new_id_while_it_is_unverified() {
+    let mut machine = RecoveryStateMachine::new(ReplicaValidity::Valid, None, NEW_ID, START);
+    assert_eq!(machine.get_requested_id(Duration::MAX), None);
+    machine.mark_stale(START);
+    assert_eq!(machine.get_requested_id(START), None);
+    assert_eq!(machine.get_requested_id(START + REJOIN_DELAY), Some(NEW_ID));
 }
 
 #[test]
@@ -117,19 +63,6 @@ fn a_lost_replica_never_votes_again_but_applies_its_commits() {
     assert_eq!(machine.record_log(LAST_ENTRY), ReplicaValidity::Lost);
     assert!(!machine.is_active() && machine.can_apply());
     assert_eq!(machine.get_requested_id(START), Some(NEW_ID));
-}
-
-#[test]
-fn a_vote_that_is_suspended_during_a_recovery_stays_suspended_after_its_abort() {
-    let mut machine = create_machine(ReplicaValidity::Valid);
-    assert!(!machine.suspend_vote_during_recovery(START));
-    machine.stop_for_recovery();
-    assert!(machine.suspend_vote_during_recovery(START));
-    assert!(!machine.suspend_vote_during_recovery(START));
-    assert!(machine.is_stopped());
-    assert_eq!(machine.record_log(LAST_ENTRY), ReplicaValidity::Suspect);
-    machine.abort_recovery();
-    assert!(!machine.is_active() && machine.was_vote_suspended());
 }
 
 #[test]

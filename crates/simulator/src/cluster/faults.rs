@@ -17,6 +17,8 @@ use super::{Cluster, Event, Step};
 pub enum Stop {
     /// Connections close, and unsynced writes stay in the page cache.
     Kill,
+    /// The same, but the machine loses its runtime records, as it does when a disk image is restored.
+    Reboot,
     /// Peers hear nothing, and unsynced writes may be lost or torn.
     PowerLoss,
 }
@@ -85,9 +87,11 @@ impl Cluster {
         let process = machine.process.take();
         machine.stop_at_write_failure = None;
         machine.disk.clear_failure();
+        if stop != Stop::Kill {
+            machine.runtime_store.clear();
+        }
         if stop == Stop::PowerLoss {
             machine.is_powered = false;
-            machine.runtime_store.clear();
             machine.disk.crash(self.rng.random());
         } else if let Some(process) = process {
             process.open_requests.into_iter().for_each(|id| self.fail_request(id));

@@ -19,6 +19,19 @@ impl Harness {
         })
     }
 
+    /// Describes a running member with a replica that is unverified, or below its vote floor.
+    pub fn find_unverified_node(&self) -> Option<String> {
+        let is_unverified = |&node: &NodeId| {
+            self.cluster.get_map().is_member(node)
+                && self.cluster.get_node(node).is_some_and(|it| !it.is_verified())
+        };
+        let node = self.cluster.get_node_ids().find(is_unverified)?;
+        Some(format!(
+            "node {node} is not verified: {:?}",
+            self.cluster.get_node_status(node)?.replicas
+        ))
+    }
+
     /// Whether `bursa status --wait` would return.
     pub fn is_healthy(&self) -> bool {
         self.get_health().is_complete()

@@ -320,9 +320,7 @@ impl SeedRun {
     /// Copies what `init` wrote onto the nodes of one shard, while another node can tell.
     fn redeploy_first_state(&mut self) -> Verdict {
         let map = self.harness.cluster.get_map().clone();
-        let has_witness = map.nodes.len() > REPLICA_COUNT
-            && self.harness.cluster.get_node_options_mut().outside_witness_count > 0;
-        if map.version > 1 || !has_witness {
+        if map.version > 1 || map.nodes.len() <= REPLICA_COUNT {
             return Ok(());
         }
         let create_image = |node| {
@@ -357,17 +355,11 @@ impl SeedRun {
         self.expect_loss_on(&nodes, 1, Loss::Unnoticed)?;
         let cluster = &mut self.harness.cluster;
         cluster.counters.add("faults/block-level rollback of a shard", 1);
-        nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
-        let witness_count = cluster.get_options().node.outside_witness_count;
-        // As if the outside witnesses were down, which leaves it to the other shards to notice.
-        if self.rng.random_ratio(3, 4) {
-            cluster.get_node_options_mut().outside_witness_count = 0;
-        }
+        nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Reboot));
         for node in nodes {
             cluster.get_disk(node).restore_image(image.disks[&node].clone());
             cluster.start_node(node);
         }
-        cluster.get_node_options_mut().outside_witness_count = witness_count;
         cluster.network.drops_pair_messages = true;
         self.run_for_up_to(2 * OPERATOR_DELAY)?;
         self.harness.cluster.network.drops_pair_messages = false;

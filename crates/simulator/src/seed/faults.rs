@@ -11,6 +11,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use super::config::DISK_RESERVE_BYTES;
 use super::{SeedRun, pick};
 use crate::cluster::{PacketFaults, Stop, create_node_info};
+use crate::harness::Harness;
 use crate::queue::EventQueue;
 use crate::violation::Verdict;
 
@@ -21,6 +22,7 @@ pub type Fault = fn(&mut SeedRun, NodeId) -> Verdict<bool>;
 
 const FAULTS: &[(&str, Fault)] = &[
     ("faults/kill", |run, node| Ok(run.stop_and_restart(node, Stop::Kill))),
+    ("faults/reboot", |run, node| Ok(run.stop_and_restart(node, Stop::Reboot))),
     ("faults/power loss", |run, node| Ok(run.stop_and_restart(node, Stop::PowerLoss))),
     ("faults/power loss of all nodes", SeedRun::cut_all_power),
     ("faults/crash at a write", SeedRun::crash_at_write),
@@ -135,8 +137,12 @@ impl SeedRun {
     }
 
     /// Ends every fault, but may keep one node down, or one of its links broken.
-    pub(super) fn heal_majority(&mut self) {
+    ///
+    /// A replica counts as up only once it is verified, which takes all nodes and must not take long.
+    pub(super) fn heal_majority(&mut self) -> Verdict {
         self.perform_all_repairs();
+        let timeout = self.get_progress_timeout();
+        self.harness.wait_until_resolved("liveness", timeout, Harness::find_unverified_node)?;
         let (cluster, rng) = (&mut self.harness.cluster, &mut self.rng);
         let [other_node, peer] = [(); 2].map(|()| rng.random_range(cluster.get_node_ids()));
         let node = self.loss.target_node.unwrap_or(other_node);
@@ -153,6 +159,7 @@ impl SeedRun {
             }
             _ => {}
         }
+        Ok(())
     }
 
     pub(super) fn start_all_nodes(&mut self) {
@@ -211,7 +218,10 @@ impl SeedRun {
     }
 
     pub(super) fn draw_stop(&mut self) -> Stop {
-        pick(&mut self.rng, &[Stop::Kill, Stop::PowerLoss])
+        pick(
+            &mut self.rng,
+            &[Stop::Kill, Stop::Kill, Stop::Reboot, Stop::PowerLoss, Stop::PowerLoss],
+        )
     }
 
     pub(super) fn stop_and_restart(&mut self, node: NodeId, stop: Stop) -> bool {

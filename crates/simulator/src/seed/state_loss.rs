@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, REPLICA_COUNT, Role};
+use bursa_protocol::{LogCondition, NodeId, REPLICA_COUNT, Role};
 use bursa_storage::{Disk, DiskImage, read_file, split_segment_name};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -79,7 +79,11 @@ impl SeedRun {
         let nodes =
             cluster.get_node_ids().filter(|node| !self.loss.past_target_nodes.contains(node));
         for status in nodes.filter_map(|node| cluster.get_node_status(node)) {
-            let lost = status.replicas.iter().find(|replica| replica.role == Role::Recovering);
+            let lost = status.replicas.iter().find(|replica| {
+                let is_stale =
+                    replica.log_end.is_some_and(|it| it.condition != LogCondition::Intact);
+                replica.role == Role::Recovering && (replica.verification.is_none() || is_stale)
+            });
             require!(lost.is_none(), "durability", "intact node {} has {lost:?}", status.node);
         }
         Ok(())

@@ -200,7 +200,7 @@ fn an_account_id_that_a_recovery_issues_again() {
 #[test]
 fn restored_files_that_recover_without_an_operator() {
     assert_detected_in(
-        PlantedBug::RecoveryWithoutOperator,
+        PlantedBug::StaleMajorityTrusted,
         DataLoss(RestoreFormerMembers),
         1,
         LOST_COMMIT,
@@ -294,13 +294,13 @@ fn a_trusted_restore() {
 #[test]
 fn trusted_originals_of_moved_files() {
     let focus = Faults(&["faults/start on the original of moved files"]);
-    assert_detected_in(PlantedBug::ReplacedDiskTrusted, focus, 1, LOST_COMMIT);
+    assert_detected_in(PlantedBug::RebootedDiskTrusted, focus, 1, LOST_COMMIT);
 }
 
 #[test]
 fn a_restart_that_hides_a_rollback() {
     let focus = Faults(&["faults/restarts after a rollback"]);
-    assert_detected_in(PlantedBug::EarlierStartsUnchecked, focus, 1, LOST_COMMIT);
+    assert_detected_in(PlantedBug::RebootedDiskTrusted, focus, 1, LOST_COMMIT);
 }
 
 /// Each node reports voters with leaders, although a promotion may be half done.

@@ -610,7 +610,6 @@ fn a_node_that_was_added_after_the_images_gives_its_map_to_the_rolled_back_nodes
     scenario.wait_until(|harness| harness.cluster.get_map().get_assigned_shards(5).count() > 0);
     scenario.assert_convergence();
     scenario.expect_loss(0..3, Loss::Unnoticed).unwrap();
-    scenario.cluster.get_node_options_mut().outside_witness_count = 0;
     restore_images(&mut scenario, &images, MemoryDisk::restore_image);
     assert_recovery(&mut scenario);
     update_map(&mut scenario, |_| {});

@@ -1,0 +1,99 @@
+//! Keeps the node file current.
+
+use std::time::Duration;
+
+use bursa_storage::StorageError;
+
+use crate::JobClass;
+use crate::host::Host;
+use crate::io::Outcome;
+use crate::node_file::NodeFile;
+use crate::raft_types::get_recovery_epoch;
+use crate::wal_queue::AppendSequence;
+use crate::write_failures::WriteFailures;
+
+/// The file follows the WAL's end with this delay, and a failed write is repeated after it.
+const WRITE_INTERVAL: Duration = Duration::from_millis(500);
+
+pub struct NodeFileWriter {
+    file: NodeFile,
+    /// A write erases the evidence that the file was copied, so the replicas' first state records
+    /// must be durable.
+    required_sequence: AppendSequence,
+    /// Set while the file has unwritten changes.
+    write_at: Option<Duration>,
+    is_writing: bool,
+    write_failures: WriteFailures,
+}
+
+impl NodeFileWriter {
+    pub fn new(mut file: NodeFile, host: &mut Host) -> Self {
+        for (&shard, &term) in &file.recovery_terms {
+            host.context.router.record_term(shard, term);
+        }
+        file.owner = Some((host.context.map.cluster_id, host.context.node));
+        file.boot_epoch += 1;
+        Self {
+            file,
+            required_sequence: 0,
+            write_at: Some(host.get_time()),
+            is_writing: false,
+            write_failures: WriteFailures::default(),
+        }
+    }
+
+    /// Postpones every write until the records that are queued now are durable.
+    pub fn wait_for_wal(&mut self, host: &Host) {
+        self.required_sequence = host.wal.get_last_sequence();
+    }
+
+    pub fn get_boot_epoch(&self) -> u64 {
+        self.file.boot_epoch
+    }
+
+    /// Persists each recovery epoch that the router has newly heard of. A recovery from a replica
+    /// that missed it must know of it, whichever nodes have restarted by then.
+    pub fn record_recovery_terms(&mut self, host: &Host) {
+        for shard in 0..host.context.map.ledger.shard_count {
+            let term = host.context.router.get_highest_term(shard);
+            let stored_term = self.file.recovery_terms.get(&shard).copied().unwrap_or(0);
+            if get_recovery_epoch(term) > get_recovery_epoch(stored_term) {
+                self.file.recovery_terms.insert(shard, term);
+                self.write_at = Some(host.get_time());
+            }
+        }
+    }
+
+    pub fn poll(&mut self, host: &mut Host) {
+        let (now, wal_position) = (host.get_time(), host.context.wal.position);
+        if self.file.wal_position != Some(wal_position) {
+            self.write_at.get_or_insert(now + WRITE_INTERVAL);
+        }
+        if !self.is_writing
+            && host.context.wal.is_durable(self.required_sequence)
+            && self.write_at.take_if(|time| now >= *time).is_some()
+        {
+            let (disk, file) = (host.context.store.disk.clone(), self.file.clone());
+            (self.file.wal_position, self.is_writing) = (Some(wal_position), true);
+            host.run_job(JobClass::Background, move || {
+                Outcome::NodeFileWritten(file.write(&*disk, wal_position))
+            });
+        }
+    }
+
+    pub fn complete_write(&mut self, result: Result<(), StorageError>, now: Duration) {
+        self.is_writing = false;
+        match result {
+            Ok(()) => self.write_failures.clear(),
+            Err(error) => {
+                tracing::warn!(%error, "writing the node file failed");
+                self.write_failures.record_failure(now);
+                (self.file.wal_position, self.write_at) = (None, Some(now + WRITE_INTERVAL));
+            }
+        }
+    }
+
+    pub fn are_writes_failing(&self) -> bool {
+        self.write_failures.is_persistent()
+    }
+}
