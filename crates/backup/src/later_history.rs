@@ -1,21 +1,22 @@
 //! The history that a cluster archived after a backup's cut.
 
-use std::sync::Arc;
-
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bursa_protocol::{Event, ShardId};
-use bursa_storage::{HistoryView, ObjectStore, find_next_url};
+use bursa_storage::{HistoryView, StoreUnion};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::archive_stores::ArchiveStores;
 use crate::manifest::Manifest;
 use crate::store::BackupStore;
 
 /// Every call blocks, and none writes to the archive.
 pub struct LaterHistory {
-    archive: Arc<dyn ObjectStore>,
-    /// Where the archive has moved to, if the store is retired. It then lacks the events since.
+    archive: StoreUnion,
+    /// Where the archive has moved to since.
     pub next_url: Option<String>,
+    /// Why archived events may be missing from it.
+    pub problems: Vec<String>,
     /// Indexed by shard.
     shards: Vec<LaterShard>,
 }
@@ -43,25 +44,14 @@ impl LaterHistory {
         manifest: &Manifest,
         archive_url: &str,
     ) -> anyhow::Result<Self> {
-        let archive = bursa_archive::open_store(archive_url)?;
-        // An unmounted directory must not pass for an archive that has nothing later.
-        let markers = archive.list("markers")?;
-        ensure!(!markers.is_empty(), "it has no marker, so it is not an archive");
-        let mut cluster_ids = BackupStore::open(archive_url)?.list_cluster_ids()?;
-        cluster_ids.push(manifest.cluster_id);
-        let is_backup_marker = |name: &String| {
-            cluster_ids.iter().any(|id| *name == format!("markers/{}", id.simple()))
-        };
-        ensure!(
-            !markers.iter().all(is_backup_marker),
-            "it has only the markers of backups, so it is not an archive"
-        );
-        let next_url = find_next_url(&*archive, &markers, archive_url)?;
+        let found = ArchiveStores::find(manifest, archive_url)?;
+        let (next_url, mut problems) = (found.get_next_url(), found.problems);
+        let archive = StoreUnion(found.stores);
         let find_shard = |shard| -> anyhow::Result<LaterShard> {
             let history = store.inspect_checkpoint(manifest, shard)?.history;
-            let continuation = history.find_continuation(&*archive)?;
+            let continuation = history.find_continuation(&archive)?;
             let last_segment = continuation.segments.last();
-            let last_events = last_segment.map(|name| history.read_segment_events(&*archive, name));
+            let last_events = last_segment.map(|name| history.read_segment_events(&archive, name));
             let summary = LaterSummary {
                 shard,
                 event_count: continuation.event_count,
@@ -73,9 +63,16 @@ impl LaterHistory {
             Ok(LaterShard { history, segments: continuation.segments, summary })
         };
         let shards = (0..manifest.ledger.shard_count).into_par_iter().map(find_shard);
-        let shards =
+        let shards: Vec<LaterShard> =
             crate::create_reader_pool()?.install(|| shards.collect::<anyhow::Result<_>>())?;
-        Ok(Self { archive, next_url, shards })
+        if let count @ 1.. =
+            shards.iter().map(|it| it.summary.unattributed_segment_count).sum::<usize>()
+        {
+            problems.push(format!(
+                "{count} further segments follow a gap, or another cluster may have written them"
+            ));
+        }
+        Ok(Self { archive, next_url, problems, shards })
     }
 
     /// Leaves out the shards of which the archive has nothing later.
@@ -91,7 +88,7 @@ impl LaterHistory {
     ) -> anyhow::Result<()> {
         for (shard, LaterShard { history, segments, .. }) in (0..).zip(&self.shards) {
             for name in segments {
-                let events = (history.read_segment_events(&*self.archive, name))
+                let events = (history.read_segment_events(&self.archive, name))
                     .with_context(|| format!("cannot read the later history of shard {shard}"))?;
                 let mut events = events.iter().filter(|it| it.index >= history.get_event_count());
                 events.try_for_each(|event| visit(shard, event))?;

@@ -5,6 +5,7 @@
 //! exists once its [`Manifest`] does, which is written last.
 
 mod archive_move;
+mod archive_stores;
 mod create;
 mod cut;
 mod later_history;

@@ -3,7 +3,9 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
-use bursa_protocol::{Audit, AuditCapture, ClusterMap, LedgerConfig, ShardBackup, TokenInfo};
+use bursa_protocol::{
+    ArchiveConfig, Audit, AuditCapture, ClusterMap, LedgerConfig, ShardBackup, TokenInfo,
+};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
@@ -26,6 +28,9 @@ pub struct Manifest {
     /// Where the cluster went on to archive its history. A restore does not depend on it.
     #[serde(default)]
     pub archive_url: Option<String>,
+    /// Identifies that archive, also after a move. Absent in the backups of 0.3.0 and earlier.
+    #[serde(default)]
+    pub archive: Option<ArchiveConfig>,
     /// The sum over the shards. A copy of a cluster's files has the same id, but runs only after a
     /// recovery.
     #[serde(default)]
@@ -47,6 +52,7 @@ impl Manifest {
             currency_decimals: map.currency_decimals,
             tokens: map.tokens.iter().filter(|token| !token.is_revoked).cloned().collect(),
             archive_url: map.archive.as_ref().map(|archive| archive.url.clone()),
+            archive: map.archive.clone(),
             recovery_count: 0,
             shards,
         }

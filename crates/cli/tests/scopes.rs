@@ -308,7 +308,7 @@ fn list_history_cases() -> Vec<(HistoryQuery, &'static str)> {
 fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
     let map = cluster.client.get_map();
     let caller = Caller { token_digest: map.tokens[0].digest, map_version: 0, connection_id: 0 };
-    let config = ArchiveConfig { url: String::new(), id: uuid::Uuid::nil(), local_history_mib: 1 };
+    let config = ArchiveConfig::new(String::new(), uuid::Uuid::nil(), 1);
     let step = ArchiveStep::Probe { role: StoreRole::Current, is_first: false };
     let backup = BackupRequest { backup: uuid::Uuid::nil(), audit_epoch: 0, step: BackupStep::Arm };
     let mut cases = vec![

@@ -137,7 +137,7 @@ fn a_node_that_is_cut_off_uses_no_store_for_a_revoked_admin() {
     let (_, client) = revoke_admin_beyond_partition(&mut cluster);
     let store = tempfile::tempdir().unwrap();
     let (url, id) = (format!("file://{}", store.path().display()), create_transfer_id());
-    let config = ArchiveConfig { url, id, local_history_mib: 1 };
+    let config = ArchiveConfig::new(url, id, 1);
     let request = BackupRequest { backup: id, audit_epoch: 1, step: BackupStep::Arm };
     for request in [
         Request::ProbeArchive {

@@ -10,7 +10,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ArchiveConfig;
+use crate::{ArchiveConfig, ArchiveMove};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupRequest {
@@ -39,7 +39,7 @@ pub enum UploadTarget {
     /// The history and a checkpoint go to the store at `url`, which must hold the cluster's marker.
     Backup { url: String },
     /// The history goes to the store at `url`, which must hold the probe `nonce`. What is not on
-    /// the replica's disk is read from `source`.
+    /// the replica's disk is read from `source`, or from a store of its moves.
     Archive { url: String, nonce: uuid::Uuid, source: ArchiveConfig },
 }
 
@@ -52,10 +52,11 @@ pub enum ArchiveStep {
     /// Like [`UploadTarget::Archive`], for the node's retained histories. Answered with `Backup`. The
     /// client repeats it with the same `copy` until it is no longer pending.
     CopyRetained { copy: uuid::Uuid, source: ArchiveConfig, check: ObjectCheck },
-    /// Rewrites the store's existing marker. With `next_url` it retires the store, so that a cluster
-    /// map from before the move cannot upload to it. Without, it reverts that, if the node's map
-    /// names the store. Answered with `ArchiveProbed`.
-    UpdateMarker { next_url: Option<String> },
+    /// Reads the store's records of later moves than those of the request. Answered with `Backup`.
+    ReadMoves,
+    /// Creates the records of the request's moves. With `is_complete`, the store is the destination of
+    /// the last one, and needs no former store. Answered with `ArchiveProbed`.
+    WriteMoves { is_complete: bool },
 }
 
 /// What a probed store is to the cluster.
@@ -89,6 +90,8 @@ pub enum BackupProgress {
     HistoryCopied {
         written_bytes: u64,
     },
+    /// For [`ArchiveStep::ReadMoves`].
+    MovesRead(Vec<ArchiveMove>),
     /// Only a new cut can succeed.
     Failed(String),
 }

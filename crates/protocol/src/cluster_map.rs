@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::{decode_batch, decode_list};
-use crate::{ClusterVersion, LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId, TokenInfo};
+use crate::{
+    ArchiveConfig, ClusterVersion, LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId, TokenInfo,
+};
 
 /// The shard whose log orders changes to the [`ClusterMap`].
 pub const CLUSTER_MAP_SHARD: ShardId = 0;
@@ -34,21 +36,6 @@ pub struct ClusterMap {
     pub last_backup_unix_ms: Option<u64>,
     #[serde(default)]
     pub cluster_version: ClusterVersion,
-}
-
-/// Where sealed history goes. Once set, it can be changed but not removed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ArchiveConfig {
-    /// Holds no credentials.
-    pub url: String,
-    /// Names the marker object that identifies the store, also after a move.
-    pub id: uuid::Uuid,
-    /// Each node deletes its oldest archived segments beyond this size.
-    pub local_history_mib: u64,
-}
-
-impl ArchiveConfig {
-    pub const DEFAULT_LOCAL_HISTORY_MIB: u64 = 4096;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -141,9 +128,12 @@ impl ClusterMap {
                 ));
             }
         }
-        let get_archive_id = |map: &Self| map.archive.as_ref().map(|archive| archive.id);
-        if previous.archive.is_some() && get_archive_id(self) != get_archive_id(previous) {
-            return Err("the archive cannot be removed or replaced by an unrelated store".into());
+        if let Some(previous) = &previous.archive
+            && !self.archive.as_ref().is_some_and(|archive| archive.is_successor_of(previous))
+        {
+            return Err(
+                "the archive keeps its id and its moves, and only a move changes its url".into()
+            );
         }
         self.validate_tokens()
     }

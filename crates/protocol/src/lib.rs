@@ -3,6 +3,7 @@
 mod access;
 mod account;
 mod account_name;
+mod archive_config;
 mod backup;
 mod bounded;
 mod closure;
@@ -34,6 +35,7 @@ pub mod wire;
 pub use access::*;
 pub use account::*;
 pub use account_name::*;
+pub use archive_config::*;
 pub use backup::*;
 pub use closure::*;
 pub use cluster_map::*;

@@ -1,5 +1,5 @@
 //! Keeps a recovery of the cluster map's shard from reverting a permanent change: the revocation of a
-//! token, or the first archive.
+//! token, the first archive, or a move of it.
 //!
 //! The map lists the digest of a revoked token for good, and a node carries the permanent changes that
 //! it knows of into every map that it adopts. Maps of one version can therefore differ, in these alone.
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Scope, TOKEN_COUNT_MAX, TokenInfo};
+use crate::{ArchiveConfig, ClusterMap, Scope, TOKEN_COUNT_MAX, TokenInfo};
 
 /// Of two maps, the one with the higher revision is passed on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,7 +20,8 @@ pub struct MapRevision {
 impl ClusterMap {
     pub fn get_revision(&self) -> MapRevision {
         let revocation_count = self.tokens.iter().filter(|token| token.is_revoked).count();
-        let permanent_change_count = revocation_count + usize::from(self.archive.is_some());
+        let permanent_change_count =
+            revocation_count + self.archive.as_ref().map_or(0, ArchiveConfig::get_store_count);
         MapRevision { version: self.version, permanent_change_count }
     }
 
@@ -30,9 +31,12 @@ impl ClusterMap {
     /// replica of a recovered shard.
     pub fn merge_permanent_changes(&self, other: &Self) -> Option<Self> {
         let mut merged = self.merge_revocations(other);
-        // Of two URLs, neither map shows which is the later one.
-        if self.archive.is_none() && other.archive.is_some() {
-            merged.get_or_insert_with(|| self.clone()).archive.clone_from(&other.archive);
+        let archive = match (&self.archive, &other.archive) {
+            (Some(own), Some(other)) => Some(own.merge_stores(other)),
+            (own, other) => own.clone().or_else(|| other.clone()),
+        };
+        if archive != self.archive {
+            merged.get_or_insert_with(|| self.clone()).archive = archive;
         }
         merged
     }
@@ -95,7 +99,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ArchiveConfig, LedgerConfig};
+    use crate::LedgerConfig;
 
     /// Each admin token is a digest's byte, and whether it is revoked.
     fn create_map(version: u64, tokens: &[(u8, bool)]) -> ClusterMap {
@@ -138,7 +142,7 @@ mod tests {
     fn an_older_map_does_not_replace_the_archive() {
         let [older, newer] = [7, 8].map(|version| {
             let (url, id) = (format!("file:///{version}"), uuid::Uuid::nil());
-            let archive = Some(ArchiveConfig { url, id, local_history_mib: 0 });
+            let archive = Some(ArchiveConfig::new(url, id, 0));
             ClusterMap { archive, ..create_map(version, &[]) }
         });
         assert_eq!(newer.merge_permanent_changes(&older), None);

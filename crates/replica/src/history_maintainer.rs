@@ -29,7 +29,7 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
-pub use self::archive_copy::ArchiveCopy;
+pub use self::archive_copy::{ArchiveCopy, open_archive};
 use self::archiver::Archiver;
 use self::backups::Backups;
 pub use self::damaged_objects::get_damaged_objects_name;

@@ -141,8 +141,7 @@ pub(crate) enum Outcome {
         id: uuid::Uuid,
         progress: bursa_protocol::BackupProgress,
     },
-    /// Has the nonce of the shared probe, if one was written.
-    ArchiveProbed(Result<Option<u128>, StorageError>),
+    ArchiveProbed(ArchiveProbeOutcome),
     ArchiveQueried {
         peer: bursa_protocol::NodeId,
         reply: Option<crate::node::archive_peers::ArchiveMessage>,
@@ -164,4 +163,11 @@ impl fmt::Debug for Completion {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.debug_struct("Completion").finish_non_exhaustive()
     }
+}
+
+pub struct ArchiveProbeOutcome {
+    /// Has the nonce of the shared probe, if one was written.
+    pub result: Result<Option<u128>, StorageError>,
+    /// The store's records that the map lacks.
+    pub later_moves: Vec<bursa_protocol::ArchiveMove>,
 }

@@ -36,7 +36,11 @@ pub struct Format1Map(
 
 /// Adds `archive`.
 #[derive(Serialize, Deserialize)]
-pub struct Format2Map(Format1Map, Option<ArchiveConfig>);
+pub struct Format2Map(Format1Map, Option<Format2Archive>);
+
+/// The fields of [`ArchiveConfig`] before `moves`.
+#[derive(Serialize, Deserialize)]
+struct Format2Archive(String, uuid::Uuid, u64);
 
 /// Adds `last_backup_unix_ms`.
 #[derive(Serialize, Deserialize)]
@@ -65,7 +69,7 @@ impl Format6Map {
             nodes,
             placement,
             tokens,
-            archive,
+            archive: archive.map(|Format2Archive(url, id, mib)| ArchiveConfig::new(url, id, mib)),
             last_backup_unix_ms,
             cluster_version: ClusterVersion::FIRST,
             ..ClusterMap::new(cluster_id, ledger)
@@ -114,12 +118,11 @@ mod tests {
 
     #[test]
     fn a_map_of_format_2_or_6_keeps_its_fields_in_a_log_entry_and_in_a_snapshot() {
-        let archive =
-            ArchiveConfig { url: "file:///a".into(), id: uuid::Uuid::max(), local_history_mib: 7 };
+        let archive = ArchiveConfig::new("file:///a".into(), uuid::Uuid::max(), 7);
         let ledger = LedgerConfig::new(1, 500);
         let fields = Format1Map(uuid::Uuid::nil(), 5, ledger, 2, vec![], vec![vec![0]], vec![]);
         let mut format_2 = Vec::new();
-        encode_value(&(fields, Some(&archive)), &mut format_2);
+        encode_value(&(fields, Some((&archive.url, archive.id, 7u64))), &mut format_2);
         let format_6 = [&format_2[..], &[1, 9]].concat();
         for (tag, entry, last_backup_unix_ms) in [(2, format_2, None), (3, format_6, Some(9))] {
             let snapshot: StoredMap = decode_value(&[&[tag], &entry[..]].concat()).unwrap();

@@ -501,7 +501,7 @@ pub fn create_node_info(node: NodeId) -> NodeInfo {
 }
 
 pub fn create_archive_config(local_history_mib: u64) -> ArchiveConfig {
-    ArchiveConfig { url: "memory:".into(), id: ARCHIVE_ID, local_history_mib }
+    ArchiveConfig::new("memory:".into(), ARCHIVE_ID, local_history_mib)
 }
 
 fn create_map(options: &ClusterOptions) -> ClusterMap {

@@ -20,12 +20,13 @@ pub use file::{
 pub use history::{
     Archive, CopyReport, EndBalances, History, HistoryCache, HistoryOptions, HistoryView,
     IdIndexJob, IdIndexOutcome, IdLookup, IdMatches, IdRole, IdScrubJob, IdScrubPosition,
-    IdSearcher, ManifestUpdate, RepairReport, Segment, SegmentInfo, SegmentManifest, SegmentWriter,
-    find_next_url, get_segment_name, parse_id_index_name, parse_object_name, parse_segment_name,
-    read_segment_copy, remove_segment, split_segment_name, split_segment_or_marker_name,
+    IdSearcher, ManifestUpdate, MoveRecords, RepairReport, Segment, SegmentInfo, SegmentManifest,
+    SegmentWriter, get_segment_name, parse_id_index_name, parse_object_name, parse_retired_marker,
+    parse_segment_name, read_segment_copy, remove_segment, split_segment_name,
+    split_segment_or_marker_name,
 };
 pub use object_store::{
-    MemoryObjectStore, ObjectDigest, ObjectStore, StoreFault, copy_object, get_object,
+    MemoryObjectStore, ObjectDigest, ObjectStore, StoreFault, StoreUnion, copy_object, get_object,
     list_objects, put_object,
 };
 pub use reserved_space::{adjust_reserved_space, upgrade_reserved_space};

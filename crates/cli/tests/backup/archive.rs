@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use bursa_protocol::{ArchiveStep, ClusterHealth, Request, StoreRole};
+use bursa_protocol::ClusterHealth;
 use bursa_server::{Tuning, write_tuning};
 
 use crate::*;
@@ -146,7 +146,7 @@ fn a_map_that_lost_its_archive_accepts_only_a_complete_store() {
 }
 
 #[test]
-fn a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store() {
+fn a_recovery_that_misses_a_move_follows_the_record_in_the_former_store() {
     let [archive, new_archive] = [(); 2].map(|()| Store::create());
     let (mut cluster, mut transfers) = start_archived_cluster(&archive, 1, 140_000, 1);
     let survivor_directory = cluster.directory.get_data_directory().join("node-0");
@@ -168,39 +168,17 @@ fn a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store() {
     // The copy may lack the last entries.
     cluster.block_on(cluster.client.transfer(transfers.clone(), Wait::Credited)).unwrap();
     transfers.extend(send_credited_transfers(&cluster, 140_000));
-    let expected_error = format!("the archive has moved to {}", new_archive.get_url());
-    wait_until("status names the new store", || {
-        cluster.run_command("status").stdout.contains(&expected_error)
-    });
-
-    cluster.run_command(&format!("cluster set-archive {}", new_archive.get_url())).assert_code(0);
     cluster.wait_for_eviction(2);
+    wait_until("the map has the move", || fetch_archive_url(&cluster) == new_archive.get_url());
+    assert_eq!(new_archive.list_objects("segments").len(), 2);
     assert_eq!(archive.list_objects("segments").len(), 1);
 
-    // A move back makes the retired store the archive again.
+    // A move back makes the former store the archive again.
     cluster.run_command(&format!("cluster set-archive {}", archive.get_url())).assert_code(0);
     drop(new_archive);
     transfers.extend(send_credited_transfers(&cluster, 140_000));
     cluster.wait_for_eviction(3);
     assert_history(&cluster, &transfers);
-}
-
-#[test]
-fn the_requests_of_an_overtaken_command_leave_the_former_store_retired() {
-    let ([archive, new_archive], cluster) = ([(); 2].map(|()| Store::create()), start_cluster(""));
-    cluster.run_command(&format!("cluster set-archive {}", archive.get_url())).assert_code(0);
-    let config = cluster.block_on(cluster.client.fetch_map()).unwrap().archive.clone().unwrap();
-    run_documented_move(&cluster, &archive, &new_archive);
-    for step in [
-        ArchiveStep::UpdateMarker { next_url: None },
-        ArchiveStep::Probe { role: StoreRole::First, is_first: true },
-    ] {
-        let (config, nonce) = (config.clone(), uuid::Uuid::new_v4());
-        let request = Request::ProbeArchive { config, nonce, step: step.clone() };
-        let response = cluster.block_on(cluster.client.request_node(0, request));
-        let marker = fs::read_to_string(&archive.list_objects("markers")[0]).unwrap();
-        assert!(marker.contains("has moved"), "{step:?} returned {response:?}");
-    }
 }
 
 #[test]
@@ -218,7 +196,7 @@ fn get_shell_block(heading: &str) -> &'static str {
     section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0
 }
 
-fn run_documented_move(cluster: &TestCluster, archive: &Store, new_archive: &Store) {
+pub fn run_documented_move(cluster: &TestCluster, archive: &Store, new_archive: &Store) {
     let script = get_shell_block("## Moving it")
         .replace("/mnt/ledger-archive", archive.0.path().to_str().unwrap())
         .replace("/mnt/new-archive", new_archive.0.path().to_str().unwrap());
@@ -375,7 +353,7 @@ fn a_full_repair_reads_the_objects_that_its_source_lacks() {
 }
 
 /// Starts one shard whose nodes read an object back only before they delete its file.
-fn start_unscrubbed_cluster(archive: &Store, local_history_mib: u64) -> TestCluster {
+pub fn start_unscrubbed_cluster(archive: &Store, local_history_mib: u64) -> TestCluster {
     let flags = format!(
         "--shards 1 --accounts {ACCOUNT_COUNT} --initial-balance {BALANCE} --archive {} \
          --local-history-mib {local_history_mib}",

@@ -70,15 +70,12 @@ fn restore_does_not_use_the_store_of_the_backup_as_an_archive() {
 
 /// A failed first backup of another cluster leaves such a marker.
 #[test]
-#[should_panic(expected = "the backup store passes for the old archive")]
-fn known_issue_a_backup_store_with_a_foreign_marker_passes_for_the_old_archive() {
+fn a_backup_store_with_a_foreign_marker_does_not_pass_for_the_old_archive() {
     let store = unpack_store("backup");
     let marker = &store.list_objects("markers")[0];
     std::fs::copy(marker, marker.with_file_name(uuid::Uuid::from_u128(1).to_string())).unwrap();
-    let (directory, url) = (TestDirectory::create(), store.get_url());
-    let command = format!("restore {url} --dry-run --old-archive {url} --export later.csv");
-    let exit_code = directory.run_command(&command).code;
-    assert!(exit_code != 0, "the backup store passes for the old archive");
+    let flags = format!("--old-archive {} --export later.csv", store.get_url());
+    assert_restore_refused(&store, &flags, &["is a store of backups", "--allow-incomplete"]);
 }
 
 #[test]
@@ -99,21 +96,25 @@ fn a_store_that_is_both_archive_and_backup_store_is_accepted_as_the_old_archive(
 #[test]
 fn a_nested_backup_store_or_a_damaged_manifest_in_the_archive_does_not_block_an_export() {
     let [store, archive] = ["backup", "archive"].map(unpack_store);
-    let export_events = || {
+    let export_events = |flags: &str| {
         let directory = TestDirectory::create();
         let (url, archive_url) = (store.get_url(), archive.get_url());
-        let command = format!("restore {url} --old-archive {archive_url} --export later.csv");
+        let command =
+            format!("restore {url} --old-archive {archive_url} --export later.csv {flags}");
         directory.run_command(&command).assert_code(0);
         directory.read_file("later.csv")
     };
-    let expected = export_events();
+    let expected = export_events("");
 
     let (source, destination) = (store.0.path().display(), archive.0.path().display());
     run_script(archive.0.path(), &format!("cp -R {source} {destination}/backups"));
-    assert!(export_events() == expected, "a nested store changed the export");
+    assert!(export_events("") == expected, "a nested store changed the export");
 
     fs::remove_dir_all(archive.0.path().join("backups")).unwrap();
     ["markers", "backups"].into_iter().for_each(|name| store.copy_objects(name, &archive));
     fs::write(&archive.list_objects("backups")[0], "").unwrap();
-    assert!(export_events() == expected, "a damaged manifest changed the export");
+    assert!(
+        export_events("--allow-incomplete") == expected,
+        "a damaged manifest changed the export"
+    );
 }

@@ -6,6 +6,7 @@ mod details;
 mod fixture;
 mod holds;
 mod mock_s3;
+mod moves;
 mod recovery;
 mod resend;
 mod restore;
@@ -109,6 +110,10 @@ fn wait_for_written_segments(cluster: &TestCluster, segment_count: u64) {
             history.archived_segment_count + history.unarchived_segment_count == segment_count
         })
     });
+}
+
+fn fetch_archive_url(cluster: &TestCluster) -> String {
+    cluster.block_on(cluster.client.fetch_map()).unwrap().archive.as_ref().unwrap().url.clone()
 }
 
 fn fetch_page(cluster: &TestCluster, path: &str) -> String {

@@ -34,6 +34,8 @@ pub enum Fault {
     Truncate,
     /// Does not implement `If-None-Match`.
     RefuseCondition,
+    /// Overwrites despite `If-None-Match`.
+    IgnoreCondition,
 }
 
 struct Request {
@@ -78,7 +80,7 @@ impl MockS3 {
 
 fn serve_request(state: &Mutex<State>, mut stream: TcpStream) -> io::Result<()> {
     let mut reader = BufReader::new(stream.try_clone()?);
-    let request = read_head(&mut reader)?;
+    let mut request = read_head(&mut reader)?;
     let fault = (state.lock().unwrap().choose_fault)(&request.method, &request.target);
     state.lock().unwrap().fault_count += usize::from(fault.is_some());
     let part_delay = match fault {
@@ -95,6 +97,9 @@ fn serve_request(state: &Mutex<State>, mut stream: TcpStream) -> io::Result<()> 
     }
     if let Some(Fault::Truncate) = fault {
         body.truncate(length / 2);
+    }
+    if let Some(Fault::IgnoreCondition) = fault {
+        request.headers.remove("if-none-match");
     }
     let (status, headers, body) = match fault {
         Some(Fault::EchoRequest(status)) => {

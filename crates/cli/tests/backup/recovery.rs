@@ -45,7 +45,10 @@ impl Scenario {
         let id = map.archive.as_ref().map_or(first_id, |archive| archive.id);
         fs::create_dir(store.0.path().join("markers")).unwrap();
         fs::write(store.0.path().join(format!("markers/{}", id.simple())), "marker").unwrap();
-        let config = ArchiveConfig { url: store.get_url(), id, local_history_mib: 0 };
+        let config = match &map.archive {
+            Some(archive) => archive.with_move_to(&store.get_url(), map.version),
+            None => ArchiveConfig::new(store.get_url(), id, 0),
+        };
         let update = cluster.client.update_map(|map| {
             map.archive = Some(config.clone());
             Ok(())
@@ -84,6 +87,18 @@ impl Scenario {
             get_role() == Some(Role::Leader)
         });
         map_nodes[1..].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
+    }
+
+    /// Leaves no node that knows of the change.
+    fn recover_without_cached_maps(&mut self) {
+        let stopped_nodes = self.nodes[1].clone();
+        stopped_nodes.iter().for_each(|&node| self.cluster.nodes.stop_node(node).unwrap());
+        self.recover_map_shard();
+        for node in stopped_nodes {
+            let directory = get_node_directory(&self.cluster.directory.get_data_directory(), node);
+            fs::remove_file(directory.join("state/cluster-map")).unwrap();
+            self.cluster.nodes.start_node(node).unwrap();
+        }
     }
 
     fn wait_for_reverted_map(&self, store: &Store) {
@@ -127,14 +142,24 @@ impl Scenario {
 }
 
 #[test]
-fn a_closed_map_shard_moves_the_archive_only_to_a_complete_store_and_then_opens() {
-    let [former_store, store, incomplete_store] = [(); 3].map(|()| Store::create());
+fn a_recovered_map_shard_opens_by_itself_with_the_store_that_other_nodes_know() {
+    let [former_store, store] = [(); 2].map(|()| Store::create());
     let mut scenario = Scenario::evict_without_survivor(Some(&former_store), &store);
     // A restart could rebuild the evicted segment from the WAL.
     let paused_nodes = scenario.nodes[1].clone();
     paused_nodes.iter().for_each(|&node| scenario.cluster.nodes.pause_node(node).unwrap());
     scenario.recover_map_shard();
     paused_nodes.iter().for_each(|&node| scenario.cluster.nodes.resume_node(node).unwrap());
+    scenario.assert_recovery();
+    assert_eq!(fetch_archive_url(&scenario.cluster), store.get_url());
+    assert!(former_store.list_objects("segments").is_empty());
+}
+
+#[test]
+fn a_closed_map_shard_moves_the_archive_only_to_a_complete_store_and_then_opens() {
+    let [former_store, store, incomplete_store] = [(); 3].map(|()| Store::create());
+    let mut scenario = Scenario::evict_without_survivor(Some(&former_store), &store);
+    scenario.recover_without_cached_maps();
     scenario.wait_for_reverted_map(&store);
 
     store.copy_objects("markers", &incomplete_store);
@@ -150,14 +175,7 @@ fn a_closed_map_shard_moves_the_archive_only_to_a_complete_store_and_then_opens(
 fn a_closed_map_shard_takes_an_archive_that_no_node_knows_and_then_opens() {
     let store = Store::create();
     let mut scenario = Scenario::evict_without_survivor(None, &store);
-    let stopped_nodes = scenario.nodes[1].clone();
-    stopped_nodes.iter().for_each(|&node| scenario.cluster.nodes.stop_node(node).unwrap());
-    scenario.recover_map_shard();
-    for node in stopped_nodes {
-        let directory = get_node_directory(&scenario.cluster.directory.get_data_directory(), node);
-        fs::remove_file(directory.join("state/cluster-map")).unwrap();
-        scenario.cluster.nodes.start_node(node).unwrap();
-    }
+    scenario.recover_without_cached_maps();
     scenario.wait_for_reverted_map(&store);
 
     scenario.set_archive(&store).assert_code(0);

@@ -26,12 +26,12 @@ fn restore_does_not_choose_among_clusters() {
     assert_restore_refused(&store, "", &["2 clusters", &production_id, &test_copy_id]);
     let flags =
         format!("--backup {production_id} --old-archive {} --export later.csv", store.get_url());
-    assert_restore_refused(&store, &flags, &["it is not an archive"]);
+    assert_restore_refused(&store, &flags, &["so it is not an archive"]);
 
     // Nothing says whose backup a damaged manifest was.
     flip_bit(&store.list_objects("backups")[1]);
     assert_restore_refused(&store, "", &["--backup", &test_copy_id]);
-    assert_restore_refused(&store, &flags, &["it is not an archive"]);
+    assert_restore_refused(&store, &flags, &["so it is not an archive"]);
     assert_ledger(&restore_cluster(&store, 1, &format!("--backup {production_id}")).0, &transfers);
 }
 
@@ -201,69 +201,11 @@ fn restore_reports_later_history_only_of_the_same_cluster() {
     assert_eq!(fs::read_dir(directory.get_path()).unwrap().count(), 0);
 }
 
+/// `restore --export` would take that marker for another cluster's once `init` has been repeated.
 #[test]
-fn restore_exports_from_a_retired_store_only_if_old_archive_names_it() {
-    let [archive, new_archive, store] = [(); 3].map(|()| Store::create());
-    let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
-    create_backup(&cluster, &store);
-    let new_url = new_archive.get_url();
-    archive.copy_objects("markers", &new_archive);
-    cluster.run_command(&format!("cluster set-archive {new_url}")).assert_code(0);
-    send_credited_transfers(&cluster, 140_000);
-    cluster.wait_for_eviction(1);
-    drop(cluster);
-
-    let directory = TestDirectory::create();
-    let command = format!("restore {} --dry-run --export", store.get_url());
-    let count_rows = |file: &str| {
-        let text = fs::read_to_string(directory.get_path().join(file)).unwrap_or_default();
-        text.lines().skip(1).count()
-    };
-    directory.run_command(&format!("{command} new.csv --old-archive {new_url}")).assert_code(0);
-    assert_eq!(count_rows("new.csv"), 131_072 - 1000);
-
-    let output = directory.run_command(&format!("restore {} --export old.csv", store.get_url()));
-    output.assert_code(2).assert_contains(&new_url).assert_contains("--old-archive");
-    assert_eq!(fs::read_dir(directory.get_path()).unwrap().count(), 1, "only new.csv exists");
-
-    // The retired store is still readable, and every report names the move.
-    let flags = format!("--old-archive {} --json", archive.get_url());
-    let output = directory.run_command(&format!("{command} old.csv {flags}")).assert_code(0);
-    let report = serde_json::from_str::<Value>(&output.stdout).unwrap();
-    assert_eq!(report["old_archive"]["next_url"], new_url, "{report}");
-    let output = directory.run_command(&format!("restore {} --dry-run", store.get_url()));
-    output.assert_code(0).assert_contains(&format!("has moved to {new_url}"));
-}
-
-/// The marker is reset to the state that a move leaves if it is interrupted after its switch.
-#[test]
-#[should_panic(expected = "the export reads the former store and names no move")]
-fn known_issue_an_export_misses_a_move_that_did_not_retire_the_former_store() {
-    let [archive, new_archive, store] = [(); 3].map(|()| Store::create());
-    let (cluster, _) = start_archived_cluster(&archive, 1, 1000, 0);
-    create_backup(&cluster, &store);
-    let marker = &archive.list_objects("markers")[0];
-    let active_marker = fs::read(marker).unwrap();
-    let new_url = new_archive.get_url();
-    archive.copy_objects("markers", &new_archive);
-    cluster.run_command(&format!("cluster set-archive {new_url}")).assert_code(0);
-    drop(cluster);
-    fs::write(marker, active_marker).unwrap();
-
-    let command = format!("restore {} --dry-run --export later.csv", store.get_url());
-    let output = TestDirectory::create().run_command(&command);
-    assert!(
-        output.code != 0 || output.stdout.contains(&new_url),
-        "the export reads the former store and names no move"
-    );
-}
-
-/// `restore --export` takes that marker for another cluster's once `init` has been repeated.
-#[test]
-#[should_panic(expected = "the failed init has left a marker")]
-fn known_issue_a_failed_init_leaves_a_marker_in_the_archive() {
+fn a_failed_init_leaves_no_marker_in_the_archive() {
     let (archive, directory) = (Store::create(), TestDirectory::create());
-    // A file with the staging directory's name fails the command after it has written the marker.
+    // A file with the staging directory's name fails the command.
     directory.write_file(".incomplete", "");
     let command = format!("init --data-dir . --archive {}", archive.get_url());
     directory.run_command(&command).assert_contains("cannot remove");
@@ -288,6 +230,13 @@ fn restore_omits_the_segments_of_a_test_copy_of_a_later_backup() {
     let report = &serde_json::from_str::<Value>(&output.stdout).unwrap()["old_archive"];
     assert_eq!(report["later_event_count"], 131_072 - 1000, "{report}");
     assert_eq!(report["shards"][0]["unattributed_segment_count"], 1, "{report}");
+
+    assert_restore_refused(&store, "--export later.csv", &["1 further", "--allow-incomplete"]);
+    let directory = TestDirectory::create();
+    directory
+        .run_command(&format!("{command} --export later.csv --allow-incomplete"))
+        .assert_code(0);
+    assert_eq!(directory.read_file("later.csv").lines().skip(1).count(), 131_072 - 1000);
 }
 
 #[test]

@@ -119,6 +119,8 @@ fn set_archive_refuses_a_store_without_conditional_uploads_or_listings() {
     let command = format!("cluster set-archive {}", server.get_url("a"));
     server.set_faults(|method, _| (method == "PUT").then_some(Fault::RefuseCondition));
     cluster.run_command(&command).assert_code(1).assert_contains("501");
+    server.set_faults(|method, _| (method == "PUT").then_some(Fault::IgnoreCondition));
+    cluster.run_command(&command).assert_code(1).assert_contains("ignores If-None-Match");
     server.set_faults(|_, target| target.contains("prefix=").then_some(Fault::EchoRequest(403)));
     cluster.run_command(&command).assert_code(1).assert_contains("403");
     assert!(cluster.run_json("status", 0)["archive"].is_null());

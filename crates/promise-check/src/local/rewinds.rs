@@ -219,7 +219,8 @@ impl Injector<'_, '_> {
         if self.has_history() {
             arguments.extend(["--archive", &archive_url, "--local-history-mib", LOCAL_HISTORY_MIB]);
             if let AfterRestore::Resend = variant {
-                arguments.extend(["--export", &export_path]);
+                // Earlier restores and recoveries have left their abandoned segments in the archive.
+                arguments.extend(["--export", &export_path, "--allow-incomplete"]);
                 exports.push(&*export_path);
             }
         }

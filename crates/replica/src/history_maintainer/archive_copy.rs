@@ -1,16 +1,17 @@
 //! The two stores between which a node copies a history, to move the archive or to complete it.
 
+use std::io;
 use std::sync::Arc;
 
 use bursa_protocol::{ArchiveConfig, ObjectCheck};
-use bursa_storage::{Archive, HistoryView, StorageError};
+use bursa_storage::{Archive, HistoryView, ObjectStore, StorageError};
 use uuid::Uuid;
 
 use crate::OpenStore;
 
 pub struct ArchiveCopy {
     source: Arc<Archive>,
-    destination: Arc<Archive>,
+    destination: Archive,
 }
 
 impl ArchiveCopy {
@@ -22,13 +23,14 @@ impl ArchiveCopy {
         nonce: Uuid,
     ) -> Result<Self, StorageError> {
         let open = |url| open_store.0(url).map_err(StorageError::StoreUnavailable);
-        let destination = Arc::new(Archive::for_backup(open(url)?));
+        let destination = Archive::for_backup(open(url)?);
         destination.check_shared_probe(nonce.as_u128())?;
         let source = match source.url == url {
-            true => destination.clone(),
-            false => Arc::new(Archive::new(open(&source.url)?, source.id.as_u128())),
+            true => Archive::for_backup(open(url)?)
+                .with_former_stores(open_former_stores(open_store, source)),
+            false => open_archive(open_store, source).map_err(StorageError::StoreUnavailable)?,
         };
-        Ok(Self { source, destination })
+        Ok(Self { source: Arc::new(source), destination })
     }
 
     /// Returns the number of bytes written.
@@ -40,4 +42,15 @@ impl ArchiveCopy {
         let history = history.with_archive(self.source.clone());
         Ok(history.copy_objects_with_check(self.destination.get_store(), check)?.byte_count)
     }
+}
+
+/// Does no I/O.
+pub fn open_archive(open_store: &OpenStore, config: &ArchiveConfig) -> io::Result<Archive> {
+    let archive = Archive::new(open_store.0(&config.url)?, config.id.as_u128());
+    Ok(archive.with_former_stores(open_former_stores(open_store, config)))
+}
+
+/// Leaves out those that cannot be opened, such as a bucket whose credentials were withdrawn.
+fn open_former_stores(open_store: &OpenStore, config: &ArchiveConfig) -> Vec<Arc<dyn ObjectStore>> {
+    config.list_former_urls().into_iter().flat_map(|url| open_store.0(url)).collect()
 }

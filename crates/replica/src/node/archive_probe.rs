@@ -1,16 +1,19 @@
 //! Tries the archive at an interval, so that an outage is visible even while nothing is uploaded or
 //! read, and for as long as it lasts.
 
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_protocol::{ArchiveMove, ClusterMap};
 use bursa_storage::StorageError;
 
 use super::archive_peers::ArchivePeers;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::host::Host;
-use crate::io::Outcome;
+use crate::io::{ArchiveProbeOutcome, Outcome};
+use crate::raft_types::get_recovery_epoch;
 
 const PROBE_INTERVAL_MIN: Duration = Duration::from_secs(2);
 
@@ -59,11 +62,25 @@ impl ArchiveProbe {
             let write = |()| if writes { archive.write_probe(node) } else { Ok(()) };
             let write_shared = |()| nonce.map_or(Ok(()), |it| archive.write_shared_probe(it));
             let result = archive.check_marker().and_then(write).and_then(write_shared);
-            Outcome::ArchiveProbed(result.map(|()| nonce))
+            // A silent store would hold a listing for much longer than the probe.
+            let later_moves = match &result {
+                Err(StorageError::StoreUnavailable(error))
+                    if error.kind() == ErrorKind::AlreadyExists =>
+                {
+                    archive.read_later_moves().unwrap_or_default()
+                }
+                _ => Vec::new(),
+            };
+            Outcome::ArchiveProbed(ArchiveProbeOutcome {
+                result: result.map(|()| nonce),
+                later_moves,
+            })
         });
     }
 
-    pub fn record_result(&mut self, result: Result<Option<u128>, StorageError>, host: &Host) {
+    pub fn record_result(&mut self, outcome: ArchiveProbeOutcome, host: &mut Host) {
+        let ArchiveProbeOutcome { result, later_moves } = outcome;
+        adopt_reverted_moves(later_moves, host);
         if let Ok(Some(nonce)) = result {
             self.peers.record_write(nonce);
         }
@@ -77,5 +94,20 @@ impl ArchiveProbe {
         let interval = PROBE_INTERVAL_MIN.max(PROBE_INTERVAL_PER_NODE * node_count);
         (self.is_running, self.next_start) = (false, host.get_time() + interval);
         self.error = error;
+    }
+}
+
+/// Only a recovery of the map's shard can have dropped a move from the map. A record of this epoch or
+/// of a later one is that of an unfinished command, or of a clone, whose store must get no uploads.
+fn adopt_reverted_moves(mut moves: Vec<ArchiveMove>, host: &mut Host) {
+    let map = &host.context.map;
+    moves.retain(|it| get_recovery_epoch(it.map_version) < get_recovery_epoch(map.version));
+    if let Some(archive) = map.archive.as_ref().filter(|_| !moves.is_empty()) {
+        let archive = archive.with_moves(moves);
+        tracing::warn!(
+            url = archive.url,
+            "following a move of the archive that a recovery has reverted"
+        );
+        host.adopt_map(&Arc::new(ClusterMap { archive: Some(archive), ..ClusterMap::clone(map) }));
     }
 }

@@ -7,20 +7,20 @@ use std::time::Duration;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    ArchiveConfig, ArchiveStep, HistoryStatus, RequestError, Response, ShardId, StoreRole,
+    ArchiveConfig, ArchiveStep, BackupProgress, HistoryStatus, RequestError, Response, ShardId,
+    StoreRole,
 };
-use bursa_storage::{Archive, StorageError, list_objects};
+use bursa_storage::{Archive, MoveRecords, StorageError, list_objects};
 use uuid::Uuid;
 
 use super::Node;
 use super::archive_probe::ArchiveProbe;
 use super::retained::RetainedIds;
+use crate::JobClass;
 use crate::executor::{ExecutorSummary, ShardInput};
-use crate::history_maintainer::ArchiveCopy;
-use crate::history_maintainer::ScrubTarget;
+use crate::history_maintainer::{ArchiveCopy, ScrubTarget, open_archive};
 use crate::io::Outcome;
 use crate::scrub_pacer::ScrubPacer;
-use crate::{JobClass, OpenStore};
 
 /// In a segment with its indexes, for random ids. Version 7 ids take 26.
 const BYTES_PER_EVENT: f64 = 32.0;
@@ -86,10 +86,9 @@ impl Node {
                 self.history.probe.restart(context);
             }
             self.history.archive_config = context.map.archive.clone();
-            // A recovery of the map's shard can revert a move, and the former store may be deleted.
             let open = |config| {
                 let archive = open_archive(&context.options.open_store, config);
-                archive.map(|archive| archive.with_retirement_check(&config.url))
+                archive.map(|it| it.with_move_check(context.map.cluster_id.as_u128(), config))
             };
             let result = context.map.archive.as_ref().map(open).transpose();
             let result =
@@ -219,32 +218,50 @@ impl Node {
                 self.host.respond(request, Response::Backup(progress));
                 Ok(())
             }
-            ArchiveStep::UpdateMarker { next_url } => self.update_marker(request, config, next_url),
+            ArchiveStep::ReadMoves => self.read_moves(request, config),
+            ArchiveStep::WriteMoves { is_complete } => {
+                self.write_moves(request, config, is_complete)
+            }
         }
     }
 
-    fn update_marker(
+    fn read_moves(
         &mut self,
         request: RequestId,
         config: ArchiveConfig,
-        next_url: Option<String>,
     ) -> Result<(), RequestError> {
         let context = &self.host.context;
-        // The request may be delayed beyond a move to or from this store.
-        let is_current = context.map.archive.as_ref().is_some_and(|it| it.url == config.url);
-        if next_url.is_some() && is_current {
-            let message = format!("{} is the archive of node {}", config.url, context.node);
-            return Err(RequestError::Invalid(message));
-        }
-        let open_store = context.options.open_store.clone();
+        let (open_store, cluster_id) = (context.options.open_store.clone(), context.map.cluster_id);
+        self.respond_from_archive_job(request, move || {
+            let archive =
+                open_archive(&open_store, &config).map_err(StorageError::StoreUnavailable);
+            let archive = archive.map(|it| it.with_move_check(cluster_id.as_u128(), &config));
+            Response::Backup(match archive.and_then(|it| it.read_later_moves()) {
+                Ok(moves) => BackupProgress::MovesRead(moves),
+                Err(error) => BackupProgress::Failed(error.to_string()),
+            })
+        })
+    }
+
+    fn write_moves(
+        &mut self,
+        request: RequestId,
+        config: ArchiveConfig,
+        is_complete: bool,
+    ) -> Result<(), RequestError> {
+        let context = &self.host.context;
+        let (open_store, cluster_id) = (context.options.open_store.clone(), context.map.cluster_id);
         self.run_archive_job(request, move || {
-            let archive = open_archive(&open_store, &config)?;
-            archive.check_marker()?;
-            match next_url {
-                Some(next_url) => archive.retire_store(&config.url, &next_url),
-                None if is_current => archive.write_marker(),
-                None => Ok(()),
+            let store = open_store.0(&config.url).map_err(StorageError::StoreUnavailable)?;
+            // A record in an unmounted directory would be found by no one.
+            Archive::new(store.clone(), config.id.as_u128()).check_marker()?;
+            let records = MoveRecords::new(store, cluster_id.as_u128());
+            records.write_moves(&config.moves).map_err(StorageError::StoreUnavailable)?;
+            match is_complete {
+                true => records.write_completion(config.get_sequence()),
+                false => Ok(()),
             }
+            .map_err(StorageError::StoreUnavailable)
         })
     }
 
@@ -258,7 +275,7 @@ impl Node {
         is_first: bool,
     ) -> Result<(), RequestError> {
         let context = &self.host.context;
-        // A delayed request would overwrite the marker of a store that has been retired since.
+        // A delayed request would leave a marker in a store that never becomes the archive.
         if role == StoreRole::First
             && let Some(current) = context.map.archive.as_ref().filter(|it| it.url != config.url)
         {
@@ -301,19 +318,24 @@ impl Node {
         request: RequestId,
         work: impl FnOnce() -> Result<(), StorageError> + Send + 'static,
     ) -> Result<(), RequestError> {
+        self.respond_from_archive_job(request, move || Response::ArchiveProbed {
+            error: work().err().map(|error| error.to_string()),
+        })
+    }
+
+    fn respond_from_archive_job(
+        &mut self,
+        request: RequestId,
+        work: impl FnOnce() -> Response + Send + 'static,
+    ) -> Result<(), RequestError> {
         let permits = &self.host.context.limits.archive_reads;
         let permit = permits.try_acquire().ok_or(RequestError::Overloaded)?;
         self.host.run_job(JobClass::Archive, move || {
             let _permit = permit;
-            let error = work().err().map(|error| error.to_string());
-            Outcome::Answer { request, response: Response::ArchiveProbed { error } }
+            Outcome::Answer { request, response: work() }
         });
         Ok(())
     }
-}
-
-fn open_archive(open_store: &OpenStore, config: &ArchiveConfig) -> io::Result<Archive> {
-    Ok(Archive::new(open_store.0(&config.url)?, config.id.as_u128()))
 }
 
 fn get_local_history_bytes(summaries: &[ExecutorSummary]) -> u64 {

@@ -405,9 +405,8 @@ fn describe_admin_request(request: &Request) -> Option<String> {
         Request::ProbeArchive { config, step: ArchiveStep::Probe { .. }, .. } => {
             Some(format!("probe the store {:?}", config.url))
         }
-        Request::ProbeArchive { config, step: ArchiveStep::UpdateMarker { next_url }, .. } => {
-            let action = if next_url.is_some() { "retire" } else { "activate" };
-            Some(format!("{action} the store {:?}", config.url))
+        Request::ProbeArchive { config, step: ArchiveStep::WriteMoves { .. }, .. } => {
+            Some(format!("record the archive's move {} in {:?}", config.get_sequence(), config.url))
         }
         Request::Backup { shard, request } if request.step == BackupStep::Arm => {
             Some(format!("copy shard {shard} to a store, as backup {}", request.backup))

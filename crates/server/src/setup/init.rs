@@ -90,10 +90,6 @@ pub fn init_cluster_with<T>(
         );
     }
     ensure!(!holds_cluster(directory), "{} already holds a cluster", directory.display());
-    if let Some(ArchiveConfig { url, id, .. }) = &options.archive {
-        let archive = Archive::new(bursa_archive::open_store(url)?, id.as_u128());
-        archive.write_marker().with_context(|| format!("cannot write to the archive {url}"))?;
-    }
 
     let staging_directory = &directory.join(STAGING_DIRECTORY);
     for path in [staging_directory, complete_directory].into_iter().filter(|path| path.exists()) {
@@ -102,12 +98,21 @@ pub fn init_cluster_with<T>(
     fs::create_dir(staging_directory)
         .with_context(|| format!("cannot create {}", staging_directory.display()))?;
     let result = write_cluster(staging_directory, options, &map, token, write_shards)
+        // Last, since the marker of a failed command would pass for another cluster's.
+        .and_then(|result| {
+            options.archive.iter().try_for_each(write_archive_marker).map(|()| result)
+        })
         // Best effort: the error that made this necessary is the one to report.
         .inspect_err(|_| drop(fs::remove_dir_all(staging_directory)))?;
     fs::rename(staging_directory, complete_directory)
         .with_context(|| format!("cannot rename {}", staging_directory.display()))?;
     sync_directory(directory)?;
     move_entries(complete_directory, directory).map(|()| result)
+}
+
+fn write_archive_marker(ArchiveConfig { url, id, .. }: &ArchiveConfig) -> anyhow::Result<()> {
+    let archive = Archive::new(bursa_archive::open_store(url)?, id.as_u128());
+    archive.write_marker().with_context(|| format!("cannot write to the archive {url}"))
 }
 
 fn move_entries(source: &Path, destination: &Path) -> anyhow::Result<()> {

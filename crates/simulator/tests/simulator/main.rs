@@ -1,6 +1,7 @@
 //! Scripted scenarios, fixed seeds and planted bugs. The checker watches every step of each.
 
 mod aborted_recoveries;
+mod archive_moves;
 mod arrival;
 mod backup;
 mod bulk_load;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    ArchiveConfig, CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, Operation, Response, Role,
-    Scope, ShardCondition, ShardSurvey, TokenInfo,
+    CLUSTER_MAP_SHARD, ClusterMap, HealthVerdict, NodeId, Operation, Response, Role, Scope,
+    ShardCondition, ShardSurvey, TokenInfo,
 };
 use bursa_simulator::{Stop, create_archive_config, create_node_info};
 
@@ -13,11 +13,8 @@ use crate::forks::{
     wait_for_divergence,
 };
 use crate::membership::update_map;
-use crate::recovered_map::{
-    list_maps, recover_map_shard, replace_after_drill, start_nodes, update_map_without_survivor,
-    wait_for_maps,
-};
-use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
+use crate::recovered_map::{list_maps, replace_after_drill, start_nodes, wait_for_maps};
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
 
 #[test]
 #[should_panic(expected = "the recovery replaced a later transfer of the majority")]
@@ -207,29 +204,5 @@ fn known_issue_a_late_refusal_drops_the_archive_that_a_drill_had_set() {
         scenario.cluster.get_map().archive,
         archive,
         "the late refusal dropped an archive that holds live segments"
-    );
-}
-
-/// `set-archive` ends after its change of the map, and before it retires the former store.
-#[test]
-#[should_panic(expected = "segments were uploaded to the former store")]
-fn known_issue_uploads_return_to_the_former_store_if_a_reverted_move_did_not_retire_it() {
-    let mut options = create_options(2, 6);
-    options.local_history_mib = Some(0);
-    let mut scenario = Scenario::with_options(options);
-    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
-    let archive = Some(ArchiveConfig { url: "memory:moved".into(), ..create_archive_config(0) });
-    update_map_without_survivor(&mut scenario, |map| map.archive = archive.clone());
-    recover_map_shard(&mut scenario, survivor, [leader, follower]);
-    start_nodes(&mut scenario, 0..6);
-    scenario.settle_new_transfers(1, 3, 330);
-    scenario.advance(Duration::from_secs(20));
-
-    let [node, ..] = scenario.get_replica_nodes(1);
-    let segment_count =
-        scenario.cluster.get_node_status(node).unwrap().history.archived_segment_count;
-    assert!(
-        scenario.cluster.get_map().archive == archive || segment_count == 0,
-        "{segment_count} segments were uploaded to the former store"
     );
 }

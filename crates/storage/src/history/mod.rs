@@ -23,7 +23,9 @@ use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Amount, RecordBatch, ShardId, Stamp};
 
-pub use self::archive::{Archive, CopyReport, find_next_url, parse_object_name};
+pub use self::archive::{
+    Archive, CopyReport, MoveRecords, parse_object_name, parse_retired_marker,
+};
 pub use self::cache::HistoryCache;
 pub use self::ids::{IdIndexJob, IdIndexOutcome, IdScrubJob, IdScrubPosition, parse_id_index_name};
 use self::ids::{MemoryIndex, MergedIndex, RecentBlocks};

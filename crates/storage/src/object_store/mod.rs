@@ -1,6 +1,7 @@
 //! Object stores, and objects that are named by the digest of their contents.
 
 mod memory;
+mod union;
 
 use std::fmt::{self, Debug, Display};
 use std::io;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::memory::{MemoryObjectStore, StoreFault};
+pub use self::union::StoreUnion;
 use crate::StorageError;
 
 /// A store of whole objects, whose names are paths such as `a/b/c`. Every call blocks, ends within

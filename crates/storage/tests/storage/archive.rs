@@ -598,14 +598,3 @@ fn the_id_index_loads_without_the_archive_although_every_segment_is_folded_and_e
     }
     assert!(history.plan_search(&[(1, get_id(1 << 20))]).find_ids().failures.is_empty());
 }
-
-#[test]
-fn a_retired_store_is_refused_under_every_url_but_the_next() {
-    let store = ArchivedModel::new(1, 10).store;
-    let open_archive = |url| Archive::new(Arc::new(store.clone()), 7).with_retirement_check(url);
-    let is_usable = |url| open_archive(url).check_marker().is_ok();
-    open_archive("file:///a").retire_store("file:///a", "file:///alias").unwrap();
-    assert_eq!(["file:///a", "file:///alias"].map(is_usable), [false, true]);
-    open_archive("file:///alias").retire_store("file:///alias", "file:///b").unwrap();
-    assert_eq!(["file:///a", "file:///alias"].map(is_usable), [false, false]);
-}

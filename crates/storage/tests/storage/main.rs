@@ -1,6 +1,7 @@
 //! Tests of the public API, against in-memory models and under disk faults.
 
 mod archive;
+mod archive_moves;
 mod colliding_ids;
 mod disk;
 mod file;

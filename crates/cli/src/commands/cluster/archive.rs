@@ -7,7 +7,8 @@ use anyhow::{Context as _, bail, ensure};
 use bursa_archive::{StoreLocation, open_store};
 use bursa_backup::{UploadFailure, complete_archive_copy};
 use bursa_protocol::{
-    ArchiveConfig, ArchiveStep, ClusterMap, NodeId, ObjectCheck, Request, Response, StoreRole,
+    ArchiveConfig, ArchiveMove, ArchiveStep, BackupProgress, ClusterMap, NodeId, ObjectCheck,
+    Request, Response, StoreRole,
 };
 use bursa_storage::{Archive, ObjectStore, StorageError, copy_object, get_object, list_objects};
 use futures::future::join_all;
@@ -21,8 +22,8 @@ use crate::overview::format_mebibytes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// One node may be down, and each attempt on a silent store takes a timeout.
-const RETIREMENT_ATTEMPT_COUNT: usize = 2;
+/// One node may lack the former store, and each attempt on a silent store takes a timeout.
+const FORMER_STORE_ATTEMPT_COUNT: usize = 2;
 
 const INCOMPLETE_REPLACEMENT: &str = "The store has no marker, so the nodes do not use it. If the real \
     archive is only unmounted, mount it. Otherwise repeat this with a later backup, or with --accept-data-loss.";
@@ -35,6 +36,10 @@ pub struct SetArguments {
     /// current value]
     #[arg(long, value_name = "MIB")]
     local_history_mib: Option<u64>,
+    /// Move although the former store cannot record that. If it returns, a restore from an earlier
+    /// backup needs --old-archive
+    #[arg(long)]
+    old_store_lost: bool,
 }
 
 #[derive(clap::Args)]
@@ -53,11 +58,11 @@ pub struct RepairArguments {
 
 pub fn create_archive_config(url: String, local_history_mib: Option<u64>) -> ArchiveConfig {
     let local_history_mib = local_history_mib.unwrap_or(ArchiveConfig::DEFAULT_LOCAL_HISTORY_MIB);
-    ArchiveConfig { url, id: Uuid::new_v4(), local_history_mib }
+    ArchiveConfig::new(url, Uuid::new_v4(), local_history_mib)
 }
 
 pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::Result<()> {
-    let SetArguments { url, local_history_mib } = arguments;
+    let SetArguments { url, local_history_mib, old_store_lost } = arguments;
     url.parse::<StoreLocation>()?;
     let map = context.client.fetch_map().await?;
     // Concurrent or interrupted attempts write one marker, since a second would pass for another
@@ -66,7 +71,7 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
     let first_config = ArchiveConfig { id, ..create_archive_config(url.clone(), None) };
     let base = map.archive.clone().unwrap_or(first_config);
     let local_history_mib = local_history_mib.unwrap_or(base.local_history_mib);
-    let config = ArchiveConfig { url, local_history_mib, id: base.id };
+    let config = ArchiveConfig { url, local_history_mib, ..base };
 
     let role = match &map.archive {
         None => StoreRole::Replacement,
@@ -75,8 +80,8 @@ pub async fn set_archive(context: &Context, arguments: SetArguments) -> anyhow::
     };
     let store = ProbedStore::probe_from_members(context, &map, &config, role).await?;
     let copied_bytes = match &map.archive {
-        Some(current) => move_archive(&store, current).await?,
-        None => set_first_archive(&store).await?,
+        Some(current) => move_archive(&store, current, map.version, old_store_lost).await?,
+        None => set_first_archive(&store, map.version).await?,
     };
     require_current_store(context, &config.url).await?;
     let ArchiveConfig { url, .. } = config;
@@ -104,15 +109,11 @@ async fn require_current_store(context: &Context, url: &str) -> anyhow::Result<(
     Ok(())
 }
 
-/// Replaces `expected` with `config`, and returns the version of that map.
-async fn commit_archive_config(
-    context: &Context,
-    expected: Option<&ArchiveConfig>,
-    config: &ArchiveConfig,
-) -> anyhow::Result<u64> {
+/// Returns the version of the map that has `config`.
+async fn commit_archive_config(context: &Context, config: &ArchiveConfig) -> anyhow::Result<u64> {
     let set_config = |map: &mut ClusterMap| {
         // The store of another command may have history that `config` lacks.
-        if ![expected, Some(config)].contains(&map.archive.as_ref()) {
+        if map.archive.as_ref().is_some_and(|current| !config.is_successor_of(current)) {
             return Err("another command has changed the archive; repeat this one".into());
         }
         map.archive = Some(config.clone());
@@ -123,7 +124,10 @@ async fn commit_archive_config(
 
 /// After a recovery of the map's shard, segments can be archived although the map has no archive.
 /// `store` must then hold them. Returns the number of bytes copied.
-async fn set_first_archive(store: &ProbedStore<'_>) -> anyhow::Result<u64> {
+async fn set_first_archive(store: &ProbedStore<'_>, map_version: u64) -> anyhow::Result<u64> {
+    if !store.read_later_moves(store.config).await?.is_empty() {
+        return move_archive(store, store.config, map_version, false).await;
+    }
     let mut has_archived_segments = false;
     for (node, status) in store.context.client.get_node_statuses().await {
         let status = status
@@ -136,45 +140,65 @@ async fn set_first_archive(store: &ProbedStore<'_>) -> anyhow::Result<u64> {
     };
     // A refused attempt must leave no marker, since its store may be a bare mount point.
     store.probe_from_node(store.nodes[0], StoreRole::First, true).await?;
-    commit_archive_config(store.context, None, store.config).await?;
+    commit_archive_config(store.context, store.config).await?;
     Ok(copied_bytes)
 }
 
 /// Switches to `store` only once it holds the whole history, and then adds what went to `old` in the
 /// meantime. With an unchanged URL it does the latter too, since it may repeat an interrupted move.
 /// Returns the number of bytes copied.
-async fn move_archive(store: &ProbedStore<'_>, old: &ArchiveConfig) -> anyhow::Result<u64> {
+async fn move_archive(
+    store: &ProbedStore<'_>,
+    old: &ArchiveConfig,
+    map_version: u64,
+    is_old_store_lost: bool,
+) -> anyhow::Result<u64> {
     let (context, url) = (store.context, &store.config.url);
-    let is_move = old.url != *url;
+    // The map lacks a move that was interrupted, or that a recovery has reverted.
+    let mut later_moves = store.read_later_moves(store.config).await?;
+    if old.url != *url {
+        // A failure recurs when the move is recorded there.
+        later_moves.extend(store.read_later_moves(old).await.unwrap_or_default());
+    }
+    let local_history_mib = store.config.local_history_mib;
+    let recorded = ArchiveConfig { local_history_mib, ..old.with_moves(later_moves) };
+    let is_new_move = recorded.url != *url;
+    let config =
+        if is_new_move { recorded.with_move_to(url, map_version) } else { recorded.clone() };
+    let source = ArchiveConfig { url: old.url.clone(), ..config.clone() };
+
     let mut copied_bytes = 0;
-    if is_move {
-        copied_bytes = store.require_complete_history(old).await?;
+    if config.moves != old.moves {
+        copied_bytes = store.require_complete_history(&source).await?;
+    }
+    // The former store comes first: of two concurrent commands, only one can create its record.
+    let former_urls = BTreeSet::from([&old.url, &recorded.url]).into_iter();
+    for former_url in former_urls.filter(|&it| is_new_move && it != url) {
+        let result = store.write_former_records(former_url, &config).await;
+        if let Err(error) = result
+            && !is_old_store_lost
+        {
+            return Err(error.context(format!(
+                "{former_url} must record the move, so the archive was not changed. Repeat this \
+                 command, with --old-store-lost if that store is gone"
+            )));
+        }
     }
     let finish_move = async {
-        let version = commit_archive_config(context, Some(old), store.config).await?;
-        let switch_result = wait_for_map_version(context, version).await;
-        // Also after a timeout: a repeated command no longer knows `old`.
-        if is_move {
-            let activation_result = store.activate_store().await;
-            store.retire_former_store(old).await;
-            activation_result?;
-        }
-        switch_result?;
-        store.complete_history(old, ObjectCheck::Presence).await?.map_err(|error| {
-            Refusal(format!("{url} is the archive, but is incomplete: {error}")).into()
-        })
+        store.write_records(&config, false).await?;
+        let version = commit_archive_config(context, &config).await?;
+        wait_for_map_version(context, version).await?;
+        let late_bytes =
+            store.complete_history(&source, ObjectCheck::Presence).await?.map_err(|error| {
+                Refusal(format!(
+                    "{url} is the archive, but is incomplete: {error}. Run `bursa cluster \
+                 repair-archive --all --from URL` with a backup"
+                ))
+            })?;
+        store.write_records(&config, true).await?;
+        anyhow::Ok(copied_bytes + late_bytes)
     };
-    let result: anyhow::Result<u64> = finish_move.await;
-    let source = if is_move { &old.url } else { "URL" };
-    let advice = format!(
-        "Keep any former store, and run `bursa cluster repair-archive --all --from '{source}'`"
-    );
-    match result {
-        Ok(late_bytes) if is_move => Ok(copied_bytes + late_bytes),
-        Ok(late_bytes) => store.activate_store().await.map(|()| late_bytes),
-        Err(error) if error.is::<Refusal>() => bail!(Refusal(format!("{error}. {advice}"))),
-        Err(error) => Err(error.context("keep any former store, and repeat this command")),
-    }
+    finish_move.await.context("keep any former store, and repeat this command")
 }
 
 /// Until a node has the map, it may upload to the former archive.
@@ -227,35 +251,42 @@ impl<'a> ProbedStore<'a> {
         self.run_step(node, self.config, step, "must confirm the store; nothing was changed").await
     }
 
-    /// Lets the nodes upload to this store although an earlier move has retired it. It has no
-    /// effect unless the node's map names the store.
-    async fn activate_store(&self) -> anyhow::Result<()> {
-        let step = ArchiveStep::UpdateMarker { next_url: None };
-        self.run_step(
-            self.nodes[0],
-            self.config,
-            step,
-            "must write the marker; repeat this command",
-        )
-        .await
+    /// Returns the moves that the store of `config` records, and that `config` lacks.
+    async fn read_later_moves(&self, config: &ArchiveConfig) -> anyhow::Result<Vec<ArchiveMove>> {
+        let (node, step) = (self.nodes[0], ArchiveStep::ReadMoves);
+        let request = Request::ProbeArchive { config: config.clone(), nonce: self.nonce, step };
+        let response = self.context.client.request_node(node, request).await;
+        match response
+            .with_context(|| format!("node {node} must read the store; nothing was changed"))?
+        {
+            Response::Backup(BackupProgress::MovesRead(moves)) => Ok(moves),
+            Response::Backup(BackupProgress::Failed(error)) => {
+                bail!(Refusal(format!("node {node} cannot use {}: {error}", config.url)))
+            }
+            response => bail!("node {node} answered with {response:?}"),
+        }
     }
 
-    /// Stops the uploads to `old` of a cluster map that is reverted to before the move. A failure is
-    /// only a warning, since a move may replace a store that is lost.
-    async fn retire_former_store(&self, old: &ArchiveConfig) {
-        let mut errors = Vec::new();
-        for &node in self.nodes.iter().take(RETIREMENT_ATTEMPT_COUNT) {
-            let step = ArchiveStep::UpdateMarker { next_url: Some(self.config.url.clone()) };
-            match self.run_step(node, old, step, "did not write the marker").await {
-                Ok(()) => return,
-                Err(error) => errors.push(error),
+    /// Records the moves of `config`, which lead to this store.
+    async fn write_records(&self, config: &ArchiveConfig, is_complete: bool) -> anyhow::Result<()> {
+        if config.moves.is_empty() {
+            return Ok(());
+        }
+        let step = ArchiveStep::WriteMoves { is_complete };
+        self.run_step(self.nodes[0], config, step, "must record the move").await
+    }
+
+    /// Records the moves of `config` in the store at `url`, which then gets no more uploads.
+    async fn write_former_records(&self, url: &str, config: &ArchiveConfig) -> anyhow::Result<()> {
+        let (config, mut result) = (ArchiveConfig { url: url.into(), ..config.clone() }, Ok(()));
+        for &node in self.nodes.iter().take(FORMER_STORE_ATTEMPT_COUNT) {
+            let step = ArchiveStep::WriteMoves { is_complete: false };
+            result = self.run_step(node, &config, step, "must record the move").await;
+            if result.is_ok() {
+                break;
             }
         }
-        eprintln!(
-            "warning: {} was not marked as retired, so a recovery of shard 0 could return uploads \
-             to it. Once the move is complete, delete it or make it read-only. Cause: {:#}",
-            old.url, errors[0]
-        );
+        result
     }
 
     /// `failure_message` follows the node's name if the request fails.
@@ -342,6 +373,10 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
             block_in_place(|| archive.write_marker()).map_err(to_refusal)?;
         } else if !has_marker {
             failures.push(INCOMPLETE_REPLACEMENT.into());
+        }
+        // A replaced store has lost the records, and an interrupted move lacks its completion.
+        if result.is_ok() {
+            store.write_records(config, true).await?;
         }
         (repaired, failures)
     } else {

@@ -21,8 +21,10 @@ pub struct ArchiveReport {
     error: Option<String>,
     /// Absent after an error.
     later_event_count: Option<u64>,
-    /// Present if the store is retired, so that it lacks the events since the move.
+    /// Where the archive has moved to. The counts include that store, if it can be read.
     next_url: Option<String>,
+    /// Why the counts may omit archived events.
+    problems: Vec<String>,
     shards: Vec<LaterSummary>,
 }
 
@@ -35,12 +37,13 @@ impl ArchiveReport {
             error: history.as_ref().err().map(|error| format!("{error:#}")),
             later_event_count: history.is_ok().then_some(event_count),
             next_url: history.as_ref().ok().and_then(|history| history.next_url.clone()),
+            problems: history.as_ref().map(|history| history.problems.clone()).unwrap_or_default(),
             shards,
         }
     }
 
     pub fn format_text(&self) -> String {
-        let Self { url, error, later_event_count, next_url, shards } = self;
+        let Self { url, error, later_event_count, next_url, problems, shards } = self;
         if let Some(error) = error {
             return format!("The archive {url} may hold later events, but cannot be read: {error}");
         }
@@ -54,17 +57,11 @@ impl ArchiveReport {
                 format_time(unix_ms)
             );
         }
-        if let count @ 1.. = shards.iter().map(|it| it.unattributed_segment_count).sum::<usize>() {
-            text += &format!(
-                " {count} further segments are not counted: they follow a gap, or another cluster \
-                 may have written them."
-            );
-        }
         if let Some(next_url) = next_url {
-            text += &format!(
-                " It has moved to {next_url}, and lacks the events since then. To include them, \
-                 pass --old-archive with the archive's latest URL."
-            );
+            text += &format!(" It has moved to {next_url}.");
+        }
+        for problem in problems {
+            text += &format!("\nThe count may be incomplete: {problem}.");
         }
         text
     }

@@ -34,6 +34,10 @@ pub struct Arguments {
     /// Write the events that the old archive holds after the cut to this new CSV file
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
+    /// Export although a store of the archive is unreadable, or a segment follows a gap or may be
+    /// another cluster's
+    #[arg(long, requires = "export")]
+    allow_incomplete: bool,
     /// Only report and export, and write no cluster
     #[arg(long)]
     dry_run: bool,
@@ -94,15 +98,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let (url, history) = later_history
             .context("the backup names no archive, so --export needs --old-archive URL")?;
         let history = history.with_context(|| format!("cannot export from the archive {url}"))?;
-        // `next_url` is not followed, since a drill can retire the live store.
-        if let Some(next_url) = &history.next_url {
-            ensure!(
-                arguments.old_archive.is_some(),
-                "the archive {url} has moved to {next_url}, so --export would miss the events since \
-                 then; nothing was changed. Pass --old-archive with the archive's latest URL. If \
-                 that store is lost, or another cluster made the move, pass --old-archive '{url}'"
-            );
-        }
+        ensure!(
+            history.problems.is_empty() || arguments.allow_incomplete,
+            "--export may miss archived events, so nothing was changed: {}. Pass --allow-incomplete \
+             to export the others",
+            history.problems.join("; ")
+        );
         PendingExport::create(path, export_events(&history, currency, path)?)
     });
     let export = export.transpose()?;

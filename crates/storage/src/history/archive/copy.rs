@@ -92,8 +92,10 @@ impl HistoryView {
             result => result.and_then(Result::err),
         };
         let archived = self.get_archive().and_then(|archive| {
-            self.read_object(archive.get_store(), object)
-                .map_err(|error| archive.classify_error(error))
+            self.read_object(archive.get_store(), object).or_else(|error| {
+                let contents = archive.read_former_stores(|store| self.read_object(store, object));
+                contents.ok_or_else(|| archive.classify_error(error))
+            })
         });
         match (archived, object) {
             (Err(error), HistoryObject::Archived(Child::Node(info)))

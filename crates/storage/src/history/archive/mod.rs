@@ -2,6 +2,7 @@
 
 mod continuation;
 mod copy;
+mod moves;
 mod objects;
 mod probe;
 mod rebuild;
@@ -13,24 +14,23 @@ use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{ArchiveConfig, ArchiveMove, NodeId};
 use bytes::Bytes;
 use lru::LruCache;
 
 pub use self::copy::CopyReport;
+use self::moves::create_object;
+pub use self::moves::{MoveRecords, parse_retired_marker};
 pub use self::verify::parse_object_name;
 use super::Layout;
 use super::manifest::{Node, NodeInfo};
 use crate::object_store::read_ranges;
-use crate::{ObjectDigest, ObjectStore, StorageError};
+use crate::{ObjectDigest, ObjectStore, StorageError, StoreUnion};
 
 /// A header takes at most 40 KB of memory.
 const CACHED_NODES_MAX: NonZeroUsize = NonZeroUsize::new(512).unwrap();
 
-/// Part of the archive's format: it is followed by the next URL.
-const RETIRED_MARKER_PREFIX: &str = "This Bursa archive has moved.\n";
-
-/// How much of a retired marker is read. It holds two URLs.
+/// How much of a marker is read. One that version 0.3.0 has retired holds two URLs.
 const MARKER_BYTES_MAX: u64 = 16 << 10;
 
 /// One per node, shared by its shards.
@@ -38,9 +38,17 @@ pub struct Archive {
     store: Arc<dyn ObjectStore>,
     marker: String,
     requires_marker: bool,
-    /// The URL by which the store was opened, if [`Self::check_marker`] refuses a retired store.
-    url: Option<String>,
+    /// Read only for an object that `store` lacks. They prove nothing before a deletion.
+    former_stores: Vec<Arc<dyn ObjectStore>>,
+    move_check: Option<MoveCheck>,
     nodes: Mutex<LruCache<ObjectDigest, Arc<Node>>>,
+}
+
+/// What is needed to find a move that a cluster map lacks.
+struct MoveCheck {
+    records: MoveRecords,
+    url: String,
+    sequence: u64,
 }
 
 impl Archive {
@@ -48,13 +56,26 @@ impl Archive {
     pub fn new(store: Arc<dyn ObjectStore>, id: u128) -> Self {
         let nodes = Mutex::new(LruCache::new(CACHED_NODES_MAX));
         let marker = format!("markers/{id:032x}");
-        Self { store, marker, requires_marker: true, url: None, nodes }
+        Self {
+            store,
+            marker,
+            requires_marker: true,
+            former_stores: Vec::new(),
+            move_check: None,
+            nodes,
+        }
     }
 
-    /// Makes [`Self::check_marker`], and so every upload and eviction, fail if the store was retired
-    /// for another URL than `url`. A move may lead to another URL of the same store.
-    pub fn with_retirement_check(self, url: &str) -> Self {
-        Self { url: Some(url.into()), ..self }
+    /// Makes [`Self::check_marker`], and so every upload and eviction, fail if the store records a
+    /// move that `config` lacks, with the kind `AlreadyExists`. The operator may delete the store after that move.
+    pub fn with_move_check(self, cluster_id: u128, config: &ArchiveConfig) -> Self {
+        let records = MoveRecords::new(self.store.clone(), cluster_id);
+        let check = MoveCheck { records, url: config.url.clone(), sequence: config.get_sequence() };
+        Self { move_check: Some(check), ..self }
+    }
+
+    pub fn with_former_stores(self, former_stores: Vec<Arc<dyn ObjectStore>>) -> Self {
+        Self { former_stores, ..self }
     }
 
     /// For reading a backup, whose store need not have a marker.
@@ -72,16 +93,27 @@ impl Archive {
         Ok(markers.contains(&self.marker))
     }
 
+    /// Leaves an existing marker as it is.
     pub fn write_marker(&self) -> Result<(), StorageError> {
         let contents = Bytes::from_static(b"Identifies a Bursa archive. Do not delete it.\n");
-        self.store.replace(&self.marker, contents).map_err(StorageError::StoreUnavailable)
+        let result = create_object(&*self.store, &self.marker, contents);
+        result.map(drop).map_err(StorageError::StoreUnavailable)
     }
 
-    /// Records in the marker that the archive has moved from `url`, this store, to `next_url`.
-    /// [`Self::write_marker`] reverts that.
-    pub fn retire_store(&self, url: &str, next_url: &str) -> Result<(), StorageError> {
-        let contents = format!("{RETIRED_MARKER_PREFIX}From: {url}\nTo: {next_url}\n");
-        self.store.replace(&self.marker, contents.into()).map_err(StorageError::StoreUnavailable)
+    /// Returns the moves that make [`Self::with_move_check`] fail.
+    pub fn read_later_moves(&self) -> Result<Vec<ArchiveMove>, StorageError> {
+        let Some(MoveCheck { records, url, sequence }) = &self.move_check else {
+            return Ok(Vec::new());
+        };
+        let mut moves = records.read_moves(*sequence).map_err(StorageError::StoreUnavailable)?;
+        if moves.is_empty() && *sequence == 0 && self.has_marker()? {
+            let marker = self.require_marker(self.store.get(&self.marker))?;
+            // Version 0.3.0 recorded no map version, so no recovery is known to be later.
+            let create_move =
+                |to| ArchiveMove { sequence: 1, to, from: url.clone(), map_version: u64::MAX };
+            moves.extend(parse_retired_marker(&marker, url).map(create_move));
+        }
+        Ok(moves)
     }
 
     /// Checks that `node` can write. Call [`Self::check_marker`] first.
@@ -95,18 +127,30 @@ impl Archive {
     /// Fails unless the store is the one that the cluster shares. An unmounted directory, for
     /// example, would accept uploads that no other node can read.
     pub fn check_marker(&self) -> Result<(), StorageError> {
-        let range = 0..if self.url.is_some() { MARKER_BYTES_MAX } else { 1 };
         // A ranged read has the shorter timeout, so a silent store is reported sooner.
-        let contents =
-            self.require_marker(self.store.get_ranges(&[(&self.marker, range)]).remove(0))?;
-        let Some(next_url) = parse_next_url(&contents).filter(|it| Some(it) != self.url.as_ref())
-        else {
-            return Ok(());
+        let Some(MoveCheck { records, url, sequence }) = &self.move_check else {
+            let result = self.store.get_ranges(&[(&self.marker, 0..1)]).remove(0);
+            return self.require_marker(result).map(drop);
         };
-        Err(StorageError::StoreUnavailable(io::Error::other(format!(
-            "the archive has moved to {next_url}, so nothing is uploaded or evicted. Run `bursa cluster \
-             set-archive` with that URL, or with the current one if a clone of the cluster moved it"
-        ))))
+        let next_record = records.get_record_name(sequence.saturating_add(1));
+        let ranges = [(self.marker.as_str(), 0..MARKER_BYTES_MAX), (&next_record, 0..1)];
+        let mut results = self.store.get_ranges(&ranges);
+        let marker = self.require_marker(results.remove(0))?;
+        let next_url = match results.remove(0) {
+            Ok(_) => self.read_later_moves()?.pop().map(|last| last.to),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                parse_retired_marker(&marker, url).filter(|_| *sequence == 0)
+            }
+            Err(error) => return Err(StorageError::StoreUnavailable(error)),
+        };
+        let Some(next_url) = next_url else { return Ok(()) };
+        Err(StorageError::StoreUnavailable(io::Error::new(
+            io::ErrorKind::AlreadyExists,
+            format!(
+                "the archive has moved to {next_url}, so nothing is uploaded or evicted. Run `bursa cluster \
+             set-archive` with that URL, or with the current one to undo the move"
+            ),
+        )))
     }
 
     /// Like [`Self::check_marker`], with the longer timeout, for a store that a copy may saturate.
@@ -131,7 +175,22 @@ impl Archive {
         &self,
         ranges: &[(&str, Range<u64>)],
     ) -> Result<Vec<Bytes>, StorageError> {
-        read_ranges(&*self.store, ranges).map_err(|error| self.classify_error(error))
+        match read_ranges(&*self.store, ranges) {
+            Err(error) if error.is_object_damage() && !self.former_stores.is_empty() => {
+                let stores = [&self.store].into_iter().chain(&self.former_stores).cloned();
+                read_ranges(&StoreUnion(stores.collect()), ranges).or(Err(error))
+            }
+            result => result,
+        }
+        .map_err(|error| self.classify_error(error))
+    }
+
+    /// Returns the first result of `read` that succeeds on a former store. Those may be deleted.
+    fn read_former_stores(
+        &self,
+        read: impl Fn(&dyn ObjectStore) -> Result<Bytes, StorageError>,
+    ) -> Option<Bytes> {
+        self.former_stores.iter().find_map(|store| read(&**store).ok())
     }
 
     /// A store that lacks the marker, such as an unmounted directory, lacks every object, which is an
@@ -172,26 +231,4 @@ impl Archive {
     fn lock_nodes(&self) -> MutexGuard<'_, LruCache<ObjectDigest, Arc<Node>>> {
         self.nodes.lock().expect("no holder of the lock panics")
     }
-}
-
-/// Returns the URL that an archive has moved to from `store`, if one of its `markers` is retired for
-/// another URL than `url`.
-pub fn find_next_url(
-    store: &dyn ObjectStore,
-    markers: &[String],
-    url: &str,
-) -> io::Result<Option<String>> {
-    for marker in markers {
-        if let Some(next_url) = parse_next_url(&store.get(marker)?).filter(|it| it != url) {
-            return Ok(Some(next_url));
-        }
-    }
-    Ok(None)
-}
-
-/// Returns the URL that the archive has moved to, if `marker` is that of a retired store.
-fn parse_next_url(marker: &[u8]) -> Option<String> {
-    let text = String::from_utf8_lossy(marker);
-    let (_, next_url) = text.strip_prefix(RETIRED_MARKER_PREFIX)?.split_once("\nTo: ")?;
-    Some(next_url.trim_end_matches('\n').into())
 }

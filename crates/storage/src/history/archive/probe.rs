@@ -9,6 +9,7 @@ use bursa_protocol::NodeId;
 use bytes::Bytes;
 
 use super::Archive;
+use super::moves::create_object;
 use crate::{ObjectDigest, StorageError, get_object, list_objects, put_object};
 
 const SHARED_CONTENTS: &[u8] = b"Shows that the nodes share this store. It may be deleted.\n";
@@ -44,7 +45,13 @@ impl Archive {
         let contents = format!("Shows that node {node} can upload. It may be deleted.\n");
         let name =
             put_object(&*self.store, &directory, contents.into())?.get_object_name(&directory);
-        get_object(&*self.store, &name)?;
+        let contents = get_object(&*self.store, &name)?;
+        // The records of moves rely on it.
+        if create_object(&*self.store, &name, contents).map_err(StorageError::StoreUnavailable)? {
+            return Err(create_error(format!(
+                "it ignores If-None-Match, and has overwritten {name}"
+            )));
+        }
         match list_objects(&*self.store, &directory)?.contains(&name) {
             true => Ok(()),
             false => Err(create_error(format!("it does not list the new object {name}"))),

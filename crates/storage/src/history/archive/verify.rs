@@ -15,8 +15,8 @@ use crate::{Disk, ObjectDigest, StorageError, get_object, put_object, read_file}
 
 impl HistoryView {
     /// Verifies the object of the archived segment `number`, and those of the nodes that end with
-    /// it, so that a pass over all segments reads each object once. Repairs a segment's object from
-    /// the local file, and a node's from its children. Returns the number of bytes read and the
+    /// it, so that a pass over all segments reads each object once. Repairs an object from a former
+    /// store, or else a segment's from the local file and a node's from its children. Returns the number of bytes read and the
     /// names of the repaired objects.
     pub fn verify_archived(&self, number: u64) -> Result<(usize, Vec<String>), StorageError> {
         let archive = self.get_archive()?;
@@ -72,11 +72,16 @@ impl HistoryView {
 
     /// Returns `false` if the object cannot be derived from what this replica can read.
     fn upload_again(&self, child: &Child) -> Result<bool, StorageError> {
+        let (archive, name) = (self.get_archive()?, child.get_object_name());
+        if let Some(contents) = archive.read_former_stores(|store| get_object(store, &name)) {
+            let directory = HistoryObject::Archived(child.clone()).get_directory();
+            return put_object(archive.get_store(), &directory, contents).map(|_| true);
+        }
         match child {
             Child::Segment(segment, _) => self.upload_merged_segment(segment.clone()),
             Child::Node(info) => {
                 let Some(contents) = self.rebuild_node(info)? else { return Ok(false) };
-                put_object(self.get_archive()?.get_store(), &info.get_directory(), contents)?;
+                put_object(archive.get_store(), &info.get_directory(), contents)?;
                 Ok(true)
             }
         }
