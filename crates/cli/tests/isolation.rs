@@ -3,14 +3,14 @@
 mod heavy_clients;
 mod support;
 
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::sync::atomic::Ordering;
 
 use bursa_client::{Client, ClientConfig, create_transfer_id};
-use bursa_protocol::{Transfer, Wait};
+use bursa_protocol::{DetailedTransfer, Transfer, Wait};
 use bursa_server::LocalCluster;
 use heavy_clients::{Case, FULL_PAGE_PATH, HeavyLoad, INIT_FLAGS, Target};
 use rustix::process::{Pid, Signal, kill_process};
@@ -127,6 +127,47 @@ async fn idle_connections_leave_descriptors_for_the_disk_and_for_new_clients() {
     let _sessions = HeavyLoad::start(Case::IdleSessions, &target).unwrap();
     assert_bystander_is_served(&config).await;
     nodes.check_nodes().unwrap();
+}
+
+#[test]
+fn refunds_of_a_much_refunded_original_take_bounded_memory() {
+    const REFUND_COUNT: u64 = 16_000;
+    let flags = "--shards 1 --accounts 300 --initial-balance 100000";
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(1, flags));
+    let create_transfer =
+        |from, to, amount| Transfer { id: create_transfer_id(), from, to, amount, max_fee: 0 };
+    let original = create_transfer(0, 1, REFUND_COUNT + 1);
+    cluster.send_bulk_transfers(&[original]);
+    let send_refunds = |payers: Vec<u64>| {
+        let create_refund = |from| {
+            DetailedTransfer::from(create_transfer(from, 0, 1)).with_refund_of(Some(original.id))
+        };
+        let refunds = payers.into_iter().map(create_refund).collect();
+        let results = cluster.block_on(cluster.client.transfer_detailed(refunds, Wait::Saved));
+        Vec::from_iter(results.unwrap().iter().map(|result| result.get_reason_name()))
+    };
+    assert!(send_refunds(vec![1; REFUND_COUNT as usize]).iter().all(Option::is_none));
+
+    let peak_bytes = cluster.nodes.get_peak_rss_bytes(0);
+    assert_eq!(send_refunds((2..258).collect()), [Some("unknown_original"); 256]);
+    let growth_bytes = cluster.nodes.get_peak_rss_bytes(0) - peak_bytes;
+    assert!(growth_bytes < 128 << 20, "the batch took {} MiB", growth_bytes >> 20);
+    assert_eq!(send_refunds(vec![1, 1]), [None, Some("refund_exceeds_original")]);
+}
+
+#[test]
+fn a_node_serves_after_sighup() {
+    let directory = TestDirectory::init_cluster(1, INIT_FLAGS);
+    let mut command = directory.create_command("node --data-dir bursa-data/node-0");
+    command.env("BURSA_SUPERVISED", "1").stdin(Stdio::piped()).stderr(Stdio::piped());
+    let mut node = command.spawn().unwrap();
+    directory.run_command("status --wait 60s").assert_code(0);
+    kill_process(Pid::from_child(&node), Signal::HUP).unwrap();
+    let mut lines = BufReader::new(node.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("ignoring SIGHUP")));
+    directory.run_command("balance 0").assert_code(0);
+    node.kill().unwrap();
+    node.wait().unwrap();
 }
 
 #[test]

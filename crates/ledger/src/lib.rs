@@ -39,6 +39,6 @@ pub use message::{LosingBids, PairMessage};
 pub use planted_bugs::set_planted_bug;
 pub use planted_bugs::{PlantedBug, is_planted};
 pub use policy::{AdmissionMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
-pub use refund_read::{RefundRead, RefundTotals};
+pub use refund_read::{Original, RefundRead, RefundSums, RefundTotals};
 pub use standby::StandbySender;
 pub use stream::{StreamPage, StreamRead};

@@ -3,7 +3,7 @@
 //! No total is stored. The payer's shard sums the payments of the original, and the payee's shard
 //! sums its refunds. Both find them through the id indexes, at any age. See journal/refunds.md.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_protocol::{AccountId, Amount, Event, RecordKind, ShardId, TransferId};
 use serde::{Deserialize, Serialize};
@@ -72,42 +72,67 @@ impl RefundRead {
         self.subject == Subject::Refunds
     }
 
+    /// Returns each pair once, although the originals of several payees can share it.
     pub fn get_ids(&self) -> Vec<(AccountId, TransferId)> {
-        self.query.originals.iter().map(|original| (original.payer, original.id)).collect()
+        Vec::from_iter(BTreeSet::from_iter(self.query.originals.iter().map(Original::get_id)))
     }
 
-    /// Takes all events of each id, or `None` if they could not be read. Also returns the read of
-    /// the latter ids.
-    pub fn sum_events(self, found: Vec<Option<Vec<Event>>>) -> (RefundTotals, Option<Self>) {
-        let Self { subject, query: OriginalQuery { serial, originals } } = self;
-        let (mut totals, mut unread) = (Vec::new(), Vec::new());
-        for (original, events) in originals.into_iter().zip(found) {
-            match events {
-                Some(events) => totals.push((original, sum_payments(subject, &original, &events))),
-                None => unread.push(original),
-            }
-        }
-        let query = (!unread.is_empty()).then_some(OriginalQuery { serial, originals: unread });
-        let reply = OriginalReply { serial, totals, unknown_payers: BTreeSet::new() };
-        (RefundTotals { subject, reply }, query.map(|query| Self { subject, query }))
+    pub fn get_originals(&self) -> &[Original] {
+        &self.query.originals
+    }
+
+    pub fn retain_originals(&mut self, is_kept: impl FnMut(&Original) -> bool) {
+        self.query.originals.retain(is_kept);
+    }
+
+    pub fn start_sums(self) -> RefundSums {
+        let totals = self.query.originals.iter().map(|&it| (it, Total::default())).collect();
+        RefundSums { subject: self.subject, serial: self.query.serial, totals }
     }
 }
 
-fn sum_payments(subject: Subject, original: &Original, events: &[Event]) -> Total {
-    let accounts = match subject {
-        Subject::Payments { .. } => (original.payer, original.payee),
-        Subject::Refunds => (original.payee, original.payer),
-    };
-    let mut total = Total::default();
-    for Event { record, .. } in events {
-        if matches!(record.kind, RecordKind::Local | RecordKind::Debit)
-            && (record.from, record.to) == accounts
-        {
-            total.amount = total.amount.saturating_add(record.amount);
-            if record.kind == RecordKind::Debit {
-                total.sequence_end = total.sequence_end.max(record.sequence + 1);
+impl Original {
+    pub(crate) fn get_id(&self) -> (AccountId, TransferId) {
+        (self.payer, self.id)
+    }
+}
+
+/// A [`RefundRead`] in progress. Its size is that of the read, however many events it is given.
+pub struct RefundSums {
+    subject: Subject,
+    serial: Serial,
+    totals: BTreeMap<Original, Total>,
+}
+
+impl RefundSums {
+    /// Takes each event at most once, and ignores those of other originals.
+    pub fn add_event(&mut self, &Event { record, details, .. }: &Event) {
+        let original = match (self.subject, details.refund_of) {
+            _ if !matches!(record.kind, RecordKind::Local | RecordKind::Debit) => return,
+            (Subject::Payments { .. }, _) => {
+                Original { payer: record.from, id: record.id, payee: record.to }
             }
+            (Subject::Refunds, Some(id)) => Original { payer: record.to, id, payee: record.from },
+            (Subject::Refunds, None) => return,
+        };
+        let Some(total) = self.totals.get_mut(&original) else { return };
+        total.amount = total.amount.saturating_add(record.amount);
+        if record.kind == RecordKind::Debit {
+            total.sequence_end = total.sequence_end.max(record.sequence + 1);
         }
     }
-    total
+
+    /// `unread_ids` may lack events. Also returns the read of their originals.
+    pub fn finish_read(
+        self,
+        unread_ids: &BTreeSet<(AccountId, TransferId)>,
+    ) -> (RefundTotals, Option<RefundRead>) {
+        let Self { subject, serial, totals } = self;
+        let (unread, totals): (Vec<_>, _) =
+            totals.into_iter().partition(|(original, _)| unread_ids.contains(&original.get_id()));
+        let originals = Vec::from_iter(unread.into_iter().map(|(original, _)| original));
+        let query = (!originals.is_empty()).then_some(OriginalQuery { serial, originals });
+        let reply = OriginalReply { serial, totals, unknown_payers: BTreeSet::new() };
+        (RefundTotals { subject, reply }, query.map(|query| RefundRead { subject, query }))
+    }
 }

@@ -31,7 +31,7 @@ use self::feed_waits::FeedWait;
 use self::id_prefetch::{IdPrefetch, PrefetchOutcome};
 use self::reads::HistoryAnswer;
 pub use self::reads::Read;
-use self::refund_reads::{ReadSource, RefundReadOutcome};
+use self::refund_reads::{RefundReadOutcome, RunningSums};
 use self::tokens::TokenState;
 use crate::context::NodeContext;
 use crate::controller::Controller;
@@ -56,6 +56,7 @@ pub struct ShardPipeline {
     open_requests: BTreeMap<RequestId, Duration>,
     tokens: TokenState,
     id_prefetch: IdPrefetch,
+    running_sums: RunningSums,
     waiting_reads: Vec<(RequestId, Read)>,
     feed_waits: Vec<FeedWait>,
     /// The index of a proposed cluster map, and who asked for it.
@@ -98,6 +99,7 @@ impl ShardPipeline {
             open_requests: BTreeMap::new(),
             tokens: TokenState::default(),
             id_prefetch: IdPrefetch::default(),
+            running_sums: RunningSums::default(),
             waiting_reads: Vec::new(),
             feed_waits: Vec::new(),
             map_proposal: None,
@@ -236,7 +238,7 @@ impl ShardPipeline {
             context.output.push(Action::SendPairMessage { term: self.term, destination, message });
         }
         for read in output.refund_reads {
-            refund_reads::start_refund_read(read, ReadSource::Disk, context);
+            self.running_sums.start_read(read, context);
         }
         for read in output.stream_reads {
             reads::start_stream_read(read, context);

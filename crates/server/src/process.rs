@@ -92,10 +92,23 @@ fn serve_node(
     let peers = Port::open("core", peer_threads, &directory, info.peer_port)?;
     let clients = Port::open("client", client_threads, &directory, info.client_port)?;
     let client_runtime = clients.runtime;
+    ignore_hangups(client_runtime)?;
     let usage = Arc::new(UsageMonitor::new(get_state_directory(node_directory)));
     let process = Process { directory, tls, usage, core_count, host_node_count };
     let node = process.start_node(peers, clients, recover)?;
     client_runtime.block_on(node.wait_for_shutdown())
+}
+
+/// Log rotation and a closed terminal send SIGHUP, whose default action would kill the node.
+fn ignore_hangups(runtime: &Runtime) -> io::Result<()> {
+    let _context = runtime.enter();
+    let mut hangups = signal(SignalKind::hangup())?;
+    runtime.spawn(async move {
+        while hangups.recv().await.is_some() {
+            tracing::info!("ignoring SIGHUP; only a restart applies changed settings");
+        }
+    });
+    Ok(())
 }
 
 /// A node takes a quarter of the cores, and the nodes of one host together about half. More client

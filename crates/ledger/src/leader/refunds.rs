@@ -230,7 +230,10 @@ impl Refunds {
         for (requester, query) in self.peer_queries.drain(..) {
             queries.reads.push(RefundRead { subject: Subject::Payments { requester }, query });
         }
-        for query in unsummed.chunks(QUERY_LENGTH_MAX).map(create_query) {
+        // The payees of one id share a read, since each would otherwise visit all of its refunds.
+        let groups =
+            Vec::from_iter(unsummed.chunk_by(|left, right| left.get_id() == right.get_id()));
+        for query in groups.chunks(QUERY_LENGTH_MAX).map(|groups| create_query(&groups.concat())) {
             queries.reads.push(RefundRead { subject: Subject::Refunds, query });
         }
         queries

@@ -101,15 +101,9 @@ impl History {
     }
 
     fn run_refund_read(&self, read: RefundRead) -> RefundTotals {
-        let find_events = |id| {
-            let is_match = |Event { record, details, .. }: &Event| match read.is_for_refunds() {
-                true => details.refund_of.is_some_and(|original| (record.to, original) == id),
-                false => (record.from, record.id) == id,
-            };
-            Some(self.iter_events(0..self.records.len() as u64).filter(is_match).collect())
-        };
-        let found = read.get_ids().into_iter().map(find_events).collect();
-        read.sum_events(found).0
+        let mut sums = read.start_sums();
+        self.iter_events(0..self.records.len() as u64).for_each(|event| sums.add_event(&event));
+        sums.finish_read(&Default::default()).0
     }
 }
 

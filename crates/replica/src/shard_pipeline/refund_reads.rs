@@ -3,7 +3,10 @@
 //! A read tries the disk first and reports what it finds there, so an original that needs the
 //! archive delays no other.
 
-use bursa_ledger::{RefundRead, RefundTotals};
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
+
+use bursa_ledger::{Original, RefundRead, RefundTotals};
 use bursa_storage::{IdRole, StorageError};
 
 use super::{PipelineContext, PipelineOutcome, ShardPipeline};
@@ -14,10 +17,37 @@ pub struct RefundReadOutcome {
     /// The part of the read that is left for the archive.
     archive_read: Option<RefundRead>,
     errors: Vec<StorageError>,
+    _running: RunningSum,
+}
+
+/// The originals whose refunds a job sums. The job and then its outcome hold the only reference.
+type RunningSum = Option<Arc<BTreeSet<Original>>>;
+
+/// The leader repeats its reads at each seal, and a sum of many refunds can take several blocks.
+#[derive(Default)]
+pub(super) struct RunningSums(Vec<Weak<BTreeSet<Original>>>);
+
+impl RunningSums {
+    /// Starts `read` on the disk, without the originals that an earlier job still sums.
+    pub fn start_read(&mut self, mut read: RefundRead, context: &mut PipelineContext) {
+        let mut running = None;
+        if read.is_for_refunds() {
+            self.0.retain(|originals| originals.strong_count() > 0);
+            for originals in self.0.iter().filter_map(Weak::upgrade) {
+                read.retain_originals(|original| !originals.contains(original));
+            }
+            let originals = Arc::new(read.get_originals().iter().copied().collect());
+            self.0.push(Arc::downgrade(&originals));
+            running = Some(originals);
+        }
+        if !read.get_originals().is_empty() {
+            start_refund_read(read, ReadSource::Disk, running, context);
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum ReadSource {
+enum ReadSource {
     Disk,
     Archive,
 }
@@ -26,23 +56,24 @@ impl ShardPipeline {
     /// Returns the job's read errors.
     pub fn complete_refund_read(
         &mut self,
-        RefundReadOutcome { totals, archive_read, errors }: RefundReadOutcome,
+        RefundReadOutcome { totals, archive_read, errors, .. }: RefundReadOutcome,
         context: &mut PipelineContext,
     ) -> Vec<StorageError> {
         self.run_leader(context, |leader, ledger, output| {
             leader.complete_refund_read(ledger, totals, output);
         });
         if let Some(read) = archive_read {
-            start_refund_read(read, ReadSource::Archive, context);
+            start_refund_read(read, ReadSource::Archive, None, context);
         }
         errors
     }
 }
 
 /// Drops `read` if the node runs too many reads. It is repeated after the next seal.
-pub(super) fn start_refund_read(
+fn start_refund_read(
     read: RefundRead,
     source: ReadSource,
+    running: RunningSum,
     context: &mut PipelineContext,
 ) {
     let (limits, archive) = (&context.node.limits, context.node.archive.clone());
@@ -59,12 +90,18 @@ pub(super) fn start_refund_read(
     }
     context.output.run_job(class, move || {
         let _permit = permit;
-        let (found, mut errors) = lookup.find_each();
-        let (totals, unread) = read.sum_events(found);
+        let mut sums = read.start_sums();
+        let (unread_ids, mut errors) = lookup.visit_events(|event| sums.add_event(event));
+        let (totals, unread) = sums.finish_read(&unread_ids);
         let needs_archive =
             source == ReadSource::Disk && errors.iter().any(StorageError::is_archived);
         errors.retain(|error| !error.is_archived());
         let archive_read = unread.filter(|_| needs_archive);
-        PipelineOutcome::RefundRead(RefundReadOutcome { totals, archive_read, errors })
+        PipelineOutcome::RefundRead(RefundReadOutcome {
+            totals,
+            archive_read,
+            errors,
+            _running: running,
+        })
     });
 }

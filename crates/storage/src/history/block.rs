@@ -327,6 +327,10 @@ impl<'a> EncodedBlock<'a> {
         events.extend(matches.iter().map(|&(index, offset)| (index, get_event(offset))));
     }
 
+    pub fn get_first_index(&self) -> u64 {
+        self.positions.first_index
+    }
+
     fn get_single_event(&self, offset: usize) -> Event {
         let sequence = match &self.pairing {
             Some(pairing) => {

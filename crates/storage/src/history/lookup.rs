@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bursa_protocol::{AccountId, Event, TransferId};
 
-use super::block::{SealedBlock, SortedIds};
+use super::block::{EncodedBlock, SealedBlock, SortedIds};
 use super::ids::MergedView;
 use super::key::{IdKey, IdRange, Probe};
 use super::segment::{IndexKind, SegmentReader, visit_blocks};
@@ -78,6 +78,8 @@ pub struct Search<'a> {
     /// By index, the [`Omission`]s that `matches` lists the id for.
     omissions: Vec<[bool; 3]>,
     matches: IdMatches,
+    /// If present, it gets each block in place of `matches`.
+    visit_block: Option<&'a mut dyn FnMut(&EncodedBlock)>,
 }
 
 /// Why a segment was not searched for an id. Each is listed once per id, however many segments it
@@ -134,7 +136,7 @@ impl IdSearcher {
 
     /// Looks up each id. Reads each page at most once, unless one is damaged.
     pub fn find_ids(&self) -> IdMatches {
-        self.search(usize::MAX)
+        self.search(usize::MAX, None)
     }
 
     /// Like `find_ids`, but defers ids of a long batch rather than take long, as resends from all
@@ -142,12 +144,16 @@ impl IdSearcher {
     pub fn find_batch(&self) -> IdMatches {
         let short_length = self.get_short_batch_length();
         match self.ids.len() > short_length && !self.merged.is_behind() {
-            true => self.search(PAGE_READS_PER_ID_MAX * short_length),
+            true => self.search(PAGE_READS_PER_ID_MAX * short_length, None),
             false => self.find_ids(),
         }
     }
 
-    fn search(&self, page_read_limit: usize) -> IdMatches {
+    fn search<'a>(
+        &'a self,
+        page_read_limit: usize,
+        visit_block: Option<&'a mut dyn FnMut(&EncodedBlock)>,
+    ) -> IdMatches {
         let Self { view, end, ids, locations, .. } = self;
         let (candidates, matches) = Default::default();
         let mut search = Search {
@@ -160,6 +166,7 @@ impl IdSearcher {
             candidates,
             omissions: vec![Default::default(); ids.len()],
             matches,
+            visit_block,
         };
         search.search_located_blocks(locations.blocks.clone());
         let create_probe =
@@ -257,6 +264,41 @@ impl IdLookup {
             errors.extend((!indexes.is_empty()).then_some(error));
         }
         (events, errors)
+    }
+
+    /// Passes each event of the ids to `visit_event` once, in any order. Returns the ids whose
+    /// events may be incomplete, and the errors.
+    ///
+    /// An id can have any number of refunds, so only those of one block are in memory at a time.
+    pub fn visit_events(
+        self,
+        mut visit_event: impl FnMut(&Event),
+    ) -> (BTreeSet<(AccountId, TransferId)>, Vec<StorageError>) {
+        if self.searcher.role == IdRole::Settled {
+            let ids = self.searcher.ids.clone();
+            let (found, errors) = self.find_each();
+            let events_by_id = BTreeMap::from_iter(ids.into_iter().zip(found));
+            events_by_id.values().flatten().flatten().for_each(visit_event);
+            let unread = events_by_id.into_iter().filter(|(_, events)| events.is_none());
+            return (unread.map(|(id, _)| id).collect(), errors);
+        }
+        let Self { searcher, in_memory } = self;
+        // Several indexes can name one block, so its first visit is for all ids.
+        let ids = SortedIds::from_iter(searcher.ids.iter().map(|&id| (0, id)));
+        let (mut visited_blocks, mut events) = (BTreeSet::new(), Vec::new());
+        let mut visit_block = |block: &EncodedBlock| {
+            if visited_blocks.insert(block.get_first_index()) {
+                block.find_id_events(searcher.role, &ids, &mut events);
+                events.drain(..).for_each(|(_, event)| visit_event(&event));
+            }
+        };
+        let blocks = BTreeMap::from_iter(in_memory.iter().map(|(_, it)| (it.first_index, it)));
+        blocks.values().for_each(|block| visit_block(&block.parse()));
+        let mut failures = searcher.search(usize::MAX, Some(&mut visit_block)).failures;
+        failures.retain(|(_, indexes)| !indexes.is_empty());
+        let indexes = failures.iter().flat_map(|(_, indexes)| indexes);
+        let unread_ids = indexes.map(|&index| searcher.ids[index]).collect();
+        (unread_ids, failures.into_iter().map(|(error, _)| error).collect())
     }
 }
 
@@ -419,9 +461,14 @@ impl Search<'_> {
         // Pairing each probe with its blocks would be quadratic for ids with one hash.
         let ids = probes.iter().map(|probe| (probe.index, self.ids[probe.index])).collect();
         let blocks = Vec::from_iter(blocks.into_iter().map(|block| (reader, block)));
-        visit_blocks(&blocks, |block| {
-            block.find_id_events(self.role, &ids, &mut self.matches.events)
-        })
+        visit_blocks(&blocks, |block| self.search_block(block, &ids))
+    }
+
+    fn search_block(&mut self, block: &EncodedBlock, ids: &SortedIds) {
+        match &mut self.visit_block {
+            Some(visit_block) => visit_block(block),
+            None => block.find_id_events(self.role, ids, &mut self.matches.events),
+        }
     }
 
     /// `listed` has sorted pairs of a block and the index of an id that it may hold.
@@ -436,7 +483,7 @@ impl Search<'_> {
         visit_blocks(&blocks, |block| {
             let group = groups.next().expect("each block has a group");
             let ids = group.iter().map(|&(_, index)| (index, self.ids[index]));
-            block.find_id_events(self.role, &SortedIds::from_iter(ids), &mut self.matches.events);
+            self.search_block(block, &SortedIds::from_iter(ids));
         })
     }
 }

@@ -254,7 +254,15 @@ impl HistoryModel {
             Vec::from_iter(self.events.iter().copied().filter(is_refund))
         };
         let lookup = self.history.plan_role_lookup(IdRole::Refunded, &ids).with_archive(archive);
-        assert_eq!(lookup.find_all()?, Vec::from_iter(ids.iter().map(find_refunds)));
+        let mut events = Vec::new();
+        let (unread_ids, errors) = lookup.visit_events(|event| events.push(*event));
+        assert_eq!(unread_ids.is_empty(), errors.is_empty());
+        errors.into_iter().next().map_or(Ok(()), Err)?;
+        let mut expected = Vec::from_iter(ids.iter().flat_map(find_refunds));
+        events.sort_by_key(|event| event.index);
+        expected.sort_by_key(|event| event.index);
+        expected.dedup();
+        assert_eq!(events, expected);
         Ok(())
     }
 
