@@ -21,9 +21,9 @@ use crate::budget::{get_memory, reserve_memory};
 use crate::json::Object;
 
 /// Leaves 256 bytes for each transfer of a full batch.
-const BODY_BYTES_MAX: usize = 4 << 20;
+pub const BODY_BYTES_MAX: usize = 4 << 20;
 
-const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+pub const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A body's buffer grows to this many times the bytes that have arrived.
 const GROWTH_FACTOR: usize = 4;

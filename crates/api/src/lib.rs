@@ -39,6 +39,7 @@ use futures::FutureExt;
 use tower_service::Service;
 
 pub use crate::authenticator::Authenticator;
+pub use crate::extract::{BODY_BYTES_MAX, BODY_TIMEOUT};
 pub use crate::lease::TokenLease;
 use crate::merger::Merger;
 use crate::monitor::Monitor;

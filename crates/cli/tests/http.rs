@@ -3,7 +3,7 @@
 mod holds;
 mod support;
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
 use bursa_client::create_transfer_id;
@@ -468,6 +468,76 @@ fn oversized_body_is_refused_before_it_is_sent() {
     let cluster = TestCluster::start(INIT_FLAGS);
     let (_, status_line) = Api::new(&cluster, 0).send_head(BODY_BYTES_MAX + 1);
     assert_eq!(status_line, "HTTP/1.1 413 Payload Too Large");
+}
+
+/// Sends the whole request before it reads, as many clients do. Returns the response's head.
+fn exchange_request(stream: &TcpStream, head: &str, body: &[u8]) -> String {
+    let (mut writer, mut reader) = (stream, BufReader::new(stream));
+    writer.write_all(format!("{head}\r\nHost: bursa\r\n\r\n").as_bytes()).unwrap();
+    // The response then precedes the body, as on a slow link.
+    stream.peek(&mut [0]).unwrap();
+    body.chunks(16 << 10).for_each(|chunk| writer.write_all(chunk).unwrap());
+    let lines = (&mut reader).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
+    let response_head = Vec::from_iter(lines).join("\n");
+    let length = response_head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    reader.read_exact(&mut vec![0; length.unwrap().parse().unwrap()]).unwrap();
+    response_head
+}
+
+fn connect_to_node(api: &Api) -> TcpStream {
+    let stream = TcpStream::connect(api.endpoint.trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream
+}
+
+#[test]
+fn a_refusal_before_the_body_keeps_the_connection() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let (api, body) = (Api::new(&cluster, 0), vec![b' '; BODY_BYTES_MAX]);
+    let reader = api.fetch_json("POST /v1/tokens", json!({"name": "reader", "scope": "read"}));
+    let chunked_body =
+        [format!("{:x}\r\n", body.len()).as_bytes(), &body, b"\r\n0\r\n\r\n"].concat();
+    let stream = connect_to_node(&api);
+    for (route, token, status) in [
+        ("POST /v1/transfers", reader["token"].as_str().unwrap(), 403),
+        ("POST /v1/transfers", "unknown", 401),
+        ("POST /v1/holds?wait=never", &api.token, 400),
+        ("POST /v1/nothing", &api.token, 404),
+        ("PUT /v1/transfers", &api.token, 405),
+    ] {
+        for (framing, body) in [
+            (format!("Content-Length: {}", body.len()), &body),
+            ("Transfer-Encoding: chunked".into(), &chunked_body),
+        ] {
+            let head = format!("{route} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n{framing}");
+            let response = exchange_request(&stream, &head, body);
+            assert!(response.starts_with(&format!("HTTP/1.1 {status}")), "{route}: {response}");
+        }
+    }
+    assert!(exchange_request(&stream, "GET /healthz HTTP/1.1", &[]).starts_with("HTTP/1.1 200"));
+}
+
+#[test]
+fn a_refusal_that_closes_the_connection_says_so_and_resets_nothing() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let api = Api::new(&cluster, 0);
+    for (version, header, token, length, status) in [
+        ("1.1", "Accept: */*", api.token.as_str(), 8 * BODY_BYTES_MAX, 413),
+        ("1.1", "Accept: */*", "unknown", 8 * BODY_BYTES_MAX, 401),
+        ("1.1", "Connection: close", "unknown", BODY_BYTES_MAX, 401),
+        ("1.0", "Accept: */*", "unknown", BODY_BYTES_MAX, 401),
+        ("1.1", &format!("Cookie: {}", "a".repeat(100_000)), "unknown", BODY_BYTES_MAX, 431),
+    ] {
+        let head = format!(
+            "POST /v1/transfers HTTP/{version}\r\nAuthorization: Bearer {token}\r\n{header}\r\n\
+             Content-Length: {length}"
+        );
+        let mut stream = connect_to_node(&api);
+        let response = exchange_request(&stream, &head, &vec![b' '; length]);
+        assert!(response.starts_with(&format!("HTTP/{version} {status}")), "{response}");
+        assert!(version == "1.0" || response.contains("connection: close"), "{response}");
+        assert_eq!(stream.read(&mut [0]).unwrap(), 0);
+    }
 }
 
 #[test]

@@ -40,6 +40,8 @@ pub struct Connection {
     eviction: CancellationToken,
     /// An HTTP/1.0 reader may read a body until the close, and then only a reset shows a failure.
     pub resets_unless_shut_down: AtomicBool,
+    /// The client may still be sending a body that no handler reads.
+    pub has_unread_body: AtomicBool,
     /// Replaced by an upgrade to the binary protocol, which has its own budget.
     memory: Mutex<Arc<ConnectionMemory>>,
 }
@@ -79,6 +81,7 @@ impl ConnectionTable {
             last_active_us: AtomicU64::new(0),
             eviction: CancellationToken::new(),
             resets_unless_shut_down: AtomicBool::new(false),
+            has_unread_body: AtomicBool::new(false),
             memory: Mutex::new(memory),
         });
         let id = self.connections.lock().insert_connection(Arc::clone(&connection));

@@ -14,6 +14,7 @@ use axum::{Extension, Router};
 use bursa_api::{Api, ApiState, Authenticator, Problem};
 use bursa_budget::MemoryBudget;
 use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL};
+use futures::TryFutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -26,6 +27,7 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
 use super::handshake_queue::HandshakeQueue;
+use super::request_body::{BodyHeaders, RequestBody};
 use super::socket::ClientSocket;
 use super::{Principal, Sessions};
 use crate::connection_table::{Connection, ConnectionTable};
@@ -170,11 +172,13 @@ async fn serve_http(
         if request.version() < Version::HTTP_11 {
             connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
         }
-        let mut request = request.map(Body::new);
+        let body_headers = BodyHeaders::new(&request);
+        let mut request = request.map(|body| Body::new(RequestBody::new(body, connection)));
         if request.uri().path() == UPGRADE_PATH {
             request.extensions_mut().insert(Arc::clone(connection));
         }
         api.serve_request(request, connection.get_memory())
+            .map_ok(move |response| body_headers.mark_response(response))
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())

@@ -5,6 +5,7 @@ mod gateway;
 mod handshake_queue;
 mod http;
 mod reply_writer;
+mod request_body;
 mod request_reader;
 mod session;
 mod socket;

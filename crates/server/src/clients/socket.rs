@@ -7,9 +7,11 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use bursa_api::BODY_TIMEOUT;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Sleep, sleep};
 
 use crate::connection_table::ConnectionSlot;
 
@@ -23,20 +25,38 @@ pub struct ClientSocket {
     turn_bytes: usize,
     /// Whether closing the socket resets the connection, also if the process is killed.
     resets_on_close: bool,
+    /// Present while a shutdown discards input.
+    linger_timeout: Option<Pin<Box<Sleep>>>,
 }
 
 impl ClientSocket {
     pub fn new(stream: TcpStream, slot: ConnectionSlot) -> Self {
-        Self { stream, slot, turn_bytes: 0, resets_on_close: false }
+        Self { stream, slot, turn_bytes: 0, resets_on_close: false, linger_timeout: None }
     }
 
     /// Fails if the client has closed the connection and no bytes are unread. It asks the kernel,
     /// since the runtime may not have polled a new socket yet.
     pub fn check_open(&self) -> io::Result<()> {
-        match SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()]) {
+        match self.peek_input() {
             Ok(0) => Err(io::ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => Err(error),
             _ => Ok(()),
+        }
+    }
+
+    fn peek_input(&self) -> io::Result<usize> {
+        SockRef::from(&self.stream).peek(&mut [MaybeUninit::uninit()])
+    }
+
+    /// Ends at the client's close or an error.
+    fn poll_discard_input(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        let mut bytes = [MaybeUninit::uninit(); 16 << 10];
+        loop {
+            let mut buffer = ReadBuf::uninit(&mut bytes);
+            let result = ready!(self.as_mut().poll_read(context, &mut buffer));
+            if result.is_err() || buffer.filled().is_empty() {
+                return Poll::Ready(());
+            }
         }
     }
 
@@ -125,8 +145,22 @@ impl AsyncWrite for ClientSocket {
         Pin::new(&mut self.stream).poll_flush(context)
     }
 
+    /// A close with unread input is a reset, which hides the response from a client that is still
+    /// sending. So this waits for such a client to close first.
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        self.set_reset_on_close(false)?;
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        if self.linger_timeout.is_none() {
+            self.set_reset_on_close(false)?;
+            ready!(Pin::new(&mut self.stream).poll_shutdown(context))?;
+            // A head that is too long has no body yet.
+            let has_input = self.peek_input().is_ok_and(|length| length > 0);
+            if !has_input && !self.slot.connection.has_unread_body.load(Ordering::Relaxed) {
+                return Poll::Ready(Ok(()));
+            }
+        }
+        let timeout = self.linger_timeout.get_or_insert_with(|| Box::pin(sleep(BODY_TIMEOUT)));
+        if timeout.as_mut().poll(context).is_pending() {
+            ready!(self.poll_discard_input(context));
+        }
+        Poll::Ready(Ok(()))
     }
 }
