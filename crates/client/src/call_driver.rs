@@ -25,6 +25,7 @@ struct CallDriver<'a, OnUpdates> {
     wait: Wait,
     deadline: Instant,
     create_operation: OperationFactory<'a>,
+    on_empty_response: &'a (dyn Fn() + Sync),
     /// Only this task locks it, but its attempts run concurrently.
     state: Mutex<(Call, OnUpdates)>,
     /// Signals that the call has deferred transfers.
@@ -36,10 +37,23 @@ struct CallDriver<'a, OnUpdates> {
 /// if no attempt can have saved anything.
 pub async fn run_call(
     client: &Client,
+    submission: Submission,
+    create_operation: OperationFactory<'_>,
+    deadline: Instant,
+    on_updates: impl FnMut(CallUpdates),
+) -> Result<(), ClientError> {
+    run_observed_call(client, submission, create_operation, deadline, on_updates, &|| {}).await
+}
+
+/// Like [`run_call`]. A leader's response without results shows that it has taken the transfers,
+/// and that all of them wait for their destinations.
+pub async fn run_observed_call(
+    client: &Client,
     Submission { shard, transfers, wait, resend_count }: Submission,
     create_operation: OperationFactory<'_>,
     deadline: Instant,
     on_updates: impl FnMut(CallUpdates),
+    on_empty_response: &(dyn Fn() + Sync),
 ) -> Result<(), ClientError> {
     let flow = client.get_flow(shard)?;
     let options = CallOptions {
@@ -51,9 +65,20 @@ pub async fn run_call(
     let (call, _guard) = flow.open_call(transfers, options);
     let (state, deferral) = (Mutex::new((call, on_updates)), Notify::new());
     let write_log = WriteLog::default();
-    CallDriver { client, flow, shard, wait, deadline, create_operation, state, deferral, write_log }
-        .run()
-        .await
+    CallDriver {
+        client,
+        flow,
+        shard,
+        wait,
+        deadline,
+        create_operation,
+        on_empty_response,
+        state,
+        deferral,
+        write_log,
+    }
+    .run()
+    .await
 }
 
 impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
@@ -150,6 +175,9 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
         response: Response,
     ) -> Result<(), ClientError> {
         let updates = match_response!(response, Response::Transfers(updates) => updates)?;
+        if updates.results.is_empty() {
+            (self.on_empty_response)();
+        }
         self.update_call(|call| {
             let result = call.record_updates(attempt, updates, self.flow.get_time());
             if call.get_next_due().is_some() {

@@ -10,12 +10,11 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
-use crate::call_driver::{OperationFactory, run_call};
+use crate::call_driver::{OperationFactory, run_observed_call};
 use crate::{Client, ClientError, Submission, TransferOutcomes};
 
-/// A shard's next batch is sent at the first result of the previous one, or after this long: all of
-/// that batch may be waiting for a dead destination.
-const FIRST_RESULT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A shard's next batch is sent at the first response to the previous one, or after this long.
+const FIRST_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 struct Batch {
@@ -109,13 +108,14 @@ impl ListCall<'_> {
         }
         let has_next_batch = next_turn.is_some();
         let next_turn = Mutex::new(next_turn);
+        let release_turn = || drop(next_turn.lock().take());
         let get_list_index = |index: u32| list_indexes[index as usize];
         let create_operation = |transfers, indexes: &[u32], wait| {
             let indexes = Vec::from_iter(indexes.iter().copied().map(get_list_index));
             (self.create_operation)(transfers, &indexes, wait)
         };
         let on_updates = |CallUpdates { updates, .. }| {
-            next_turn.lock().take();
+            release_turn();
             let TransferOutcomes { results, retry_after_ms } = &mut *self.outcomes.lock();
             *retry_after_ms = updates.retry_after_ms.max(*retry_after_ms);
             for (index, result) in updates.results {
@@ -127,17 +127,18 @@ impl ListCall<'_> {
             }
         };
         let submission = Submission { shard, transfers, wait: self.wait, resend_count: 0 };
-        let mut call = std::pin::pin!(run_call(
+        let mut call = std::pin::pin!(run_observed_call(
             self.client,
             submission,
             &create_operation,
             self.deadline,
-            on_updates
+            on_updates,
+            &release_turn
         ));
-        if has_next_batch && let Ok(result) = timeout(FIRST_RESULT_TIMEOUT, &mut call).await {
+        if has_next_batch && let Ok(result) = timeout(FIRST_RESPONSE_TIMEOUT, &mut call).await {
             return result;
         }
-        next_turn.lock().take();
+        release_turn();
         call.await
     }
 }

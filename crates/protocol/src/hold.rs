@@ -17,6 +17,12 @@ pub const HOLD_LIFETIME_MS_MAX: u64 = 30 * 24 * 3600 * 1000;
 pub const SHARD_HOLD_COUNT_MAX: usize = 1 << 20;
 pub const ACCOUNT_HOLD_COUNT_MAX: usize = SHARD_HOLD_COUNT_MAX / 8;
 
+/// A payer's first holds may use a reserve beyond [`SHARD_HOLD_COUNT_MAX`]. It has room for those of
+/// all accounts that limited tokens can name, so they cannot block another payer.
+pub const RESERVED_ACCOUNT_HOLD_COUNT: usize = 16;
+pub const RESERVED_SHARD_HOLD_COUNT: usize =
+    RESERVED_ACCOUNT_HOLD_COUNT * crate::TOKEN_ACCOUNT_COUNT_MAX;
+
 /// The `amount` of a capture's row that pays the whole hold.
 const WHOLE_AMOUNT: Amount = Amount::MAX;
 

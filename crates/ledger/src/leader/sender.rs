@@ -2,6 +2,8 @@
 
 mod splits;
 
+use std::collections::BTreeMap;
+
 use bursa_protocol::{AccountId, Quote, ShardId, split_account};
 
 pub use self::splits::WAITING_LEGS_MAX;
@@ -39,6 +41,8 @@ pub struct Sender {
     due: ShardSet,
     waiting_count: usize,
     splits: Vec<WaitingSplit>,
+    /// The legs of `splits`, by destination and payer.
+    payer_leg_counts: BTreeMap<(ShardId, AccountId), u64>,
     /// The sum of `unpaid_leg_count` over `splits`.
     unpaid_leg_count: usize,
     split_demand: WaitingDemand,
@@ -61,6 +65,7 @@ impl Sender {
             due: ShardSet::default(),
             waiting_count: 0,
             splits: Vec::new(),
+            payer_leg_counts: BTreeMap::new(),
             unpaid_leg_count: 0,
             split_demand: WaitingDemand::default(),
             recent_fees: RecentFees::default(),

@@ -4,8 +4,9 @@ use bursa_ledger::{LeaderOptions, RequestId};
 use bursa_protocol::HoldAction::{Capture, Create, Void};
 use bursa_protocol::{
     ACCOUNT_HOLD_COUNT_MAX, AccountId, Amount, BATCH_LENGTH_MAX, HOLD_LIFETIME_MS_MAX, HoldAction,
-    HoldResult, HoldState, ISSUER_ACCOUNT, LedgerConfig, LedgerOperation, RecordKind, RequestError,
-    Response, SHARD_HOLD_COUNT_MAX, Transfer, TransferResult, Wait, get_shard,
+    HoldResult, HoldState, ISSUER_ACCOUNT, LedgerConfig, LedgerOperation,
+    RESERVED_ACCOUNT_HOLD_COUNT, RecordKind, RequestError, Response, SHARD_HOLD_COUNT_MAX,
+    Transfer, TransferResult, Wait, get_shard,
 };
 
 use crate::harness::*;
@@ -331,12 +332,29 @@ fn open_holds_are_limited_per_account_and_per_shard() {
         ["held", "too_many_holds"].map(|name| outcomes.clone().filter(|&it| it == name).count())
     };
     let payer_count = (SHARD_HOLD_COUNT_MAX / ACCOUNT_HOLD_COUNT_MAX) as u64;
-    for index in 0..payer_count {
+    for index in 0..payer_count - 1 {
         assert_eq!(count_holds(2 * index, ACCOUNT_HOLD_COUNT_MAX + 1), [ACCOUNT_HOLD_COUNT_MAX, 1]);
     }
-    assert_eq!(count_holds(2 * payer_count, 1), [0, 1]);
-    execute_row(&mut cluster, create_void(0));
+    // Each further payer gets half of the rest, and then the reserved count, even from a full shard.
+    for shift in 1..=18 {
+        let expected = (ACCOUNT_HOLD_COUNT_MAX >> shift).max(RESERVED_ACCOUNT_HOLD_COUNT);
+        assert_eq!(count_holds(2 * (payer_count + shift), expected + 1), [expected, 1]);
+    }
     let row = create_hold(ACCOUNT_HOLD_COUNT_MAX as u64, 1, 1);
+    assert_eq!(get_outcome(&mut cluster, row), "too_many_holds");
+}
+
+#[test]
+fn an_ended_hold_makes_room_for_another() {
+    let mut cluster = Cluster::new(2, 100);
+    let rows = Vec::from_iter((0..ACCOUNT_HOLD_COUNT_MAX).map(|id| create_hold(id as u64, 1, 1).1));
+    for rows in rows.chunks(BATCH_LENGTH_MAX) {
+        let request = submit_rows(&mut cluster, Create, rows.into());
+        cluster.wait_for_results(request);
+    }
+    let row = create_hold(ACCOUNT_HOLD_COUNT_MAX as u64, 1, 1);
+    assert_eq!(get_outcome(&mut cluster, row), "too_many_holds");
+    execute_row(&mut cluster, create_void(0));
     assert_eq!(get_outcome(&mut cluster, row), "held");
 }
 

@@ -195,8 +195,7 @@ fn splits_with_equal_bids_take_turns_by_payer() {
 }
 
 #[test]
-#[should_panic(expected = "splits of the second payer that were congested")]
-fn known_issue_one_payer_fills_the_waiting_legs_of_a_congested_destination() {
+fn a_payer_that_floods_a_congested_destination_with_splits_blocks_no_light_payer() {
     let streams = [
         create_split_stream(1, &[0; 4], 8 * QUOTA, 0),
         create_split_stream(1 + SHARD_COUNT, &[0], 10, 0),

@@ -420,9 +420,14 @@ impl Decisions<'_> {
         let unapplied_count: usize = entries().map(|created| created.count).sum();
         let payer_count = self.ledger.holds.get_total(payer).count;
         let count_own = || entries().filter_map(|it| it.by_payer.get(&payer)).sum::<usize>();
-        self.ledger.holds.get_count() + unapplied_count < SHARD_HOLD_COUNT_MAX
-            && (payer_count + unapplied_count < ACCOUNT_HOLD_COUNT_MAX
-                || payer_count + count_own() < ACCOUNT_HOLD_COUNT_MAX)
+        let shard_count = self.ledger.holds.get_count() + unapplied_count;
+        // A payer leaves as many free as it has, so the heaviest are refused first.
+        let mut count_max =
+            SHARD_HOLD_COUNT_MAX.saturating_sub(shard_count).min(ACCOUNT_HOLD_COUNT_MAX);
+        if shard_count < SHARD_HOLD_COUNT_MAX + RESERVED_SHARD_HOLD_COUNT {
+            count_max = count_max.max(RESERVED_ACCOUNT_HOLD_COUNT);
+        }
+        payer_count + unapplied_count < count_max || payer_count + count_own() < count_max
     }
 
     /// Ends the hold that `transfer` captures. Its payment must be the next record.

@@ -23,6 +23,10 @@ pub const WAITING_LEGS_MAX: usize = 1 << 18;
 /// total, so that a congested or silent one leaves room for the others.
 const DESTINATION_LEGS_MAX: usize = 1 << 12;
 
+/// A payer with fewer waiting legs than this may exceed `DESTINATION_LEGS_MAX` by as much again, so
+/// that a flooding payer does not block it.
+const LIGHT_PAYER_LEGS_MAX: u64 = 4 * LEG_COUNT_MAX as u64;
+
 const BURST_LEGS_MAX: usize = WAITING_LEGS_MAX - DESTINATION_LEGS_MAX * LEG_COUNT_MAX;
 
 #[derive(Clone, Debug)]
@@ -115,10 +119,16 @@ impl Sender {
         let due = Vec::from_iter(waiting.extract_if(.., is_due));
         self.splits = waiting;
         let due = sort_by_priority(due, decisions.ledger.config.fee_ceiling);
-        for (&peer, count) in due.iter().flat_map(|split| &split.leg_counts) {
-            self.links[peer as usize].waiting_leg_count -= count;
-        }
         for split in &due {
+            for (&peer, count) in &split.leg_counts {
+                self.links[peer as usize].waiting_leg_count -= count;
+                let key = (peer, split.attempt.transfer.from);
+                let payer_count = self.payer_leg_counts.get_mut(&key).expect("the split waited");
+                *payer_count -= count;
+                if *payer_count == 0 {
+                    self.payer_leg_counts.remove(&key);
+                }
+            }
             self.unpaid_leg_count -= split.unpaid_leg_count;
             self.split_demand.remove_attempt(&split.attempt.transfer, split.counted_amount);
         }
@@ -374,9 +384,12 @@ impl Sender {
         let silence_blocks = link.retransmitter.get_silence_blocks(height);
         let is_destination_limited =
             link.get_base_fee(height).is_some() || self.unpaid_leg_count >= BURST_LEGS_MAX;
+        let payer_count = self.payer_leg_counts.get(&(peer, split.attempt.transfer.from));
+        let is_light = payer_count.is_none_or(|&count| count < LIGHT_PAYER_LEGS_MAX);
+        let leg_count_max = DESTINATION_LEGS_MAX << u32::from(is_light);
         let is_refused = is_seal && height - split.arrival_height >= timeout_blocks
             || self.unpaid_leg_count + split.unpaid_leg_count > WAITING_LEGS_MAX
-            || is_destination_limited && link.waiting_leg_count >= DESTINATION_LEGS_MAX as u64;
+            || is_destination_limited && link.waiting_leg_count >= leg_count_max as u64;
         is_refused.then_some(match silence_blocks > limits.round_trip_blocks {
             true => RetryReason::DestinationUnavailable,
             false => RetryReason::Congested,
@@ -387,6 +400,7 @@ impl Sender {
         for (&peer, &count) in &split.leg_counts {
             let link = &mut self.links[peer as usize];
             link.waiting_leg_count += count;
+            *self.payer_leg_counts.entry((peer, split.attempt.transfer.from)).or_default() += count;
             // A congested destination hears of the request for window at the seal.
             if link.get_remaining_window() < count
                 && link.get_base_fee(split.arrival_height).is_none()
