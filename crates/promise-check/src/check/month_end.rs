@@ -85,7 +85,8 @@ fn check_export(history: &History, export: &Export, report: &mut Report) {
     let expected = events.filter(|event| period.contains_time(event.unix_ms)).count();
     let is_complete = event_count == expected;
     require!(report, Export, is_complete, "{period:?} has {expected} events, not {event_count}");
-    for &(account, balance) in balances.iter().filter(|(id, _)| history.states.contains_key(id)) {
+    let customer_balances = balances.iter().filter_map(|&(id, balance)| Some((id?, balance)));
+    for (account, balance) in customer_balances.filter(|(id, _)| history.states.contains_key(id)) {
         let expected = get_balance_before(history, account, period.to);
         let evidence = format_args!("account {account} had {expected} after {period:?}");
         require!(report, Export, balance == expected, "{evidence}, not {balance}");

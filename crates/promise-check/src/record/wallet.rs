@@ -124,7 +124,8 @@ pub struct PeriodStatement {
 pub struct Export {
     pub period: Period,
     pub event_count: usize,
-    pub balances: Vec<(AccountId, Amount)>,
+    /// A fee account has no id.
+    pub balances: Vec<(Option<AccountId>, Amount)>,
     /// The sum of the rows of receipts in flight.
     pub in_flight: Amount,
     /// The summary's `supply` plus its `recovery_adjustment`.

@@ -35,7 +35,8 @@ struct Summary {
 
 #[derive(Deserialize)]
 struct BalanceRow {
-    account: AccountId,
+    /// `None` for a fee account.
+    account: Option<AccountId>,
     balance: Amount,
 }
 

@@ -21,7 +21,7 @@ use super::table::{Cell, Column, ColumnType};
 
 const COLUMNS: [Column; 5] = [
     ("shard", ColumnType::Integer),
-    ("account", ColumnType::Account),
+    ("account", ColumnType::Integer),
     ("name", ColumnType::Text),
     ("external_id", ColumnType::Text),
     ("balance", ColumnType::Integer),
@@ -79,7 +79,7 @@ pub async fn write_balances(
             }
             table.write_row([
                 Cell::from_integer(state.shard),
-                Cell::Account(row.id),
+                Cell::from_integer(row.id),
                 get_account_name(row.id).as_deref().into(),
                 row.external_id.as_deref().into(),
                 Cell::from_integer(row.balance),

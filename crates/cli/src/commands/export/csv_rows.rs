@@ -26,7 +26,6 @@ impl CsvRows {
             match cell {
                 Cell::Null => push_field(""),
                 Cell::Integer(value) => push_field(itoa::Buffer::new().format(value)),
-                Cell::Account(id) => push_field(itoa::Buffer::new().format(id)),
                 Cell::Time(unix_ms) => {
                     if self.last_time.0 != unix_ms {
                         self.last_time = (unix_ms, format_time(unix_ms));
@@ -47,6 +46,7 @@ impl CsvRows {
     }
 }
 
+/// DuckDB recognizes quotes only if its sample of the first rows has some.
 pub fn format_header(columns: &[Column]) -> String {
-    Vec::from_iter(columns.iter().map(|&(name, _)| name)).join(",") + "\n"
+    Vec::from_iter(columns.iter().map(|(name, _)| format!("\"{name}\""))).join(",") + "\n"
 }

@@ -9,22 +9,26 @@ use std::ops::Range;
 use std::pin::pin;
 
 use bursa_client::Client;
-use bursa_protocol::{Event, Record, RecordKind, ShardId, ShardStatus, get_shard};
+use bursa_protocol::{
+    Event, Record, RecordKind, ShardId, ShardStatus, get_account_name, get_shard,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::cut::{Cut, read_events};
 use super::directory::ExportDirectory;
 use super::table::{Cell, Column, ColumnType};
 
-const COLUMNS: [Column; 8] = [
+const COLUMNS: [Column; 10] = [
     ("source_shard", ColumnType::Integer),
     ("destination_shard", ColumnType::Integer),
     ("sequence", ColumnType::Integer),
     ("time", ColumnType::Time),
     ("id", ColumnType::Uuid),
-    ("from_account", ColumnType::Account),
-    ("to_account", ColumnType::Account),
+    ("from_account", ColumnType::Integer),
+    ("to_account", ColumnType::Integer),
     ("amount", ColumnType::Integer),
+    ("from_name", ColumnType::Text),
+    ("to_name", ColumnType::Text),
 ];
 
 const PAGE_LENGTH: u64 = 8192;
@@ -100,9 +104,11 @@ pub async fn write_receipts(
                 Cell::from_integer(record.sequence),
                 Cell::Time(stamp.unix_ms),
                 Cell::Uuid(record.id),
-                Cell::Account(record.from),
-                Cell::Account(record.to),
+                Cell::from_integer(record.from),
+                Cell::from_integer(record.to),
                 Cell::from_integer(amount),
+                get_account_name(record.from).as_deref().into(),
+                get_account_name(record.to).as_deref().into(),
             ])?;
         }
     }

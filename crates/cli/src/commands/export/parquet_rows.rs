@@ -5,14 +5,17 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parquet::basic::{Compression, Encoding};
+use parquet::basic::Compression;
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
-use parquet::data_type::{ByteArray, FixedLenByteArray};
+use parquet::data_type::ByteArray;
 use parquet::errors::Result;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::ColumnDescPtr;
+use serde_json::json;
+use uuid::Uuid;
 
 use super::table::{Cell, Column, ColumnType};
 
@@ -40,15 +43,14 @@ impl ParquetFile {
     pub fn new(file: File, columns: &[Column]) -> Result<Self> {
         let fields = String::from_iter(columns.iter().map(declare_column));
         let schema = parse_message_type(&format!("message table {{ {fields} }}"))?;
+        let mut properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_key_value_metadata(Some(vec![create_pandas_metadata(columns)]));
         // A dictionary is the slowest encoding, and only text has few enough values to gain by it.
-        let mut properties = WriterProperties::builder().set_compression(Compression::SNAPPY);
+        // The rest is plain: fastparquet decodes `DELTA_BINARY_PACKED` to wrong values.
         for &(name, column_type) in columns {
             let has_dictionary = column_type == ColumnType::Text;
             properties = properties.set_column_dictionary_enabled(name.into(), has_dictionary);
-            if let ColumnType::Integer | ColumnType::Time = column_type {
-                properties =
-                    properties.set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
-            }
         }
         SerializedFileWriter::new(file, Arc::new(schema), Arc::new(properties.build())).map(Self)
     }
@@ -99,8 +101,12 @@ impl ColumnBuffer {
         match cell {
             Cell::Null => {}
             Cell::Integer(value) => self.integers.push(value),
-            Cell::Account(value) | Cell::Time(value) => self.integers.push(value.cast_signed()),
-            Cell::Uuid(id) => self.push_bytes(id.as_bytes()),
+            Cell::Time(value) => self.integers.push(value.cast_signed()),
+            Cell::Uuid(id) => {
+                self.push_bytes(
+                    id.hyphenated().encode_lower(&mut Uuid::encode_buffer()).as_bytes(),
+                );
+            }
             Cell::Text(text) => self.push_bytes(text.as_bytes()),
         }
     }
@@ -122,11 +128,6 @@ impl ColumnBuffer {
             ColumnWriter::ByteArrayColumnWriter(writer) => {
                 writer.write_batch(&Vec::from_iter(values), levels, None)
             }
-            ColumnWriter::FixedLenByteArrayColumnWriter(writer) => writer.write_batch(
-                &Vec::from_iter(values.map(FixedLenByteArray::from)),
-                levels,
-                None,
-            ),
             _ => unreachable!("declare_column uses no other physical type"),
         }
     }
@@ -135,10 +136,30 @@ impl ColumnBuffer {
 fn declare_column(&(name, column_type): &Column) -> String {
     let (physical_type, logical_type) = match column_type {
         ColumnType::Integer => ("INT64", "INTEGER(64, true)"),
-        ColumnType::Account => ("INT64", "INTEGER(64, false)"),
         ColumnType::Time => ("INT64", "TIMESTAMP(MILLIS, true)"),
-        ColumnType::Uuid => ("FIXED_LEN_BYTE_ARRAY(16)", "UUID"),
-        ColumnType::Text => ("BYTE_ARRAY", "STRING"),
+        ColumnType::Uuid | ColumnType::Text => ("BYTE_ARRAY", "STRING"),
     };
     format!("OPTIONAL {physical_type} {name} ({logical_type});")
+}
+
+/// Without it, pandas converts an integer column that has a null to floats, which round amounts.
+fn create_pandas_metadata(columns: &[Column]) -> KeyValue {
+    let describe_column = |&(name, column_type): &Column| {
+        let (pandas_type, numpy_type) = match column_type {
+            ColumnType::Integer => ("int64", "Int64"),
+            ColumnType::Time => ("datetimetz", "datetime64[ms]"),
+            ColumnType::Uuid | ColumnType::Text => ("unicode", "object"),
+        };
+        let metadata = (column_type == ColumnType::Time).then(|| json!({"timezone": "UTC"}));
+        json!({
+            "name": name,
+            "field_name": name,
+            "pandas_type": pandas_type,
+            "numpy_type": numpy_type,
+            "metadata": metadata,
+        })
+    };
+    let columns = Vec::from_iter(columns.iter().map(describe_column));
+    let metadata = json!({"index_columns": [], "column_indexes": [], "columns": columns});
+    KeyValue::new("pandas".into(), metadata.to_string())
 }

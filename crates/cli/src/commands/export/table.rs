@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io::Write;
 
 use anyhow::Context;
-use bursa_protocol::AccountId;
 use uuid::Uuid;
 
 use super::csv_rows::{CsvRows, format_header};
@@ -24,9 +23,8 @@ pub type Column = (&'static str, ColumnType);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ColumnType {
     Integer,
-    /// Unsigned, for the ids of system accounts.
-    Account,
     Time,
+    /// Text, since Spark refuses Parquet's UUID type, and Polars shows it as bytes.
     Uuid,
     Text,
 }
@@ -36,7 +34,6 @@ pub enum ColumnType {
 pub enum Cell<'a> {
     Null,
     Integer(i64),
-    Account(AccountId),
     /// Milliseconds since 1970.
     Time(u64),
     Uuid(Uuid),
@@ -168,7 +165,8 @@ impl<const COUNT: usize> Batch<COUNT> {
 }
 
 impl Cell<'_> {
-    /// Only the amount of a transfer that was rejected for it can exceed 63 bits, and becomes null.
+    /// A value of over 63 bits becomes null, since readers mishandle unsigned columns. It is the id
+    /// of a system account, which has a name, or a field of a transfer that was rejected for it.
     pub fn from_integer(value: impl TryInto<i64>) -> Self {
         value.try_into().map_or(Self::Null, Self::Integer)
     }

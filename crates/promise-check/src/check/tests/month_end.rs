@@ -61,7 +61,8 @@ fn detects_a_period_with_other_lines_or_another_opening_balance() {
 #[test]
 fn detects_an_export_that_differs_from_the_ledger() {
     let build_export = |event_count, balance, in_flight| {
-        let (period, balances) = (Period { from: 10, to: 20 }, vec![(ALICE, 63), (BOB, balance)]);
+        let (period, balances) =
+            (Period { from: 10, to: 20 }, vec![(Some(ALICE), 63), (Some(BOB), balance)]);
         Call::Export(Export { period, event_count, balances, in_flight, total: 93 })
     };
     let wrong_exports = [
