@@ -3,7 +3,7 @@
 use std::io;
 
 use bursa_client::ClientError;
-use bursa_protocol::{CloseError, NodeId, RequestError, ShardId, TransferResult};
+use bursa_protocol::{CloseError, RequestError, ShardId, TransferResult};
 
 use crate::context::WRITE_LOG;
 
@@ -34,16 +34,10 @@ pub struct NotFound(pub String);
 #[error("{0} has no outcome yet, but an attempt may still be saved. Resend it, or run: {1}")]
 pub struct NoOutcome(pub String, pub String);
 
-/// An earlier command's recovery may still rewind its shard, whatever this command does.
+/// Replicas of this shard may have left their epoch, and its recovery may or may not have followed.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "node {node} is still writing an earlier recovery of shard {shard}, which may yet rewind that \
-     shard; check the node's disk, and repeat the command"
-)]
-pub struct PendingRecovery {
-    pub shard: ShardId,
-    pub node: NodeId,
-}
+#[error("the recovery of shard {0} is unfinished, or its outcome unknown; repeat the command")]
+pub struct UnfinishedRecovery(pub ShardId);
 
 /// A command has failed after it sent a write.
 #[derive(Debug, thiserror::Error)]
@@ -89,7 +83,7 @@ impl Exit {
     pub fn from_error(error: &anyhow::Error) -> Self {
         if error.is::<FailureAfterWrite>()
             || error.is::<NoOutcome>()
-            || error.is::<PendingRecovery>()
+            || error.is::<UnfinishedRecovery>()
         {
             return Self::Unknown;
         }

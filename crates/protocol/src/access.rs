@@ -120,7 +120,8 @@ impl TokenInfo {
             Request::Delegate(Query::Audit { .. }) => self.require_whole_cluster(Scope::Read),
             Request::Delegate(Query::FindBurn { .. }) => self.require_whole_cluster(Scope::Mint),
             // These need a key, since a node without a majority cannot know of a revocation.
-            Request::RecoverShard { .. }
+            Request::FenceShard { .. }
+            | Request::RecoverShard { .. }
             | Request::VerifyWithoutNodes { .. }
             | Request::RetainedHistory { .. } => Err(RequestError::Unauthorized),
             Request::Backup { .. } | Request::ProbeArchive { .. } => {

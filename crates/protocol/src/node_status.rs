@@ -162,6 +162,10 @@ pub struct ReplicaStatus {
     pub load: Option<ShardLoad>,
     /// Present while the replica does not vote, because it has yet to prove its disk current.
     pub verification: Option<VerificationStatus>,
+    /// Present once the replica has left its epoch for the recovery that starts this one.
+    pub fence_epoch: Option<u64>,
+    /// While it repairs its log, the nodes that have yet to say that they have nothing to add.
+    pub repair_source_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

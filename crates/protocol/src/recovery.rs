@@ -15,6 +15,30 @@ pub const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
 /// About 34 years. A clock beyond it is taken to be wrong.
 pub const RECOVERY_CLOCK_MS_MAX: u64 = 1 << 40;
 
+/// The low bits of a term count elections. The rest are its recovery epoch.
+const ELECTION_BITS: u32 = 28;
+
+/// Two recoveries that know nothing of each other get the same epoch once in this many cases. Their
+/// replicas then find conflicting commits. The epochs that 0.3.0 took from clocks leave room for
+/// 32,768 such steps.
+const EPOCH_STEP_MAX: u64 = 1 << 20;
+
+/// Each recovery starts an epoch of terms, which identifies its history. Logs of different epochs
+/// are never merged.
+pub const fn get_recovery_epoch(term: u64) -> u64 {
+    term >> ELECTION_BITS
+}
+
+/// No replica leads in this term.
+pub const fn get_first_term(recovery_epoch: u64) -> u64 {
+    recovery_epoch << ELECTION_BITS
+}
+
+/// Returns an epoch above `known_epoch`, by a step that `random` determines.
+pub const fn draw_next_epoch(known_epoch: u64, random: u64) -> u64 {
+    known_epoch + 1 + random % EPOCH_STEP_MAX
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RecoveryPhase {
     /// The only phase in which the shard serves clients.
@@ -118,36 +142,47 @@ pub struct LogEnd {
     pub state: HistoryPoint,
     pub condition: LogCondition,
     /// The lowest last entry of a candidate that the replica would vote for. Absent if it does not
-    /// vote. Above `last_entry` for a compared copy, a log with a gap, or a pending recovery.
+    /// vote. Above `last_entry` for a compared copy or a log with a gap.
     pub vote_floor: Option<LogPosition>,
-    /// The node's wall clock when it reported this. With a pending recovery, the earliest
-    /// [`RecoveryPlan::unix_ms`] that supersedes that recovery, plus the time since its request.
-    pub observed_unix_ms: u64,
+    /// The replica is writing a recovery, and takes no other request until that ends.
+    pub is_recovery_pending: bool,
 }
 
-impl LogEnd {
-    /// The `vote_floor` of a replica whose recovery may still complete. No candidate reaches it.
-    pub const PENDING_RECOVERY_FLOOR: LogPosition = LogPosition { term: u64::MAX, index: u64::MAX };
-
-    pub fn is_recovery_pending(&self) -> bool {
-        self.vote_floor == Some(Self::PENDING_RECOVERY_FLOOR)
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LogCondition {
     Intact,
     /// Its files were copied into place, and may be old.
     Copied,
     /// It is known to lack something that its replica, or another, had stored.
     Incomplete,
+    /// Another history of the shard conflicts with it.
+    Diverged,
+}
+
+/// Makes a replica leave its epoch for good, unless it has changed since the survey.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The epoch that the recovery will start.
+    pub epoch: u64,
+    /// The epoch of the replica's term.
+    pub surveyed_epoch: u64,
+    /// Absent if the replica reported no [`LogEnd`].
+    pub last_entry: Option<LogPosition>,
+    /// The epoch is rewound, and never serves again. Its leader and its log may then change.
+    pub is_rewound: bool,
+}
+
+impl Fence {
+    pub fn is_epoch_valid(&self) -> bool {
+        self.surveyed_epoch < self.epoch && self.epoch < get_recovery_epoch(u64::MAX)
+    }
 }
 
 /// What a [`crate::ShardSurvey`] tells the replica that it has chosen.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryPlan {
-    /// The replica refuses if its log no longer ends here.
-    pub last_entry: LogPosition,
+    /// The new epoch. The replica refuses unless its [`Fence`] has the same.
+    pub epoch: u64,
     /// Entries that the other replicas show to be committed.
     #[serde(deserialize_with = "decode_batch")]
     pub commits: Vec<LogPosition>,
@@ -157,10 +192,6 @@ pub struct RecoveryPlan {
     pub is_forked: bool,
     /// The highest term of the shard that any reached node knows of.
     pub highest_term: u64,
-    /// The chosen node's wall clock at the survey. The recovery epoch is taken from it, so that a
-    /// delayed recovery does not supersede one that was planned later. It is raised above every
-    /// pending recovery in the survey, whose node's clock may be ahead.
-    pub unix_ms: u64,
 }
 
 /// Names a history that lost to another, and that a node keeps until the operator deletes it.
@@ -208,8 +239,8 @@ pub const fn get_replica_node(replica_id: u64) -> NodeId {
 impl Time {
     /// Returns the wall clock in milliseconds since 2025, or zero if it is out of range.
     ///
-    /// A recovery cannot know which epochs and account ids the lost state had used, and two
-    /// recoveries from one copy know nothing of each other. Only the clock sets them apart.
+    /// A recovery cannot know which account ids the lost state had used, and two recoveries from
+    /// one copy know nothing of each other. Only the clock sets their ids apart.
     pub fn get_recovery_clock_ms(&self) -> u64 {
         let elapsed_ms = self.unix_ms.saturating_sub(RECOVERY_CLOCK_ORIGIN_UNIX_MS);
         if elapsed_ms < RECOVERY_CLOCK_MS_MAX { elapsed_ms } else { 0 }

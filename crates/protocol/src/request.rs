@@ -20,7 +20,8 @@ pub enum Request {
     /// Answered with `RevocationConfirmed` if the map on the node's disk revokes the token with
     /// `digest`, and otherwise fails with `Unavailable`.
     ConfirmRevocation { digest: [u8; 32] },
-    /// Makes this node's replica the only voter of `shard`. Needs a key. Answered with `ShardRecovered`.
+    /// Makes this node's fenced replica the only voter of `shard`. Needs a key. Answered with
+    /// `ShardRecovered`.
     RecoverShard { shard: ShardId, plan: Box<RecoveryPlan> },
     /// Lets the verification that this node's replica of `shard` runs take `lost_nodes` as empty. Needs a
     /// key. Answered with `NodeStatus`.
@@ -33,6 +34,8 @@ pub enum Request {
     ProbeArchive { config: ArchiveConfig, nonce: uuid::Uuid, step: ArchiveStep },
     /// For this node's replica of `shard`. Answered with `Backup`.
     Backup { shard: ShardId, request: Box<BackupRequest> },
+    /// The first step of a recovery. Needs a key. Answered with `ShardFenced` once that is durable.
+    FenceShard { shard: ShardId, fence: Fence },
 }
 
 /// A read that a node can run for a client: one of a set for every node or every shard, or one that
@@ -258,6 +261,7 @@ pub enum Response {
     PendingPayment(Option<Record>),
     AnchoredStatement(Box<AnchoredStatement>),
     BurnFound(bool),
+    ShardFenced,
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

@@ -16,6 +16,28 @@ pub struct ShardSurvey<'a> {
     highest_term: u64,
 }
 
+/// The requests of one recovery. Every fence must be confirmed before the plan is sent.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecoveryCommand {
+    pub shard: ShardId,
+    /// The node whose replica the shard continues from.
+    pub node: NodeId,
+    pub fences: Vec<(NodeId, Fence)>,
+    pub plan: RecoveryPlan,
+}
+
+impl RecoveryCommand {
+    pub fn list_fence_requests(&self) -> Vec<(NodeId, Request)> {
+        let create_request =
+            |&(node, fence)| (node, Request::FenceShard { shard: self.shard, fence });
+        self.fences.iter().map(create_request).collect()
+    }
+
+    pub fn create_recovery_request(&self) -> Request {
+        Request::RecoverShard { shard: self.shard, plan: self.plan.clone().into() }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ShardCondition {
     /// A replica follows `leader`, which steps down unless it has a quorum.
@@ -24,6 +46,8 @@ pub enum ShardCondition {
     Reconciling { leader: NodeId },
     /// A majority would vote for an intact replica, and may yet elect it.
     Electing,
+    /// A replica repairs its log from, or verifies its disk with, nodes that were reached.
+    Restarting,
     /// Every voter was reached, a majority runs on copied files, and none is known to lack anything.
     Moved,
     /// Only a recovery that may lose commits, or the return of a node, reopens it.
@@ -74,6 +98,8 @@ impl<'a> ShardSurvey<'a> {
             ShardCondition::Stopped
         } else if self.can_elect_leader() {
             ShardCondition::Electing
+        } else if self.replicas.iter().any(|(_, replica)| self.is_restarting(replica)) {
+            ShardCondition::Restarting
         } else if self.unreached_nodes.is_empty() && self.are_voters_moved(end) {
             ShardCondition::Moved
         } else {
@@ -86,7 +112,8 @@ impl<'a> ShardSurvey<'a> {
     pub fn is_condition_transient(&self) -> bool {
         let leader = match self.get_condition() {
             ShardCondition::Open { leader } | ShardCondition::Reconciling { leader } => leader,
-            condition => return condition == ShardCondition::Electing,
+            ShardCondition::Electing | ShardCondition::Restarting => return true,
+            _ => return false,
         };
         let followers = || self.replicas.iter().filter(|(_, it)| it.leader == Some(leader));
         let has_majority = |voter_ids: &Vec<u64>| {
@@ -97,32 +124,63 @@ impl<'a> ShardSurvey<'a> {
         !followers().any(|(_, replica)| get_voter_sets(replica).iter().all(has_majority))
     }
 
-    /// Returns the node to recover from, which is `chosen_node` or else the best, and its request.
-    /// The caller judges [`Self::get_condition`].
-    pub fn plan_recovery(&self, chosen_node: Option<NodeId>) -> Option<(NodeId, RecoveryPlan)> {
+    /// Whether the replicas hold several epochs that no recovery has chosen between. The operator
+    /// must then name the node to recover from.
+    pub fn has_conflicting_epochs(&self) -> bool {
+        let get_epoch = |end: LogEnd| get_recovery_epoch(end.last_entry.term);
+        let is_superseded = |replica: &ReplicaStatus| {
+            self.get_logs().any(|(.., end)| replica.fence_epoch == Some(get_epoch(end)))
+        };
+        let logs = self.get_logs().filter(|(_, replica, _)| !is_superseded(replica));
+        BTreeSet::from_iter(logs.map(|(.., end)| get_epoch(end))).len() > 1
+    }
+
+    /// Returns a recovery from `chosen_node`, or else from the best replica, whose epoch `random`
+    /// determines. The caller judges [`Self::get_condition`] and [`Self::has_conflicting_epochs`].
+    pub fn plan_recovery(
+        &self,
+        chosen_node: Option<NodeId>,
+        random: u64,
+    ) -> Option<RecoveryCommand> {
         let is_chosen = |node| chosen_node.is_none_or(|chosen| chosen == node);
         let (node, _, end) = self.get_logs().find(|&(node, ..)| is_chosen(node))?;
         let is_best = self.get_logs().all(|(.., other)| other.last_entry <= end.last_entry);
         let commits = self.get_logs().map(|(.., end)| end.last_commit);
+        let fence_epochs = self.replicas.iter().filter_map(|(_, replica)| replica.fence_epoch);
+        let known_epoch = fence_epochs.fold(get_recovery_epoch(self.highest_term), u64::max);
         let plan = RecoveryPlan {
-            last_entry: end.last_entry,
+            epoch: draw_next_epoch(known_epoch, random),
             commits: commits.chain(self.find_majority_entry(end)).collect(),
             is_lossless: is_best && self.get_condition() == ShardCondition::Moved,
-            is_forked: self.replicas.iter().any(|(_, replica)| replica.role == Role::Diverged),
+            is_forked: self.get_logs().any(|(.., it)| it.condition == LogCondition::Diverged),
             highest_term: self.highest_term,
-            unix_ms: self.choose_plan_time(end),
         };
-        Some((node, plan))
+        let fences =
+            self.replicas.iter().map(|&(node, it)| (node, self.plan_fence(it, plan.epoch)));
+        Some(RecoveryCommand { shard: self.shard, node, fences: fences.collect(), plan })
     }
 
-    /// Returns the `unix_ms` of a recovery from `end`, whose epoch must exceed every pending one.
-    fn choose_plan_time(&self, end: LogEnd) -> u64 {
-        let pending_ends = self.get_logs().map(|(.., it)| it).filter(LogEnd::is_recovery_pending);
-        let times = pending_ends.chain([end]).map(|it| it.observed_unix_ms);
-        // A time outside the range of the recovery clock gives the lowest epoch.
-        let get_clock_ms =
-            |&unix_ms: &u64| Time { unix_ms, ..Time::default() }.get_recovery_clock_ms();
-        times.max_by_key(get_clock_ms).expect("times includes that of end")
+    fn plan_fence(&self, replica: &ReplicaStatus, epoch: u64) -> Fence {
+        let surveyed_epoch = get_recovery_epoch(replica.term);
+        let mut replicas = self.replicas.iter();
+        Fence {
+            epoch,
+            surveyed_epoch,
+            last_entry: replica.log_end.map(|end| end.last_entry),
+            is_rewound: replicas
+                .any(|(_, it)| is_rewound(it) && get_recovery_epoch(it.term) == surveyed_epoch),
+        }
+    }
+
+    /// Whether `replica` waits only for messages of nodes that answer this survey.
+    fn is_restarting(&self, replica: &ReplicaStatus) -> bool {
+        let has_replica = |node: &NodeId| self.replicas.iter().any(|(other, _)| other == node);
+        let can_verify = |verification: &VerificationStatus| {
+            !verification.is_blocked
+                && !verification.awaited_nodes.iter().any(|it| self.unreached_nodes.contains(it))
+        };
+        replica.repair_source_nodes.iter().any(has_replica)
+            || replica.verification.as_ref().is_some_and(can_verify)
     }
 
     /// Whether a majority of voters could vote for an intact log. A former member may be
@@ -163,7 +221,7 @@ impl<'a> ShardSurvey<'a> {
     fn are_voters_moved(&self, end: LogEnd) -> bool {
         let is_complete = |voter_ids: &Vec<u64>| {
             let logs = self.get_voter_logs(voter_ids);
-            logs.filter(|it| it.condition != LogCondition::Incomplete).count() == voter_ids.len()
+            logs.filter(|it| it.condition < LogCondition::Incomplete).count() == voter_ids.len()
         };
         let is_copied = |voter_ids: &Vec<u64>| {
             let logs = self.get_voter_logs(voter_ids);
@@ -234,7 +292,7 @@ mod tests {
             state: HistoryPoint { last_entry: Stamp { height: 0, unix_ms: 0 }, event_count: 0 },
             condition: LogCondition::Intact,
             vote_floor: Some(LogPosition { term: 1, index: last_index }),
-            observed_unix_ms: 0,
+            is_recovery_pending: false,
         };
         let is_voter = voter_ids.is_empty() || voter_ids.contains(&replica_id);
         ReplicaStatus {
@@ -343,7 +401,7 @@ mod tests {
     #[test]
     fn a_recovery_in_a_joint_configuration_keeps_the_last_entry_of_a_majority() {
         let get_commit_index = |replicas: &[ReplicaStatus]| {
-            let (_, plan) = create_survey(replicas).plan_recovery(None).unwrap();
+            let plan = create_survey(replicas).plan_recovery(None, 0).unwrap().plan;
             plan.commits.iter().max().unwrap().index
         };
         for last_indexes in [[14, 13, 11, 11], [14, 11, 13, 11], [14, 11, 11, 13]] {

@@ -9,6 +9,8 @@ mod catch_up;
 mod consensus;
 mod disposal;
 mod divergence;
+mod epochs;
+mod fence;
 mod files;
 mod leadership;
 mod maintenance;
@@ -25,7 +27,7 @@ use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{
-    BackupRequest, Caller, NodeId, Operation, RecoveryPlan, RequestError, Response, ShardId,
+    BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPlan, RequestError, Response, ShardId,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -33,6 +35,7 @@ use rand::{Rng, SeedableRng};
 use self::catch_up::SegmentRead;
 use self::disposal::DisposalOutcome;
 use self::divergence::{EventRead, LeaderCheck};
+use self::fence::FenceRequest;
 use self::files::{FileOutcome, Files};
 use self::peer_check::PeerCheck;
 use self::standby::Standby;
@@ -47,6 +50,7 @@ use crate::message::{Report, ShardMessage};
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogPosition, ReplicaId};
+use crate::recovery::EpochCheck;
 use crate::shard_pipeline::{PipelineOutcome, ShardPipeline};
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
@@ -61,10 +65,11 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct ShardExecutor {
     shard: ShardId,
-    /// These three outlast a replica that another one replaces.
+    /// These four outlast a replica that another one replaces.
     pub output: ReplicaOutput,
     file_scheduler: FileScheduler,
     rng: SmallRng,
+    fence_requests: Vec<FenceRequest>,
 
     consensus: ConsensusReplica,
     pipeline: Option<ShardPipeline>,
@@ -74,6 +79,7 @@ pub struct ShardExecutor {
     verification: Verification,
     peer_check: PeerCheck,
     leader_check: Option<LeaderCheck>,
+    epoch_check: Option<EpochCheck>,
     next_retry: Duration,
     standby: Standby,
     files: Files,
@@ -124,6 +130,10 @@ pub enum ShardInput {
         caller: Caller,
         operation: Operation,
     },
+    Fence {
+        id: RequestId,
+        fence: Fence,
+    },
     Recover {
         id: RequestId,
         plan: Box<RecoveryPlan>,
@@ -173,6 +183,7 @@ impl ShardInput {
         match self {
             Self::Request { id, .. }
             | Self::CallerRequest { id, .. }
+            | Self::Fence { id, .. }
             | Self::Recover { id, .. }
             | Self::Backup { id, .. } => Some(*id),
             Self::Completion(outcome) => outcome.get_request(),
@@ -257,6 +268,8 @@ impl ShardExecutor {
             verification: Verification::default(),
             peer_check: PeerCheck::default(),
             leader_check: None,
+            epoch_check: None,
+            fence_requests: Vec::new(),
             machine,
             rng,
             next_retry: Duration::ZERO,
@@ -278,6 +291,7 @@ impl ShardExecutor {
         let (output, seed) = (mem::take(&mut self.output), self.rng.random());
         let mut executor = Self::with_output(self.shard, stored, output, seed, context);
         executor.maintainer.inherit_id_indexer(&self.maintainer);
+        executor.fence_requests = mem::take(&mut self.fence_requests);
         *self = Self { file_scheduler: self.file_scheduler, ..executor };
     }
 
@@ -306,8 +320,9 @@ impl ShardExecutor {
                     pipeline.submit_for_caller(id, caller, operation, context)
                 })
             }
+            ShardInput::Fence { id, fence } => self.request_fence(id, fence, context),
             ShardInput::Recover { id, plan } => {
-                if let Err(message) = self.request_recovery(Some(id), &plan, context) {
+                if let Err(message) = self.request_recovery(id, &plan, context) {
                     self.output.fail_request(id, RequestError::Invalid(message));
                 }
             }
@@ -328,9 +343,10 @@ impl ShardExecutor {
             }
             ShardInput::LeaderChange(shard) => {
                 // Old replicas that return after a recovery could form a majority of their own. A
-                // stored hint fences nothing later on, since its epoch may have been lost in turn.
+                // stored hint stops nothing later on, since its epoch may have been lost in turn.
                 if shard == self.shard {
-                    self.check_recovery_epoch(context.router.get_leader(shard).term, context);
+                    let hint = context.router.get_leader(shard);
+                    self.check_recovery_epoch(hint.node, hint.term, context);
                 }
                 self.standby.next_delivery = Duration::ZERO;
                 self.run_pipeline(context, |pipeline, context| {
@@ -379,7 +395,6 @@ impl ShardExecutor {
                 self.answer_containment_query(peer, nonce, tail)
             }
             ShardMessage::ContainmentReply { nonce, containment } => {
-                self.complete_containment_check(peer, nonce, containment);
                 self.receive_containment(nonce, containment, context)
             }
             ShardMessage::PeersChecked => self.receive_peer_check(peer),
@@ -387,7 +402,11 @@ impl ShardExecutor {
             ShardMessage::CommitVerdict { probe, verdict } => {
                 self.receive_verdict(probe, verdict, context)
             }
-            ShardMessage::Divergence { term } => self.receive_divergence(term, context),
+            ShardMessage::Divergence { term } => self.receive_divergence(peer, term, context),
+            ShardMessage::EpochQuery { nonce } => self.send_epoch_report(peer, Some(nonce)),
+            ShardMessage::EpochReport { nonce, held_epoch } => {
+                self.receive_epoch_report(peer, nonce, held_epoch, context)
+            }
             ShardMessage::GapQuery(query) => {
                 self.consensus.answer_gap_query(peer, query, context, &mut self.output)
             }
@@ -437,14 +456,12 @@ impl ShardExecutor {
         }
         self.consensus.tick_readiness(context);
         self.tick_verification(context);
-        if let Some(pending) = &mut self.files.recovery_request {
-            pending.record_tick();
-        }
         if context.get_time() >= self.next_retry {
             self.next_retry = context.get_time() + RETRY_INTERVAL;
             self.send_membership_queries(context);
             self.consensus.tick_log_repair(self.machine.is_some(), context, &mut self.output);
             self.announce_divergence(context);
+            self.tick_epoch_check(context);
             self.announce_peer_check();
             self.consensus.invite_placed_nodes(context, &mut self.output);
             self.tick_snapshot_sender(context);
@@ -480,6 +497,7 @@ impl ShardExecutor {
             self.process_ready(context);
             self.consensus.poll_readiness(context);
         }
+        self.poll_fence_requests(context);
         self.poll_repairs(context);
         self.start_file_job(context);
         self.poll_download(context);

@@ -10,7 +10,6 @@ use bursa_storage::{Disk, StorageError, Wal, WalOptions, WalRecovery};
 use crate::raft_types::{EntryKind, GENESIS, LogEntry, LogPosition};
 use crate::retained::{list_retained_histories, read_retained_parts};
 use crate::snapshot::{get_snapshot_name, read_snapshot_header};
-use crate::wal_record::ReplicaValidity;
 use crate::wal_replay::replay_shards;
 
 /// What one disk holds of one shard.
@@ -92,7 +91,7 @@ pub fn read_inventories(
                 .map(|linked| (linked.entry.position, linked.get_previous()))
                 .collect(),
             is_state_final,
-            is_lost: state.is_some_and(|state| state.validity == ReplicaValidity::Lost),
+            is_lost: state.is_some_and(|state| state.validity.is_lost()),
             has_snapshot_file: files.contains(&get_snapshot_name(shard)),
         });
     }

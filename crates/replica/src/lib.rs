@@ -57,5 +57,5 @@ pub use io::{Completion, Effect, Input, Job, JobClass, Lane};
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
 pub use node::{Node, create_state};
 pub use options::{NodeConfig, NodeOptions, OpenStore, Routing, ScrubOptions};
-pub use raft_types::{get_clock_epoch, get_recovery_epoch};
+pub use raft_types::get_recovery_epoch;
 pub use retained::{RetainedHistory, is_retained_file, list_retained_histories};

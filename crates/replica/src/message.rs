@@ -118,9 +118,18 @@ pub enum ShardMessage {
         probe: CommitProbe,
         verdict: CommitVerdict,
     },
-    /// The replicas of the epoch of `term` hold conflicting commits.
+    /// Another history conflicts with that of the epoch of `term`.
     Divergence {
         term: u64,
+    },
+    /// Asks which recovery epoch the peer holds. A node without a replica answers too.
+    EpochQuery {
+        nonce: u64,
+    },
+    /// Without `nonce`, it answers a message of a lower epoch.
+    EpochReport {
+        nonce: Option<u64>,
+        held_epoch: Option<u64>,
     },
     GapQuery(GapQuery),
     GapReply(GapReply),

@@ -159,6 +159,7 @@ impl Node {
         | Request::Forwarded { shard, .. }
         | Request::Backup { shard, .. }
         | Request::VerifyWithoutNodes { shard, .. }
+        | Request::FenceShard { shard, .. }
         | Request::RecoverShard { shard, .. } = request
             && shard >= self.host.context.map.ledger.shard_count
         {
@@ -207,6 +208,10 @@ impl Node {
                 return Err(RequestError::Invalid(format!(
                     "node {node} has no replica of shard {shard}"
                 )));
+            }
+            Request::FenceShard { shard, fence } => {
+                tracing::info!(shard, action = "fence the shard", "admin action");
+                self.dispatch(shard, ShardInput::Fence { id, fence })
             }
             Request::RecoverShard { shard, plan } => {
                 tracing::info!(shard, action = "recover the shard", "admin action");

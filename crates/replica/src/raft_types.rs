@@ -2,10 +2,10 @@
 //! and on disk, so the protobuf parser never reads outside input.
 
 use bursa_protocol::wire::decode_value;
-pub use bursa_protocol::{LogPosition, get_replica_node as get_node};
-use bursa_protocol::{
-    NODE_COUNT_MAX, NodeId, RECOVERY_CLOCK_MS_MAX, RECOVERY_CLOCK_ORIGIN_UNIX_MS, Time,
+pub use bursa_protocol::{
+    LogPosition, get_first_term, get_recovery_epoch, get_replica_node as get_node,
 };
+use bursa_protocol::{NODE_COUNT_MAX, NodeId};
 use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -28,47 +28,6 @@ pub const fn create_replica_id(node: NodeId, incarnation: u64) -> ReplicaId {
 /// Returns an id that no replica has had.
 pub fn draw_replica_id(node: NodeId, rng: &mut impl Rng) -> ReplicaId {
     create_replica_id(node, rng.random_range(FIRST_INCARNATION + 1..1 << 48))
-}
-
-/// The low bits of a term count elections. The rest are its recovery epoch.
-const ELECTION_BITS: u32 = 28;
-
-/// The recovery clock then fills half of the epochs.
-const EPOCH_CLOCK_STEP_MS: u64 = 32;
-const _: () = assert!(RECOVERY_CLOCK_MS_MAX / EPOCH_CLOCK_STEP_MS <= 1 << (63 - ELECTION_BITS));
-
-/// Each recovery starts a new epoch of terms. A log of an older epoch may have diverged, so it is
-/// never merged with a newer one.
-pub const fn get_recovery_epoch(term: u64) -> u64 {
-    term >> ELECTION_BITS
-}
-
-/// No replica leads in this term.
-pub const fn get_first_term(recovery_epoch: u64) -> u64 {
-    recovery_epoch << ELECTION_BITS
-}
-
-/// Returns the epoch that a recovery takes at `now`, unless it knows of a later one.
-pub fn get_clock_epoch(now: Time) -> u64 {
-    now.get_recovery_clock_ms() / EPOCH_CLOCK_STEP_MS
-}
-
-/// Returns the earliest wall clock whose epoch exceeds that of `term`.
-pub const fn get_superseding_unix_ms(term: u64) -> u64 {
-    RECOVERY_CLOCK_ORIGIN_UNIX_MS + (get_recovery_epoch(term) + 1) * EPOCH_CLOCK_STEP_MS
-}
-
-/// Returns the first term of an epoch after that of `known_term`.
-///
-/// Two recoveries may know nothing of each other. The clock makes their epochs differ, and lets the
-/// later one fence the earlier. If the clock is behind, a random step still makes them differ.
-pub fn draw_recovery_epoch_start(known_term: u64, now: Time, rng: &mut impl Rng) -> u64 {
-    let (known_epoch, clock_epoch) = (get_recovery_epoch(known_term), get_clock_epoch(now));
-    let epoch = match clock_epoch > known_epoch {
-        true => clock_epoch,
-        false => known_epoch + rng.random_range(1..=1 << 20),
-    };
-    epoch << ELECTION_BITS
 }
 
 /// The log of a first voter starts after this position. An empty log is therefore behind it, and

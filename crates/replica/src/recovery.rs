@@ -7,22 +7,21 @@
 //! A replica that cannot prove its disk current is unverified until [`crate::verification`] has given
 //! it a floor. It is also stale if there is evidence that the disk is old.
 
-mod decision;
 mod disposal;
+mod epoch_check;
 mod evidence;
 mod rewind;
 #[cfg(test)]
 mod tests;
 
-use std::mem;
 use std::time::Duration;
 
-pub use self::decision::RecoveryDecision;
 pub use self::disposal::{Containment, Disposal, DisposalStep, Successor};
+pub use self::epoch_check::{EpochCheck, EpochVerdict, OtherEpoch};
 pub use self::evidence::StateLossEvidence;
 pub use self::rewind::Rewind;
 use crate::raft_types::{LogPosition, ReplicaId};
-use crate::wal_record::ReplicaValidity;
+use crate::wal_record::{ReplicaValidity, StoredFence};
 
 /// A stale replica that is unverified for this long also asks for a new id. A leader can admit that
 /// without the voter that the verification waits for.
@@ -32,12 +31,9 @@ pub struct RecoveryStateMachine {
     phase: Phase,
     /// An unused id, under which the replica rejoins if it has to.
     new_id: ReplicaId,
-    suspension: Option<Suspension>,
-}
-
-/// What a replica that has stopped for a recovery returns to if that is aborted.
-struct Suspension {
-    phase: Phase,
+    fence: Option<StoredFence>,
+    /// A recovery from this replica is being written, so neither its state nor its log may change.
+    is_frozen: bool,
 }
 
 enum Phase {
@@ -51,11 +47,11 @@ enum Phase {
         stale_since: Option<Duration>,
     },
     Lost(Disposal),
-    /// The shard's replicas hold conflicting commits. Only `recover-shard` ends this.
+    /// Another history conflicts with this one. It ends with a fence, or with the replica's epoch.
     Diverged,
     /// No longer a member, and no longer placed on this node.
     Removed,
-    /// It found a broken invariant, or is being rebuilt by `recover-shard`.
+    /// It found a broken invariant.
     Stopped {
         validity: ReplicaValidity,
         can_rejoin: bool,
@@ -72,7 +68,9 @@ impl RecoveryStateMachine {
     ) -> Self {
         let is_stale = validity == ReplicaValidity::Suspect;
         let phase = match (validity, floor) {
-            (ReplicaValidity::Lost, _) => Phase::Lost(Disposal::new(false)),
+            (ReplicaValidity::Lost | ReplicaValidity::Fenced(_), _) => {
+                Phase::Lost(Disposal::new(false))
+            }
             (ReplicaValidity::Diverged, _) => Phase::Diverged,
             (ReplicaValidity::Valid, Some(floor)) if floor == LogPosition::default() => {
                 Phase::Valid
@@ -80,24 +78,21 @@ impl RecoveryStateMachine {
             (_, Some(floor)) => Phase::Compared { floor, is_stale },
             (_, None) => Phase::Unverified { stale_since: is_stale.then_some(now) },
         };
-        Self { phase, new_id, suspension: None }
+        let fence = match validity {
+            ReplicaValidity::Fenced(fence) => Some(fence),
+            _ => None,
+        };
+        Self { phase, new_id, fence, is_frozen: false }
     }
 
     /// Returns whether the replica's validity has changed, which the caller must persist.
     pub fn record_evidence(&mut self, evidence: StateLossEvidence) -> bool {
         use StateLossEvidence::*;
-        // Some evidence is not repeated, so it must survive an abort of the recovery, and a crash.
-        if let Some(Suspension { phase }) = self.suspension.take() {
-            self.phase = phase;
-            let has_changed = self.record_evidence(evidence);
-            self.stop_for_recovery();
-            return has_changed;
-        }
         self.phase = match (&self.phase, evidence) {
             (Phase::Lost(_) | Phase::Removed | Phase::Stopped { .. }, _) => return false,
             // The leader that has replaced it is one side of the conflict.
-            (Phase::Diverged, Replaced | ConflictingCommits) => return false,
-            (_, ConflictingCommits) => Phase::Diverged,
+            (Phase::Diverged, Replaced | ConflictingCommits | HigherEpoch) => return false,
+            (_, ConflictingCommits | HigherEpoch) => Phase::Diverged,
             (Phase::Unverified { stale_since: Some(_) }, _) => Phase::Lost(Disposal::new(false)),
             _ => Phase::Lost(Disposal::new(evidence == Replaced)),
         };
@@ -138,13 +133,13 @@ impl RecoveryStateMachine {
         if matches!(self.phase, Phase::Compared { floor, .. } if last_entry >= floor) {
             self.phase = Phase::Valid;
         }
-        self.get_validity()
+        self.fence.map_or(self.get_validity(), ReplicaValidity::Fenced)
     }
 
     /// Returns the disposal of a lost replica's state.
     pub fn get_disposal_mut(&mut self) -> Option<&mut Disposal> {
         match &mut self.phase {
-            Phase::Lost(disposal) => Some(disposal),
+            Phase::Lost(disposal) if !self.is_frozen => Some(disposal),
             _ => None,
         }
     }
@@ -164,27 +159,34 @@ impl RecoveryStateMachine {
         self.phase = Phase::Removed;
     }
 
-    pub fn stop_for_recovery(&mut self) {
-        let stopped = Phase::Stopped { validity: self.get_validity(), can_rejoin: false };
-        let phase = mem::replace(&mut self.phase, stopped);
-        self.suspension = Some(Suspension { phase });
+    /// Takes the replica out of its epoch for good, which the caller must persist.
+    pub fn record_fence(&mut self, fence: StoredFence) {
+        self.fence = Some(fence);
+        match self.phase {
+            Phase::Removed => {}
+            Phase::Stopped { .. } => self.stop_with_validity(ReplicaValidity::Lost),
+            _ => self.phase = Phase::Lost(Disposal::new(false)),
+        }
     }
 
-    /// Reverts [`Self::stop_for_recovery`].
-    pub fn abort_recovery(&mut self) {
-        let Suspension { phase } = self.suspension.take().expect("a recovery is pending");
-        self.phase = phase;
-        if let Some(disposal) = self.get_disposal_mut() {
-            disposal.restart_tail_read();
-        }
+    pub fn get_fence(&self) -> Option<StoredFence> {
+        self.fence
+    }
+
+    pub fn set_frozen(&mut self, is_frozen: bool) {
+        self.is_frozen = is_frozen;
     }
 
     /// A lost replica is still rebuilt, since `--recover` is the remedy for a broken invariant.
     pub fn stop_on_violation(&mut self) {
-        let validity = self.get_validity();
+        self.stop_with_validity(self.get_validity());
+    }
+
+    fn stop_with_validity(&mut self, validity: ReplicaValidity) {
         self.phase = Phase::Stopped { validity, can_rejoin: validity == ReplicaValidity::Lost };
     }
 
+    /// A fenced replica is `Lost` here. Only [`Self::record_log`] tells them apart.
     pub fn get_validity(&self) -> ReplicaValidity {
         match self.phase {
             Phase::Compared { is_stale: true, .. } | Phase::Unverified { stale_since: Some(_) } => {
@@ -206,6 +208,7 @@ impl RecoveryStateMachine {
             Phase::Unverified { .. } | Phase::Lost(_) | Phase::Stopped { can_rejoin: true, .. }
         )
         .then_some(self.new_id)
+        .filter(|_| !self.is_frozen)
     }
 
     /// Returns that id once the replica should ask for it.
@@ -230,7 +233,7 @@ impl RecoveryStateMachine {
 
     /// What an old or incomplete log knows to be committed still is, and may be the last copy.
     pub fn can_apply(&self) -> bool {
-        !self.is_removed() && !self.is_stopped()
+        !self.is_removed() && !self.is_stopped() && !self.is_frozen
     }
 
     /// Returns the lowest log that a replica with `own_log` would vote for, or `None` if it is inactive.

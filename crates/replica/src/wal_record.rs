@@ -1,7 +1,7 @@
 //! What a replica writes to the shared WAL.
 
-use bursa_protocol::ShardId;
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value};
+use bursa_protocol::{LogCondition, ShardId};
 use bursa_storage::{StorageError, Wal, WalRecord};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,22 @@ pub enum ReplicaValidity {
     Lost,
     /// Some replica of the shard holds a commit that another one contradicts.
     Diverged,
+    /// Like `Lost`, but a recovery has taken it out of its epoch.
+    Fenced(StoredFence),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StoredFence {
+    /// The epoch that the recovery starts.
+    pub epoch: u64,
+    /// Of the log before the fence. The repetition of an interrupted command judges by it.
+    pub condition: LogCondition,
+}
+
+impl ReplicaValidity {
+    pub fn is_lost(self) -> bool {
+        matches!(self, Self::Lost | Self::Fenced(_))
+    }
 }
 
 pub fn encode_state(shard: ShardId, state: DurableState, verification: Bytes) -> WalRecord {

@@ -4,7 +4,7 @@ mod call;
 mod convergence;
 mod recovery;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
@@ -34,8 +34,8 @@ pub struct Harness {
     completed_calls: VecDeque<Call>,
     next_call: u64,
     next_copy_check: Duration,
-    /// The request that [`Self::request_node`] waits for, and its response.
-    node_request: Option<(RequestId, Option<Response>)>,
+    /// The requests that [`Self::request_nodes`] waits for, and their responses.
+    node_requests: BTreeMap<RequestId, Option<Response>>,
 }
 
 impl Harness {
@@ -50,7 +50,7 @@ impl Harness {
             completed_calls: VecDeque::new(),
             next_call: 0,
             next_copy_check: Duration::ZERO,
-            node_request: None,
+            node_requests: BTreeMap::new(),
         }
     }
 
@@ -89,9 +89,7 @@ impl Harness {
                         return Ok(Some(call));
                     } else if let Some(call) = self.client.get_context_mut(id) {
                         call.responses.push(response);
-                    } else if let Some((_, slot)) =
-                        self.node_request.as_mut().filter(|request| request.0 == id)
-                    {
+                    } else if let Some(slot) = self.node_requests.get_mut(&id) {
                         *slot = Some(response);
                     }
                 }
@@ -159,12 +157,19 @@ impl Harness {
 
     /// Sends a request that is for a node rather than for a shard's leader.
     pub fn request_node(&mut self, node: NodeId, request: Request) -> Verdict<Response> {
-        self.node_request = Some((self.cluster.send_request(node, request), None));
+        Ok(self.request_nodes(vec![(node, request)])?.remove(0))
+    }
+
+    /// Sends all `requests` at once, and returns their responses in order.
+    pub fn request_nodes(&mut self, requests: Vec<(NodeId, Request)>) -> Verdict<Vec<Response>> {
+        let nodes = Vec::from_iter(requests.iter().map(|&(node, _)| node));
+        let send_request = |(node, request)| (self.cluster.send_request(node, request), None);
+        self.node_requests = requests.into_iter().map(send_request).collect();
         self.wait_until_resolved("liveness", NODE_REQUEST_TIMEOUT, |harness| {
-            matches!(harness.node_request, Some((_, None)))
-                .then(|| format!("node {node} has not answered"))
+            let index = harness.node_requests.values().position(Option::is_none)?;
+            Some(format!("node {} has not answered", nodes[index]))
         })?;
-        Ok(self.node_request.take().and_then(|request| request.1).expect("it has arrived"))
+        Ok(std::mem::take(&mut self.node_requests).into_values().flatten().collect())
     }
 
     /// Resends `operations` until each has a definite answer, and returns those calls in order.

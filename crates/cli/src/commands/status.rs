@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use bursa_protocol::{HealthVerdict, REPLICA_COUNT, ShardCondition, ShardHealth, ShardId};
+use bursa_protocol::{HealthVerdict, REPLICA_COUNT, Role, ShardCondition, ShardHealth, ShardId};
 use serde_json::{Value, json};
 
 use super::history_status::{create_history_json, list_history_fields, list_history_notes};
@@ -107,10 +107,12 @@ fn list_notes(overview: &Overview) -> Vec<String> {
     let mut notes = Vec::from_iter(diverged.map(|(shard, _): (ShardId, _)| {
         format!(
             "Shard {shard} has stopped: its replicas hold conflicting commits, as after a restored disk \
-             image. Choose the one to continue from with `bursa cluster recover-shard {shard}`."
+             image, or a recovery that missed a majority. `bursa cluster recover-shard {shard}` lists \
+             them. Choose the one to continue from with --node."
         )
     }));
     notes.extend(list_recovery_notes(overview));
+    notes.extend(describe_earlier_histories(overview));
     notes.extend(list_history_notes(overview));
     let closures = overview
         .get_shards()
@@ -179,6 +181,21 @@ fn list_recovery_notes(overview: &Overview) -> impl Iterator<Item = String> {
         )
     });
     [moved, stopped, stateless, retained].into_iter().flatten()
+}
+
+fn describe_earlier_histories(overview: &Overview) -> Option<String> {
+    let replicas = overview.nodes.iter().flat_map(|node| {
+        let replicas = node.get_replicas().iter().filter(|replica| {
+            replica.role == Role::Diverged && overview.leaders[replica.shard as usize].is_some()
+        });
+        replicas.map(|replica| format!("shard {} on node {}", replica.shard, node.id))
+    });
+    Some(format!(
+        "A history from before a recovery waits for its other voters: {}. Start those nodes empty \
+         or with --recover, or remove them, or restart the listed node with --recover. If two start \
+         with their disks, the shard stops.",
+        format_list(replicas)?
+    ))
 }
 
 fn describe_missing_id_indexes(overview: &Overview) -> Option<String> {

@@ -31,7 +31,12 @@ pub struct LogRepair {
     peer_promises: BTreeMap<NodeId, LogPromise>,
     /// Where the logs of valid peers have ended since this replica started.
     peer_ends: BTreeMap<ReplicaId, LogPosition>,
+    /// For each peer, the progress of this replica when that peer last had nothing to add.
+    exhausted_peers: BTreeMap<NodeId, RepairProgress>,
 }
+
+/// The last entry, the applied index and the highest promised entry.
+type RepairProgress = (LogPosition, u64, Option<LogPosition>);
 
 impl LogRepair {
     /// The WAL is kept from `wal_position` on, damaged files included, while `fragments` are needed.
@@ -79,6 +84,22 @@ impl ConsensusReplica {
             self.adopt_fragments(context, output);
             self.send_gap_query(&peers, has_snapshot, output);
         }
+    }
+
+    /// Returns the peers whose next reply may still advance the repair.
+    pub fn list_repair_sources(&self, context: &NodeContext) -> Vec<NodeId> {
+        if !self.can_repair_log() || self.get_promises().next().is_none() {
+            return Vec::new();
+        }
+        let (mut peers, progress) =
+            (self.get_distinct_peer_nodes(context), self.get_repair_progress());
+        peers.retain(|peer| self.log_repair.exhausted_peers.get(peer) != Some(&progress));
+        peers
+    }
+
+    fn get_repair_progress(&self) -> RepairProgress {
+        let promised = self.get_promises().map(|promise| promise.last_entry).max();
+        (self.raft.get_last_position(), self.raft.get_applied_index(), promised)
     }
 
     /// Whether damage has left entries missing from the log, or detached from it.
@@ -145,7 +166,7 @@ impl ConsensusReplica {
         }
     }
 
-    fn send_gap_query(&self, peers: &[NodeId], has_snapshot: bool, output: &mut ReplicaOutput) {
+    fn send_gap_query(&mut self, peers: &[NodeId], has_snapshot: bool, output: &mut ReplicaOutput) {
         let mut query = GapQuery {
             nonce: self.query_nonce,
             promise: self.raft.get_unmet_promise(),
@@ -164,6 +185,9 @@ impl ConsensusReplica {
             for &peer in peers {
                 output.send(peer, ShardMessage::GapQuery(query.clone()));
             }
+        } else {
+            let progress = self.get_repair_progress();
+            self.log_repair.exhausted_peers.extend(peers.iter().map(|&peer| (peer, progress)));
         }
     }
 
@@ -216,8 +240,12 @@ impl ConsensusReplica {
         entries.retain(|linked| self.find_linked_entry(linked.entry.position).is_none());
         if self.can_repair_log() && self.get_promises().next().is_some() && !entries.is_empty() {
             entries.into_iter().for_each(|linked| self.log_repair.fragments.insert(linked));
+            self.log_repair.exhausted_peers.remove(&peer);
             self.adopt_fragments(context, output);
             self.send_gap_query(&[peer], has_snapshot, output);
+        } else if nonce == self.query_nonce {
+            let progress = self.get_repair_progress();
+            self.log_repair.exhausted_peers.insert(peer, progress);
         }
         if nonce == self.query_nonce && self.raft.has_gap() {
             self.log_repair.peer_ends.extend(log_end);

@@ -161,7 +161,7 @@ impl ShardExecutor {
     }
 
     pub(super) fn receive_snapshot_offer(&mut self, offer: SnapshotOffer, context: &NodeContext) {
-        if !self.admit_message(offer.to, offer.term, context)
+        if !self.admit_message(offer.from, offer.to, offer.term, context)
             || offer.term < self.consensus.raft.get_term()
         {
             return;

@@ -25,11 +25,8 @@ const UNAPPLIED_ENTRIES_MAX: u64 = 4096;
 
 impl ShardExecutor {
     pub(super) fn receive_raft_message(&mut self, mut message: RaftMessage, context: &NodeContext) {
-        if message.kind == RaftMessageKind::Heartbeat {
-            self.observe_leader(get_node(message.from), message.term, context);
-        }
         self.replace_if_readmitted(&message, context);
-        if !self.admit_message(message.to, message.term, context)
+        if !self.admit_message(message.from, message.to, message.term, context)
             || !self.admit_incarnations(message.from, &message.incarnations, context)
             || !self.check_raft_message(&message, context)
         {

@@ -42,7 +42,10 @@ impl ShardExecutor {
         if self.is_empty() {
             return true;
         }
-        let is_same_epoch = self.check_recovery_epoch(term, context);
+        let is_same_epoch = self.check_recovery_epoch(node, term, context);
+        if !is_same_epoch && self.get_held_epoch().is_some() {
+            return false;
+        }
         self.record_evidence(StateLossEvidence::Replaced, context);
         let successor = Successor { node, recovery_epoch: get_recovery_epoch(term), is_same_epoch };
         let Some(disposal) = self.consensus.state.get_disposal_mut() else {
@@ -74,11 +77,7 @@ impl ShardExecutor {
         let entry_count =
             if is_same_epoch { self.consensus.raft.get_applicable_count() } else { u64::MAX };
         let entries = self.consensus.raft.get_unapplied_entries().take(entry_count as usize);
-        self.run_tail_read(nonce, Vec::from_iter(entries.cloned()));
-    }
-
-    /// Reads the tail of the history after `entries`, which must follow the last applied one.
-    pub(super) fn run_tail_read(&mut self, nonce: u64, entries: Vec<LogEntry>) {
+        let entries = Vec::from_iter(entries.cloned());
         let machine = self.machine.as_ref().expect("the replica has state");
         let ledger = machine.ledger.clone();
         let read = read_view(machine.history.get_view(), move |view| {
@@ -130,11 +129,6 @@ impl ShardExecutor {
         outcome: DisposalOutcome,
         context: &NodeContext,
     ) {
-        if let Some(pending) = &mut self.files.recovery_request
-            && let DisposalOutcome::Tail { nonce, result } = &outcome
-        {
-            pending.record_tail(*nonce, result.as_ref().ok().copied(), context.get_time());
-        }
         match outcome {
             DisposalOutcome::Comparison { peer, nonce, containment } => {
                 self.output.send(peer, ShardMessage::ContainmentReply { nonce, containment })
@@ -206,7 +200,7 @@ impl ShardExecutor {
         );
         self.output.count(|counters| counters.histories_retained += 1);
         match &mut self.files.recovery_request {
-            // It needs the fragments if it is aborted.
+            // It needs the fragments if its write fails.
             Some(pending) => pending.is_retention_due = false,
             None => self.consensus.discard_fragments(),
         }

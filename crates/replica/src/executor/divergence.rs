@@ -225,8 +225,8 @@ impl ShardExecutor {
         }
     }
 
-    pub(super) fn receive_divergence(&mut self, term: u64, context: &NodeContext) {
-        if self.machine.is_some() && self.check_recovery_epoch(term, context) {
+    pub(super) fn receive_divergence(&mut self, peer: NodeId, term: u64, context: &NodeContext) {
+        if self.machine.is_some() && self.check_recovery_epoch(peer, term, context) {
             self.record_evidence(StateLossEvidence::ConflictingCommits, context);
         }
     }

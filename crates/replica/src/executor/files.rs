@@ -86,7 +86,7 @@ impl ShardExecutor {
             // Only the state record matters, so a fresh copy of it is enough.
             self.files.wal_position = context.wal.position;
             self.write_state();
-        } else if !self.consensus.state.is_stopped() {
+        } else if self.consensus.state.can_apply() {
             self.files.is_checkpoint_requested = true;
         }
     }
@@ -96,12 +96,11 @@ impl ShardExecutor {
     }
 
     pub(super) fn start_file_job(&mut self, context: &NodeContext) {
-        self.observe_announced_leader(context);
         if !self.file_scheduler.can_start_job(context.get_time()) {
             return;
         }
         if self.consensus.state.is_removed() {
-            if self.maintainer.is_id_index_job_running() {
+            if self.maintainer.is_id_index_job_running() || !self.fence_requests.is_empty() {
                 return;
             }
             let (disk, shard) = (context.store.disk.clone(), self.shard);
@@ -158,7 +157,6 @@ impl ShardExecutor {
                 let repaired_count = self.files.is_snapshot_damaged.into();
                 self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
                 self.files.record_snapshot(&header);
-                self.files.recovery_request.iter().for_each(PendingRecovery::record_checkpoint);
                 self.files.is_checkpoint_requested = false;
                 self.output.count(|counters| counters.snapshots_written += 1);
             }),
@@ -168,7 +166,7 @@ impl ShardExecutor {
             }
             FileOutcome::Install(result) => self.complete_install(result, context),
             FileOutcome::Recovery(result) => {
-                result.map(|header| self.complete_recovery_write(header, context))
+                result.map(|header| self.complete_recovery(header, context))
             }
             FileOutcome::Retention(result) => result.map(|id| self.complete_retention(id)),
             FileOutcome::Deletion(result) => result.map(|()| self.files.is_deleted = true),
@@ -179,11 +177,8 @@ impl ShardExecutor {
         if let Err(error) = result {
             tracing::warn!(shard = self.shard, %error, "a background write failed and will be retried");
             self.file_scheduler.record_failure(context.get_time());
-            if let Some(pending) = &self.files.recovery_request
-                && is_recovery_step
-                && self.file_scheduler.is_failing()
-            {
-                pending.record_write_failure(context.node, error);
+            if is_recovery_step && self.file_scheduler.is_failing() {
+                self.fail_recovery(&error.to_string(), context);
             }
         }
     }
@@ -207,7 +202,7 @@ impl ShardExecutor {
     }
 
     /// The file is ahead if Raft declined a snapshot that the log turned out to contain.
-    pub(super) fn is_snapshot_ahead(&self) -> bool {
+    fn is_snapshot_ahead(&self) -> bool {
         self.consensus.raft.get_applied_index() < self.files.snapshot_position.index
     }
 
@@ -219,7 +214,7 @@ impl ShardExecutor {
         }
     }
 
-    pub(super) fn write_checkpoint(&mut self, context: &NodeContext) {
+    fn write_checkpoint(&mut self, context: &NodeContext) {
         let oldest_allowed = context.wal.get_oldest_allowed(context.get_wal_bytes_max() / 2);
         self.consensus.raft.rewrite_unapplied_entries(
             oldest_allowed,

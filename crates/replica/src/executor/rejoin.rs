@@ -9,10 +9,8 @@ use rand::Rng;
 use super::{ShardExecutor, StoredReplica};
 use crate::context::NodeContext;
 use crate::message::{MembershipQuery, MembershipReply, ShardMessage};
-use crate::output::Action;
-use crate::raft_types::{RaftMessage, ReplicaId, get_first_term, get_node, get_recovery_epoch};
+use crate::raft_types::{RaftMessage, ReplicaId, draw_replica_id, get_node, get_recovery_epoch};
 use crate::recovery::StateLossEvidence;
-use crate::wal_record::ReplicaValidity;
 
 /// A voter that has no leader for this long asks whether it is still a member.
 const LEADERLESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -26,17 +24,25 @@ impl ShardExecutor {
             && self.advance_disposal(get_node(from), term, context)
         {
             self.replace_replica(StoredReplica::create_empty(to, context), context);
+        } else if self.is_empty()
+            && to == self.consensus.raft.get_id()
+            && get_recovery_epoch(term) < get_recovery_epoch(self.consensus.raft.get_term())
+        {
+            // It has followed a leader whose history is gone, and Raft ignores a lower term.
+            let id = draw_replica_id(context.node, &mut self.rng);
+            self.replace_replica(StoredReplica::create_empty(id, context), context);
         }
     }
 
     /// Returns whether a message with this addressee and term is for the active replica.
     pub(super) fn admit_message(
         &mut self,
+        from: ReplicaId,
         to: ReplicaId,
         term: u64,
         context: &NodeContext,
     ) -> bool {
-        self.check_recovery_epoch(term, context)
+        self.check_recovery_epoch(get_node(from), term, context)
             && to == self.consensus.raft.get_id()
             && self.consensus.state.is_active()
     }
@@ -44,19 +50,6 @@ impl ShardExecutor {
     /// Whether the replica has never had state. One whose snapshot is damaged still has a log.
     pub(super) fn is_empty(&self) -> bool {
         self.machine.is_none() && !self.consensus.has_damaged_log()
-    }
-
-    /// Returns whether `term` is of the epoch of this replica's log.
-    pub(super) fn check_recovery_epoch(&mut self, term: u64, context: &NodeContext) -> bool {
-        let recovery_epoch = self.consensus.get_recovery_epoch();
-        if self.is_empty() {
-            return true;
-        }
-        if get_recovery_epoch(term) > recovery_epoch {
-            self.output.push(Action::RecordTerm(term));
-            self.record_evidence(StateLossEvidence::LaterEpoch { term }, context);
-        }
-        get_recovery_epoch(term) == recovery_epoch
     }
 
     pub(super) fn record_evidence(&mut self, evidence: StateLossEvidence, context: &NodeContext) {
@@ -70,8 +63,13 @@ impl ShardExecutor {
         match evidence {
             StateLossEvidence::ConflictingCommits => tracing::error!(
                 shard,
-                "the replicas hold conflicting commits, as after a restored disk image, so the shard \
-                 has stopped: choose one with `bursa cluster recover-shard`"
+                "the replicas hold conflicting commits, as after a restored disk image or a recovery \
+                 that missed a majority, so the shard has stopped: choose one with `bursa cluster \
+                 recover-shard --node`"
+            ),
+            StateLossEvidence::HigherEpoch => tracing::warn!(
+                shard,
+                "the shard was recovered without this replica, which stops and asks its voters"
             ),
             StateLossEvidence::Replaced => tracing::info!(shard, "the replica was replaced"),
             _ => tracing::warn!(shard, ?evidence, "the replica will be rebuilt from its peers"),
@@ -158,9 +156,11 @@ impl ShardExecutor {
             self.consensus.record_join_request(peer, id, context.get_time());
         }
         self.consensus.send_promise_if_unlisted(peer, context, &mut self.output);
-        // A reply in the old epoch would claim that the pending recovery has yet to be commanded.
-        let is_recovering = self.files.recovery_request.is_some();
-        let Some(machine) = self.machine.as_ref().filter(|_| !is_recovering) else { return };
+        // A history that was given up must not stop a lower epoch.
+        let Some(machine) = self.machine.as_ref().filter(|_| self.get_held_epoch().is_some())
+        else {
+            return;
+        };
         let is_former_member = self.is_leading()
             && !self.consensus.raft.get_membership().contains(query.replica)
             && !context.map.get_replica_nodes(self.shard).contains(&peer);
@@ -189,7 +189,8 @@ impl ShardExecutor {
         {
             return;
         }
-        let is_same_epoch = self.check_recovery_epoch(reply.last_entry.term, context);
+        let is_same_epoch =
+            self.check_recovery_epoch(get_node(reply.replica), reply.last_entry.term, context);
         let membership = self.consensus.raft.get_membership();
         let is_sole_voter =
             !membership.is_joint() && membership.voters == [self.consensus.raft.get_id()];
@@ -198,10 +199,7 @@ impl ShardExecutor {
             // comparable. That leader never queries a node outside the placement.
             true if is_sole_voter && !context.is_assigned(self.shard) => true,
             true => reply.applied_index >= self.consensus.get_known_commit_index(),
-            false => {
-                self.is_abandoned_recovery(context)
-                    || reply.last_entry > self.consensus.raft.get_log().get_last()
-            }
+            false => self.get_held_epoch().is_none(),
         };
         if is_newer
             && reply.is_membership_final
@@ -218,15 +216,5 @@ impl ShardExecutor {
                 self.mark_removed();
             }
         }
-    }
-
-    /// Whether this replica lost its vote before its recovery logged an entry, and is outside the
-    /// placement. Its epoch then has no leader, so only one of an earlier epoch can replace it.
-    fn is_abandoned_recovery(&self, context: &NodeContext) -> bool {
-        let raft = &self.consensus.raft;
-        !context.is_assigned(self.shard)
-            && self.consensus.state.get_validity() == ReplicaValidity::Lost
-            && raft.get_membership().voters == [raft.get_id()]
-            && raft.get_term() == get_first_term(self.consensus.get_recovery_epoch())
     }
 }

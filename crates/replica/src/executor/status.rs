@@ -29,7 +29,9 @@ impl ShardExecutor {
             state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),
             event_count: machine.map_or(0, |machine| machine.history.get_event_count()),
             summary: machine.map(|machine| machine.ledger.get_summary()),
-            log_end: self.get_log_end(context),
+            log_end: self.get_log_end(),
+            fence_epoch: self.consensus.state.get_fence().map(|fence| fence.epoch),
+            repair_source_nodes: self.consensus.list_repair_sources(context),
             voter_ids: if membership.is_joint() { Vec::new() } else { membership.voters.clone() },
             joint_voter_ids: membership
                 .is_joint()
@@ -59,7 +61,6 @@ impl ShardExecutor {
 
     fn get_role(&self) -> Role {
         match self.consensus.raft.get_role() {
-            _ if self.files.recovery_request.is_some() => Role::Recovering,
             _ if self.consensus.state.is_stopped() => Role::Stopped,
             _ if self.consensus.state.is_diverged() => Role::Diverged,
             _ if !self.consensus.state.is_active()

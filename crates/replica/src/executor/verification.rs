@@ -11,7 +11,7 @@ use rand::Rng;
 use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::message::ShardMessage;
-use crate::raft_types::{GENESIS, LogPosition, ReplicaId, get_node};
+use crate::raft_types::{GENESIS, LogPosition, ReplicaId, get_first_term, get_node};
 use crate::recovery::StateLossEvidence;
 use crate::verification::{
     Comparison, ComparisonInput, Conclusion, Incarnation, IncarnationNotice, IncarnationTable,
@@ -262,21 +262,23 @@ impl ShardExecutor {
         request: VerificationRequest,
         context: &NodeContext,
     ) {
+        // A lower epoch stops before the reply could verify its replica.
+        self.check_recovery_epoch(peer, get_first_term(request.recovery_epoch), context);
+        let is_same_epoch = request.recovery_epoch == self.consensus.get_recovery_epoch();
         // A repeated request must not postpone the reply, or a slow disk would never send one.
         let held_reply = self.verification.held_replies.get(&peer);
         if held_reply.is_some_and(|(_, reply)| reply.nonce == request.nonce)
-            || self.consensus.state.is_diverged()
+            || self.consensus.state.is_diverged() && is_same_epoch
         {
             return;
         }
         if self.consensus.state.is_active() {
             self.process_ready(context);
         }
-        let has_state =
-            !self.is_empty() && self.consensus.state.get_validity() < ReplicaValidity::Lost;
+        let has_state = self.get_held_epoch().is_some();
         if let Some(incarnation) = request.incarnation
             && has_state
-            && request.recovery_epoch == self.consensus.get_recovery_epoch()
+            && is_same_epoch
         {
             let mut incarnations = IncarnationTable::default();
             incarnations.raise(request.replica, incarnation);

@@ -84,9 +84,20 @@ fn load_replica(
     let mut verification = replay.get_verification();
     // The snapshot commits a recovery. The WAL ends before it, so the new epoch has logged nothing.
     if is_state_final && snapshot.is_recovery() && state.last_entry < snapshot.last_entry {
-        state = DurableState::for_first_entry(snapshot.replica, snapshot.last_entry);
+        let epoch = get_recovery_epoch(snapshot.last_entry.term);
+        // A write that was reported as failed may have replaced the file before a further fence.
+        let validity = match state.validity {
+            ReplicaValidity::Fenced(fence) if fence.epoch > epoch => state.validity,
+            _ => ReplicaValidity::Valid,
+        };
+        let first_state = DurableState::for_first_entry(snapshot.replica, snapshot.last_entry);
+        state = DurableState { validity, ..first_state };
         let wal_nonce = verification.wal_nonce;
         verification = VerificationRecord { wal_nonce, ..VerificationRecord::for_new_replica() };
+    }
+    // With `--recover`, the operator gives up this side of a conflict.
+    if (state.validity, validity) == (ReplicaValidity::Diverged, ReplicaValidity::Lost) {
+        state.validity = validity;
     }
     let state_position = replay.get_state_position().unwrap_or(context.wal.position);
     let first_position = replay.get_first_position().unwrap_or(state_position);
@@ -124,7 +135,7 @@ fn load_replica(
     if state.validity != ReplicaValidity::Valid {
         tracing::warn!(shard, validity = ?state.validity, is_state_final, "the replica does not vote until its peers have confirmed or replaced it");
     }
-    if let Some(machine) = machine.as_ref().filter(|_| state.validity == ReplicaValidity::Lost)
+    if let Some(machine) = machine.as_ref().filter(|_| state.validity.is_lost())
         && let Err(error) =
             restore_retained_segments(&context.store.disk, shard, &machine.history.get_view())
     {
@@ -139,7 +150,7 @@ fn load_replica(
             "the log has a gap, which the other replicas must fill"
         );
     }
-    let is_damaged = promise.is_some() || state.validity == ReplicaValidity::Lost;
+    let is_damaged = promise.is_some() || state.validity.is_lost();
     let log_repair = match is_damaged {
         true => LogRepair::new(log.fragments, first_position),
         false => LogRepair::default(),

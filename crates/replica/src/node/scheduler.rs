@@ -13,6 +13,7 @@ use crate::Effect;
 use crate::context::NodeContext;
 use crate::executor::{ShardExecutor, ShardInput, StoredReplica};
 use crate::host::Host;
+use crate::message::{Message, ShardMessage};
 use crate::pacer::Pacer;
 use crate::raft_types::draw_replica_id;
 use crate::slot::ExecutorSlot;
@@ -50,7 +51,12 @@ impl Node {
     }
 
     fn refuse_input(&mut self, shard: ShardId, input: ShardInput) {
-        if let Some(id) = input.get_request() {
+        if let ShardInput::Message { peer, message: ShardMessage::EpochQuery { nonce } } = input {
+            let message = ShardMessage::EpochReport { nonce: Some(nonce), held_epoch: None };
+            self.host.send(peer, Message::Shard { shard, message });
+        } else if let ShardInput::Fence { id, .. } = input {
+            self.host.respond(id, bursa_protocol::Response::ShardFenced);
+        } else if let Some(id) = input.get_request() {
             let leader = Some(self.host.context.router.get_leader(shard).node);
             self.host.fail_request(id, bursa_protocol::RequestError::NotLeader { leader });
         }

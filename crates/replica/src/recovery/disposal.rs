@@ -93,9 +93,9 @@ impl Disposal {
         }
     }
 
-    /// Lets the next [`Self::advance`] repeat a read whose result was dropped.
-    pub(super) fn restart_tail_read(&mut self) {
-        self.check.take_if(|check| matches!(check.stage, Stage::ReadingTail));
+    /// Whether a leader has replaced the replica since this disposal began.
+    pub fn has_successor(&self) -> bool {
+        self.check.is_some()
     }
 
     pub fn record_tail(&mut self, nonce: u64, tail: EventTail, now: Duration) -> DisposalStep {

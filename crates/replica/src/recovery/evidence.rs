@@ -14,8 +14,10 @@ pub enum StateLossEvidence {
     FencedByVerification,
     /// The leader counts on entries that the log lacks.
     MissingEntries,
-    /// The shard was recovered from another replica, and has reached `term`.
-    LaterEpoch { term: u64 },
+    /// The shard has a history with a higher recovery epoch.
+    HigherEpoch,
+    /// No majority of its voters can still hold its epoch.
+    AbandonedEpoch,
     /// A leader has committed a membership without it, or with its new id.
     Replaced,
     /// It is a learner, and the leader lacks its commits.
@@ -29,7 +31,7 @@ impl StateLossEvidence {
     pub fn get_validity(self) -> ReplicaValidity {
         match self {
             Self::StaleDisk => ReplicaValidity::Suspect,
-            Self::ConflictingCommits => ReplicaValidity::Diverged,
+            Self::ConflictingCommits | Self::HigherEpoch => ReplicaValidity::Diverged,
             _ => ReplicaValidity::Lost,
         }
     }

@@ -58,7 +58,7 @@ fn only_a_stale_replica_asks_for_a_new_id_while_it_is_unverified() {
 fn a_lost_replica_never_votes_again_but_applies_its_commits() {
     let mut machine = create_machine(ReplicaValidity::Valid);
     assert!(machine.record_evidence(StateLossEvidence::MissingEntries));
-    assert!(!machine.record_evidence(StateLossEvidence::LaterEpoch { term: 1 << 40 }));
+    assert!(!machine.record_evidence(StateLossEvidence::HigherEpoch));
     assert!(!machine.record_evidence(StateLossEvidence::ConflictingCommits));
     assert_eq!(machine.record_log(LAST_ENTRY), ReplicaValidity::Lost);
     assert!(!machine.is_active() && machine.can_apply());
@@ -77,7 +77,7 @@ fn state_is_discarded_only_for_the_epoch_that_contains_it() {
 fn state_that_is_not_known_to_be_contained_is_retained_before_it_is_discarded() {
     for containment in [Containment::Missing, Containment::Unknown] {
         let mut machine = create_machine(ReplicaValidity::Valid);
-        machine.record_evidence(StateLossEvidence::LaterEpoch { term: 1 << 40 });
+        machine.record_evidence(StateLossEvidence::AbandonedEpoch);
         assert!(!run_check(&mut machine, RECOVERED_SUCCESSOR, containment));
         assert_eq!(advance_disposal(&mut machine, RECOVERED_SUCCESSOR), DisposalStep::Wait);
         let disposal = machine.get_disposal_mut().unwrap();
@@ -88,12 +88,12 @@ fn state_that_is_not_known_to_be_contained_is_retained_before_it_is_discarded() 
 }
 
 #[test]
-fn a_replaced_member_whose_commits_the_leader_lacks_diverges_until_a_recovery() {
+fn a_replaced_member_whose_commits_the_leader_lacks_diverges_until_its_epoch_is_abandoned() {
     let mut machine = create_machine(ReplicaValidity::Valid);
     machine.record_evidence(StateLossEvidence::Replaced);
     assert!(run_check(&mut machine, SUCCESSOR, Containment::Missing));
     assert!(!machine.record_evidence(StateLossEvidence::Replaced) && machine.is_diverged());
-    assert!(machine.record_evidence(StateLossEvidence::LaterEpoch { term: 1 << 40 }));
+    assert!(machine.record_evidence(StateLossEvidence::AbandonedEpoch));
     assert_eq!(machine.get_validity(), ReplicaValidity::Lost);
 }
 
@@ -107,4 +107,16 @@ fn after_a_broken_invariant_only_a_lost_replica_asks_to_be_rebuilt() {
         assert!(!machine.can_apply());
         assert_eq!(machine.get_requested_id(START), expected);
     }
+}
+
+#[test]
+fn a_fence_outlasts_a_restart_and_any_evidence() {
+    let fence = StoredFence { epoch: 5, condition: bursa_protocol::LogCondition::Intact };
+    let mut machine = create_machine(ReplicaValidity::Valid);
+    machine.record_fence(fence);
+    let mut machine = create_machine(machine.record_log(LAST_ENTRY));
+    assert!(!machine.record_evidence(StateLossEvidence::HigherEpoch));
+    assert!(!machine.is_active());
+    assert_eq!(machine.record_log(LAST_ENTRY), ReplicaValidity::Fenced(fence));
+    assert_eq!(machine.get_requested_id(START), Some(NEW_ID));
 }

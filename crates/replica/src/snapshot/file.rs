@@ -41,21 +41,10 @@ pub fn write_snapshot(
     header: &SnapshotHeader,
     encode_state: impl FnOnce(&mut Vec<u8>),
 ) -> Result<(), StorageError> {
-    write_snapshot_if(disk, shard, header, encode_state, || true)
-}
-
-/// Fails, and leaves the file as it is, unless `is_confirmed` returns true just before the rename.
-pub fn write_snapshot_if(
-    disk: &dyn Disk,
-    shard: ShardId,
-    header: &SnapshotHeader,
-    encode_state: impl FnOnce(&mut Vec<u8>),
-    is_confirmed: impl FnOnce() -> bool,
-) -> Result<(), StorageError> {
     let mut payload = Vec::new();
     encode_value(header, &mut payload);
     encode_state(&mut payload);
-    write_file_with_digest(disk, &get_snapshot_name(shard), &payload, is_confirmed)
+    write_file_with_digest(disk, &get_snapshot_name(shard), &payload, || true)
 }
 
 pub fn read_snapshot(

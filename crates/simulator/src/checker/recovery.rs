@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
-    AccountId, Event, LedgerOperation, NodeId, Operation, RecordKind, RecoveryPhase, RecoveryPlan,
-    ReplicaStatus, Response, ShardId, Time, Transfer, TransferDetails, TransferResult, expand_legs,
+    AccountId, Event, LedgerOperation, NodeId, Operation, RecordKind, RecoveryCommand,
+    RecoveryPhase, ReplicaStatus, Response, ShardId, Transfer, TransferDetails, TransferResult,
+    expand_legs,
 };
-use bursa_replica::{get_clock_epoch, get_recovery_epoch};
+use bursa_replica::get_recovery_epoch;
 use bursa_storage::HistoryView;
 
 use super::Checker;
@@ -43,22 +44,13 @@ pub struct RecoveryChecker {
     /// By shard, the recovery epoch of the replicas that continue `durable_events`. Two recoveries
     /// that know nothing of each other can have the same `recovery_count`.
     recovery_epochs: BTreeMap<ShardId, u64>,
-    /// Each command that no later one supersedes, until its node has recovered.
-    commands: BTreeMap<(ShardId, NodeId), RecoveryCommand>,
-    /// By shard, the `superseding_epochs` of the command that `durable_events` descends from.
-    superseding_epochs: BTreeMap<ShardId, BTreeSet<u64>>,
+    /// The epochs of the recoveries that may replace a lower epoch's `durable_events`.
+    commanded_epochs: BTreeSet<(ShardId, u64)>,
     /// What any replica has ever applied.
     debited: BTreeSet<Payment>,
     credited: BTreeSet<Payment>,
     external_ids: BTreeMap<AccountId, String>,
     replicas: BTreeMap<(NodeId, ShardId), ReplicaTrace>,
-}
-
-struct RecoveryCommand {
-    clock_ms: u64,
-    /// The recoveries that took effect before the command and were unknown to it, but are later by
-    /// the nodes' clocks. One of those clocks is wrong, and such a recovery wins if it returns.
-    superseding_epochs: BTreeSet<u64>,
 }
 
 struct ReplicaTrace {
@@ -81,7 +73,6 @@ impl Checker {
         self.map_trace.forget_maps();
         let recovery = self.recovery.as_mut().expect("it was just created");
         recovery.durable_events.remove(&shard);
-        recovery.superseding_epochs.remove(&shard);
         if loss == Loss::Unnoticed {
             recovery.reports[shard as usize].record_rollback();
         }
@@ -94,29 +85,36 @@ impl Checker {
         Ok(())
     }
 
-    /// Accepts that the recovery of `plan` on `node` replaces a concurrent one, unless that one is
-    /// commanded later both in fact and by the nodes' clocks. It may itself be replaced by an
-    /// earlier recovery that `plan` does not know of and that a wrong clock makes the later one.
-    pub fn expect_recovery_on(
-        &mut self,
-        cluster: &Cluster,
-        shard: ShardId,
+    /// Accepts that the operator keeps the history of `command` rather than a concurrent one.
+    pub fn expect_recovery(&mut self, command: &RecoveryCommand) {
+        if let Some(recovery) = &mut self.recovery {
+            recovery.commanded_epochs.insert((command.shard, command.plan.epoch));
+        }
+    }
+
+    /// Returns the recovery epoch whose history of `shard` must survive, if there is one.
+    pub fn get_durable_epoch(&self, shard: ShardId) -> Option<u64> {
+        let recovery =
+            self.recovery.as_ref().filter(|it| it.durable_events.contains_key(&shard))?;
+        recovery.recovery_epochs.get(&shard).copied()
+    }
+
+    /// Requires that the history which `node` has of `shard` starts with `expected`.
+    pub fn check_history_prefix(
+        &self,
         node: NodeId,
-        plan: &RecoveryPlan,
-    ) {
-        let Some(RecoveryChecker { commands, reports, .. }) = self.recovery.as_deref_mut() else {
-            return;
-        };
-        let time = Time { unix_ms: plan.unix_ms, ..Time::default() };
-        let clock_ms = time.get_recovery_clock_ms();
-        let plan_epoch = get_clock_epoch(time).max(get_recovery_epoch(plan.highest_term));
-        let epochs = reports[shard as usize].list_epochs();
-        // Both epochs come from the product, so their order does not prove that a clock is wrong.
-        let has_wrong_clock = cluster.has_wrong_clock();
-        let superseding_epochs =
-            epochs.filter(|&epoch| has_wrong_clock && epoch > plan_epoch).collect();
-        commands.retain(|&(other, _), command| other != shard || command.clock_ms > clock_ms);
-        commands.insert((shard, node), RecoveryCommand { clock_ms, superseding_epochs });
+        shard: ShardId,
+        expected: &[Event],
+    ) -> Verdict {
+        let trace = self.recovery.as_ref().and_then(|it| it.replicas.get(&(node, shard)));
+        let is_kept = trace.is_none_or(|trace| trace.timeline.events.starts_with(expected));
+        require!(
+            is_kept,
+            "P1",
+            "node {node} lacks one of {} events of shard {shard}",
+            expected.len()
+        );
+        Ok(())
     }
 
     pub fn is_expecting_loss(&self) -> bool {
@@ -154,7 +152,7 @@ impl Checker {
             if (ledger.get_recovery_phase().is_reconciling() || replica.voter_ids.len() == 1)
                 && recovery.reports[shard as usize].record_epoch(trace.recovery_epoch, cluster)
             {
-                recovery.record_recovery(&self.model, (node, shard), &mut trace);
+                recovery.record_recovery(&self.model, shard, &mut trace);
             }
             recovery.check_replica(shard, ledger, &mut trace, events)?;
             let loss_count = recovery.check_report(shard, ledger, &trace, cluster)?;
@@ -287,8 +285,7 @@ impl RecoveryChecker {
                 .map(|(shard, epoch)| ReportChecker::new(shard, epoch, model.get_events(shard)))
                 .collect(),
             recovery_epochs: BTreeMap::new(),
-            commands: BTreeMap::new(),
-            superseding_epochs: BTreeMap::new(),
+            commanded_epochs: BTreeSet::new(),
             debited: BTreeSet::new(),
             credited: BTreeSet::new(),
             external_ids: BTreeMap::new(),
@@ -337,22 +334,10 @@ impl RecoveryChecker {
         }
         trace.digest = ledger.get_digest();
         self.check_phase(shard, ledger, trace)?;
-        self.adopt_superseding_history(shard, trace);
         if self.recovery_epochs.get(&shard).is_some_and(|&epoch| epoch != trace.recovery_epoch) {
             return Ok(());
         }
         self.extend_durable_events(shard, &trace.timeline.events, first_index)
-    }
-
-    /// Once a replica of a superseding epoch runs, its history is the one that must survive.
-    fn adopt_superseding_history(&mut self, shard: ShardId, trace: &ReplicaTrace) {
-        let epoch = trace.recovery_epoch;
-        if self.superseding_epochs.get(&shard).is_some_and(|epochs| epochs.contains(&epoch))
-            && self.recovery_epochs.get(&shard) < Some(&epoch)
-        {
-            self.durable_events.insert(shard, trace.timeline.events.clone());
-            self.recovery_epochs.insert(shard, epoch);
-        }
     }
 
     fn check_account_owner(&mut self, shard: ShardId, ledger: &Ledger, id: AccountId) -> Verdict {
@@ -366,12 +351,7 @@ impl RecoveryChecker {
     }
 
     /// A recovered replica owes its half of everything that the intact shards hold.
-    fn record_recovery(
-        &mut self,
-        model: &Model,
-        (node, shard): (NodeId, ShardId),
-        trace: &mut ReplicaTrace,
-    ) {
+    fn record_recovery(&mut self, model: &Model, shard: ShardId, trace: &mut ReplicaTrace) {
         let is_intact_peer = |other: ShardId| other != shard && !self.losses.contains_key(&other);
         let histories = self.durable_events.iter().filter(|&(&other, _)| is_intact_peer(other));
         let records = histories.flat_map(|(_, events)| events).map(|event| &event.record);
@@ -380,16 +360,14 @@ impl RecoveryChecker {
                 && [record.from, record.to].iter().any(|&id| model.get_shard(id) == shard)
         });
         trace.owed_payments = halves.map(get_payment).collect();
-        // Concurrent recoveries complete in any order, and the higher epoch wins.
-        let command = self.commands.remove(&(shard, node));
+        // Concurrent recoveries stop each other, and the operator keeps the higher epoch.
         if self.durable_events.contains_key(&shard)
             && self.recovery_epochs.get(&shard) > Some(&trace.recovery_epoch)
         {
             return;
         }
-        if let Some(command) = command {
+        if self.commanded_epochs.contains(&(shard, trace.recovery_epoch)) {
             self.durable_events.remove(&shard);
-            self.superseding_epochs.insert(shard, command.superseding_epochs);
         }
         self.durable_events.entry(shard).or_insert_with(|| trace.timeline.events.clone());
         self.recovery_epochs.insert(shard, trace.recovery_epoch);

@@ -74,11 +74,6 @@ impl ReportChecker {
         self.epoch_min = self.starts.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
     }
 
-    /// Returns the epochs that have taken effect so far.
-    pub fn list_epochs(&self) -> impl Iterator<Item = u64> {
-        self.starts.keys().copied()
-    }
-
     /// Returns whether `epoch` is new, and so that of a recovery which has just taken effect.
     pub fn record_epoch(&mut self, epoch: u64, cluster: &Cluster) -> bool {
         if self.starts.contains_key(&epoch) {

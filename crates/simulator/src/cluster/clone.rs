@@ -8,13 +8,15 @@ use bursa_protocol::{
 };
 use bursa_replica::{Input, get_recovery_epoch};
 use bursa_storage::{DiskImage, StoreFault};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 
 use super::{Cluster, Event, Stop};
 
 /// For the boot before the recovery, and again for the recovery.
 const DRILL_STEP_DURATION: Duration = Duration::from_secs(2);
+
+const FENCE_DURATION: Duration = Duration::from_millis(200);
 
 pub struct RecoveredClone {
     pub node: NodeId,
@@ -111,13 +113,18 @@ impl Cluster {
 
         let get_status = |&node| drill.get_node_status(node).expect("the clone runs");
         let statuses = Vec::from_iter(nodes.iter().map(get_status));
-        for shard in 0..self.map.ledger.shard_count {
-            let survey = ShardSurvey::new(&self.map, shard, &statuses);
-            if let Some((node, plan)) = survey.plan_recovery(None) {
-                drill.send_request(node, Request::RecoverShard { shard, plan: plan.into() });
-            }
+        let plan_recovery = |shard| {
+            ShardSurvey::new(&self.map, shard, &statuses).plan_recovery(None, drill.rng.random())
+        };
+        let commands = Vec::from_iter((0..self.map.ledger.shard_count).filter_map(plan_recovery));
+        for (node, request) in commands.iter().flat_map(|command| command.list_fence_requests()) {
+            drill.send_request(node, request);
         }
-        drill.run_unobserved(DRILL_STEP_DURATION);
+        drill.run_unobserved(FENCE_DURATION);
+        for command in commands {
+            drill.send_request(command.node, command.create_recovery_request());
+        }
+        drill.run_unobserved(DRILL_STEP_DURATION - FENCE_DURATION);
         drill
     }
 
@@ -127,11 +134,6 @@ impl Cluster {
         let epochs = recovered.map(|it| (it.shard, get_recovery_epoch(it.term))).collect();
         self.stop_node(node, Stop::Kill);
         RecoveredClone { node, image: self.get_disk(node).get_image(), epochs, end_time: self.now }
-    }
-
-    /// Otherwise a recovery on `node` draws its epoch at random, and a clone is not recognized.
-    pub fn has_plausible_clock(&self, node: NodeId) -> bool {
-        self.get_local_time(node).get_recovery_clock_ms() > 0
     }
 
     fn run_unobserved(&mut self, duration: Duration) {

@@ -184,11 +184,6 @@ impl Cluster {
         self.schedule_poll(node, Duration::ZERO);
     }
 
-    /// Whether the wall clock of any machine differs from the simulated time.
-    pub fn has_wrong_clock(&self) -> bool {
-        self.machines.iter().any(|machine| machine.wall_clock_offset_ms != 0)
-    }
-
     pub fn drop_packets_in_flight(&mut self, sender: NodeId) {
         self.events.retain(|event| !matches!(event, Event::Input { input: Input::Packet { peer, .. }, .. } if *peer == sender));
     }

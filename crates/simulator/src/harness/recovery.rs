@@ -1,10 +1,11 @@
 //! The operator's part in a recovery.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bursa_protocol::{
-    NodeId, NodeStatus, REPLICA_COUNT, RecoveryPhase, RecoveryPlan, ReplicaStatus, Request,
-    Response, Role, ShardCondition, ShardId, ShardSurvey,
+    NodeId, NodeStatus, REPLICA_COUNT, RecoveryCommand, RecoveryPhase, ReplicaStatus, Response,
+    Role, ShardCondition, ShardId, ShardSurvey, get_recovery_epoch,
 };
 
 use super::Harness;
@@ -52,9 +53,20 @@ impl Harness {
         matches!(phase, None | Some(RecoveryPhase::Rewound { .. }))
     }
 
-    /// Recovers `shard` from its best running replica, as `recover-shard` does. Returns that node.
+    /// Recovers `shard` as `recover-shard` does, from the best running replica of the epoch whose
+    /// history must survive, or else from the best of all. Returns that node.
     pub fn recover_shard(&mut self, shard: ShardId) -> Verdict<NodeId> {
-        self.recover_shard_with(shard, None)
+        let epoch = self.checker.get_durable_epoch(shard);
+        self.recover_shard_with(shard, self.find_best_log(shard, |it| Some(it) == epoch))
+    }
+
+    /// Returns the node that `recover-shard` ranks first among those whose epoch passes `is_chosen`.
+    pub fn find_best_log(&self, shard: ShardId, is_chosen: impl Fn(u64) -> bool) -> Option<NodeId> {
+        let statuses = self.get_reached_statuses(&Vec::from_iter(self.cluster.get_node_ids()));
+        let replicas = ShardSurvey::new(self.cluster.get_map(), shard, &statuses).replicas;
+        replicas.into_iter().find_map(|(node, replica)| {
+            is_chosen(get_recovery_epoch(replica.log_end?.last_entry.term)).then_some(node)
+        })
     }
 
     pub fn recover_shard_from(&mut self, shard: ShardId, node: NodeId) -> Verdict {
@@ -69,26 +81,28 @@ impl Harness {
     ) -> Verdict<NodeId> {
         let statuses = self.get_reached_statuses(&Vec::from_iter(self.cluster.get_node_ids()));
         let survey = ShardSurvey::new(self.cluster.get_map(), shard, &statuses);
-        let Some((node, plan)) = survey.plan_recovery(chosen_node) else {
+        let Some(command) = survey.plan_recovery(chosen_node, self.draw_epoch_step(&statuses))
+        else {
             violate!("recovery", "no replica of shard {shard} is left");
         };
+        let (node, plan) = (command.node, &command.plan);
         let replica = survey.replicas.iter().find(|&&(other, _)| other == node);
         let log_end = replica.and_then(|(_, replica)| replica.log_end);
         let applied_count = replica.map_or(0, |(_, replica)| replica.event_count);
+        let last_entry = log_end.map(|end| end.last_entry).unwrap_or_default();
         let commit = plan.commits.iter().max();
         let leaders = self.checker.observed_leaders.get(&(shard, plan.highest_term));
         // A voter and the leader that sent its last entry are a majority of three.
-        let has_followed_last_leader = plan.last_entry.term == plan.highest_term
+        let has_followed_last_leader = last_entry.term == plan.highest_term
             && leaders.is_some_and(|leaders| !leaders.contains(&node))
             && replica.zip(log_end).is_some_and(|((_, replica), end)| {
                 replica.voter_ids.len() <= REPLICA_COUNT
                     && replica.voter_ids.contains(&end.replica_id)
             });
         let is_log_kept =
-            plan.is_lossless || commit == Some(&plan.last_entry) || has_followed_last_leader;
+            plan.is_lossless || commit == Some(&last_entry) || has_followed_last_leader;
         self.cluster.counters.add("paths/lossless recoveries", plan.is_lossless.into());
-        let response =
-            self.request_node(node, Request::RecoverShard { shard, plan: plan.into() })?;
+        let response = self.run_recovery_command(&command)?;
         let is_expected = matches!((&response, log_end), (Response::ShardRecovered(report), Some(end))
             if report.event_count >= if is_log_kept { end.state.event_count } else { applied_count });
         require!(is_expected, "recovery", "node {node} had {log_end:?}, and answered {response:?}");
@@ -96,17 +110,41 @@ impl Harness {
         Ok(node)
     }
 
-    /// Returns the request of a `recover-shard` that reaches only `reached_nodes`, unless it refuses.
+    /// Sends the fences, and the plan if every one is confirmed. Returns the last response.
+    pub fn run_recovery_command(&mut self, command: &RecoveryCommand) -> Verdict<Response> {
+        match self.fence_replicas(command)? {
+            Response::ShardFenced => {
+                self.request_node(command.node, command.create_recovery_request())
+            }
+            refusal => Ok(refusal),
+        }
+    }
+
+    /// Sends every fence at once. Returns the first response that is no `ShardFenced`, if any.
+    pub fn fence_replicas(&mut self, command: &RecoveryCommand) -> Verdict<Response> {
+        let mut responses = self.request_nodes(command.list_fence_requests())?.into_iter();
+        Ok(responses.find(|it| *it != Response::ShardFenced).unwrap_or(Response::ShardFenced))
+    }
+
+    /// Returns the requests of a `recover-shard` that reaches only `reached_nodes`, unless it refuses.
+    /// Between several epochs, the operator chooses the highest.
     pub fn plan_recovery(
         &self,
         shard: ShardId,
         reached_nodes: &[NodeId],
-    ) -> Option<(NodeId, RecoveryPlan)> {
+    ) -> Option<RecoveryCommand> {
         let statuses = self.get_reached_statuses(reached_nodes);
         let survey = ShardSurvey::new(self.cluster.get_map(), shard, &statuses);
         let is_allowed =
             matches!(survey.get_condition(), ShardCondition::Moved | ShardCondition::Stopped);
-        survey.plan_recovery(None).filter(|_| is_allowed)
+        survey.plan_recovery(None, self.draw_epoch_step(&statuses)).filter(|_| is_allowed)
+    }
+
+    /// Differs between any two surveys, without changing the cluster's random sequence.
+    fn draw_epoch_step(&self, statuses: &[NodeStatus]) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        (self.get_time(), Vec::from_iter(statuses.iter().map(|it| it.node))).hash(&mut hasher);
+        hasher.finish()
     }
 
     /// A command reaches only the members of the newest map.

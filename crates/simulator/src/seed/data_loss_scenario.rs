@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, Request, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, ShardId};
 use bursa_replica::create_state;
 use bursa_storage::{DiskImage, MemoryDisk};
 use rand::Rng;
@@ -16,7 +16,7 @@ use super::{CONVERGENCE_TIMEOUT, SeedRun, pick};
 use crate::checker::Loss;
 use crate::cluster::{Stop, create_node_info};
 use crate::harness::{Call, Harness};
-use crate::violation::Verdict;
+use crate::violation::{Verdict, require, violate};
 
 /// Long enough for every shard that has a majority to elect a leader.
 const OPERATOR_DELAY: Duration = Duration::from_millis(2500);
@@ -33,6 +33,8 @@ pub enum DataLossScenario {
     LoseTwoNodes,
     /// One of the two returns with its disk after the recovery.
     PresumeTwoNodesLost,
+    /// Both return with their disks, and the operator chooses between the histories.
+    ReturnBothLostNodes,
     LoseRecoveredHistory,
 }
 
@@ -55,7 +57,7 @@ impl SeedRun {
     pub(super) fn run_data_loss_scenarios(&mut self, chosen: Option<DataLossScenario>) -> Verdict {
         use DataLossScenario::*;
         self.load.start_creating_customers();
-        // The checker expects no loss from these, so they come first.
+        // These need a checker that expects no loss yet, so they come first.
         let lossless = [
             Some(RestoreFormerMembers),
             Some(RecoverBesideMajority),
@@ -75,8 +77,10 @@ impl SeedRun {
                 [RestoreFiles, RollBackDisks, RecoverDuringFaults, LoseTwoNodes],
                 [LoseTwoNodes, LoseTwoNodes, LoseTwoNodes, PresumeTwoNodesLost],
             ];
-            let drawn =
-                pick(&mut self.rng, &[scenarios.as_flattened(), &[RedeployFirstState]].concat());
+            let drawn = pick(
+                &mut self.rng,
+                &[scenarios.as_flattened(), &[RedeployFirstState, ReturnBothLostNodes]].concat(),
+            );
             self.run_data_loss_scenario(chosen.unwrap_or(drawn), &image)?;
         }
 
@@ -113,12 +117,13 @@ impl SeedRun {
             RedeployFirstState => self.redeploy_first_state(),
             RollBackDisks => self.roll_back_disks(image),
             RecoverDuringFaults => self.run_recovery_commands_during_faults(),
-            LoseTwoNodes => self.lose_two_nodes(false).map(drop),
+            LoseTwoNodes => self.lose_two_nodes(0).map(drop),
             PresumeTwoNodesLost => {
-                let [_, returning_node, _] = self.lose_two_nodes(true)?;
+                let [_, returning_node, _] = self.lose_two_nodes(1)?;
                 self.harness.cluster.start_node(returning_node);
                 Ok(())
             }
+            ReturnBothLostNodes => self.return_both_lost_nodes(),
             LoseRecoveredHistory => self.lose_recovered_history(),
         }
     }
@@ -218,7 +223,7 @@ impl SeedRun {
                         .cluster
                         .counters
                         .add("faults/recovery command beside a majority", 1);
-                    self.send_recovery_command(shard, reached_nodes);
+                    self.send_recovery_command(shard, reached_nodes)?;
                 }
             }
         }
@@ -227,16 +232,17 @@ impl SeedRun {
         self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
     }
 
-    /// Recovers a copy of one node in isolation, and then starts that copy instead of the node.
+    /// Recovers a copy of one node in isolation, and then starts that copy instead of the node. Its
+    /// shards must stop, and keep their live histories once the operator has chosen those.
     fn replace_node_with_clone(&mut self) -> Verdict {
         let node = self.draw_replica_nodes()[0];
         let cluster = &self.harness.cluster;
         // The node's replicas are rebuilt, which takes a majority on other nodes.
-        if cluster.get_map().placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT)
-            || !cluster.has_plausible_clock(node)
-        {
+        if cluster.get_map().placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT) {
             return Ok(());
         }
+        self.set_wrong_clock(node);
+        let cluster = &self.harness.cluster;
         let (clone, map_version) = (cluster.recover_clone(node), cluster.get_map().version);
         self.run_with_load(clone.end_time - self.harness.get_time())?;
         self.run_for_up_to(OPERATOR_DELAY)?;
@@ -244,9 +250,31 @@ impl SeedRun {
             return Ok(());
         }
         self.harness.cluster.counters.add("faults/recovered clone", 1);
+        let model = &self.harness.checker.model;
+        let epochs = clone.epochs.iter();
+        let histories = Vec::from_iter(epochs.map(|&it| (it, model.get_events(it.0).to_vec())));
+        // A recovery keeps what the replicas know to be committed.
+        self.run_with_load(Duration::from_secs(1))?;
+        self.harness.expect_loss(clone.epochs.iter().map(|&(shard, _)| shard), Loss::Overridden)?;
         self.harness.replace_with_clone(clone);
-        self.run_with_load(OPERATOR_DELAY)?;
-        self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
+        self.run_with_load(2 * OPERATOR_DELAY)?;
+        for ((shard, clone_epoch), events) in histories {
+            let leader = self.harness.cluster.find_leader(shard);
+            require!(
+                leader.is_none(),
+                "recovery",
+                "node {leader:?} leads shard {shard} beside a clone"
+            );
+            self.harness.expect_loss([shard], Loss::Overridden)?;
+            let Some(live_node) = self.harness.find_best_log(shard, |epoch| epoch != clone_epoch)
+            else {
+                violate!("recovery", "the clone has replaced every replica of shard {shard}");
+            };
+            self.harness.recover_shard_from(shard, live_node)?;
+            self.run_with_load(Duration::from_millis(200))?;
+            self.harness.checker.check_history_prefix(live_node, shard, &events)?;
+        }
+        Ok(())
     }
 
     /// A command that misses a working majority rewinds the shard, while that majority runs on.
@@ -262,7 +290,7 @@ impl SeedRun {
                 if self.harness.plan_recovery(shard, &reached_nodes).is_some() {
                     self.harness.cluster.counters.add("faults/recovery command during a fault", 1);
                     self.harness.expect_loss([shard], Loss::Overridden)?;
-                    self.send_recovery_command(shard, &reached_nodes);
+                    self.send_recovery_command(shard, &reached_nodes)?;
                 }
             }
         }
@@ -271,13 +299,33 @@ impl SeedRun {
         Ok(())
     }
 
-    /// Does not wait for the answer, so the request may arrive late or never.
-    fn send_recovery_command(&mut self, shard: ShardId, reached_nodes: &[NodeId]) {
-        if let Some((node, plan)) = self.harness.plan_recovery(shard, reached_nodes) {
-            self.harness.checker.expect_recovery_on(&self.harness.cluster, shard, node, &plan);
-            self.harness
-                .cluster
-                .send_request(node, Request::RecoverShard { shard, plan: plan.into() });
+    /// Does not wait for the answers, so each request may arrive late or never.
+    fn send_recovery_command(&mut self, shard: ShardId, reached_nodes: &[NodeId]) -> Verdict {
+        let Some(command) = self.harness.plan_recovery(shard, reached_nodes) else { return Ok(()) };
+        self.harness.checker.expect_recovery(&command);
+        self.set_wrong_clock(command.node);
+        let is_interrupted = self.rng.random_ratio(1, 4);
+        for (node, request) in command.list_fence_requests() {
+            if !is_interrupted || self.rng.random() {
+                self.harness.cluster.send_request(node, request);
+            }
+        }
+        self.run_for_up_to(Duration::from_millis(200))?;
+        match is_interrupted {
+            true => self.harness.cluster.counters.add("faults/interrupted recovery command", 1),
+            false => drop(
+                self.harness.cluster.send_request(command.node, command.create_recovery_request()),
+            ),
+        }
+        Ok(())
+    }
+
+    /// Moves the wall clock of `node` in half of the calls, by up to a minute or up to decades.
+    fn set_wrong_clock(&mut self, node: NodeId) {
+        if let Some(limit_ms) = pick(&mut self.rng, &[None, None, Some(60_000), Some(1 << 40)]) {
+            let cluster = &mut self.harness.cluster;
+            cluster.counters.add("faults/wrong clock in a recovery", 1);
+            cluster.jump_clocks(node, self.rng.random_range(-limit_ms..limit_ms), Duration::ZERO);
         }
     }
 
@@ -367,8 +415,8 @@ impl SeedRun {
     }
 
     /// Leaves a shard with one replica, which lags, and recovers it. Returns the survivor and the two
-    /// lost nodes. With `keeps_one_disk`, the first of those is only presumed lost, and is still down.
-    fn lose_two_nodes(&mut self, keeps_one_disk: bool) -> Verdict<[NodeId; REPLICA_COUNT]> {
+    /// lost nodes. The first `kept_disk_count` of those are only presumed lost, and are still down.
+    fn lose_two_nodes(&mut self, kept_disk_count: usize) -> Verdict<[NodeId; REPLICA_COUNT]> {
         // A shard with a single replica could be left with none.
         self.recover_stopped_shards()?;
         self.harness.wait_until_resolved(
@@ -382,13 +430,13 @@ impl SeedRun {
         self.run_for_up_to(Duration::from_secs(2))?;
 
         self.expect_loss_on(lost_nodes, 2, Loss::Noticed)?;
-        let returning_node = keeps_one_disk.then_some(lost_nodes[0]);
+        self.set_wrong_clock(survivor);
         let cluster = &mut self.harness.cluster;
         cluster.counters.add("faults/loss of two nodes", 1);
         cluster.set_isolated(survivor, false);
         for &node in lost_nodes {
             cluster.stop_node(node, Stop::PowerLoss);
-            if Some(node) != returning_node {
+            if !lost_nodes[..kept_disk_count].contains(&node) {
                 cluster.get_disk(node).wipe();
                 cluster.start_node(node);
             }
@@ -397,10 +445,21 @@ impl SeedRun {
         Ok([survivor, lost_nodes[0], lost_nodes[1]])
     }
 
+    fn return_both_lost_nodes(&mut self) -> Verdict {
+        let [_, lost_nodes @ ..] = self.lose_two_nodes(2)?;
+        self.harness.cluster.counters.add("faults/return of two lost nodes", 1);
+        for node in lost_nodes {
+            self.harness.cluster.start_node(node);
+            self.run_for_up_to(OPERATOR_DELAY)?;
+        }
+        self.expect_loss_on(&lost_nodes, 2, Loss::Overridden)?;
+        self.recover_stopped_shards()
+    }
+
     /// Recovers a shard while one replica is down, erases the other two, and restarts every node. That
     /// replica has then missed a recovery, and holds the shard's last state.
     fn lose_recovered_history(&mut self) -> Verdict {
-        let [survivor, returning_node, erased_node] = self.lose_two_nodes(true)?;
+        let [survivor, returning_node, erased_node] = self.lose_two_nodes(1)?;
         let lost_nodes = [survivor, erased_node];
         self.run_with_load(OPERATOR_DELAY)?;
         self.expect_loss_on(&lost_nodes, 1, Loss::Noticed)?;
@@ -425,11 +484,26 @@ impl SeedRun {
             shards.retain(|&shard| self.harness.needs_recovery(shard));
         }
         for shard in shards {
+            if self.harness.needs_recovery(shard) && self.rng.random_ratio(1, 4) {
+                self.interrupt_recovery_command(shard)?;
+            }
             if self.harness.needs_recovery(shard) {
                 self.harness.recover_shard(shard)?;
             }
         }
         Ok(())
+    }
+
+    /// Ends a command after some of its fences, and restarts the node that it has chosen.
+    fn interrupt_recovery_command(&mut self, shard: ShardId) -> Verdict {
+        let nodes = Vec::from_iter(self.harness.cluster.get_node_ids());
+        let Some(mut command) = self.harness.plan_recovery(shard, &nodes) else { return Ok(()) };
+        self.harness.cluster.counters.add("faults/interrupted recovery command", 1);
+        command.fences.retain(|_| self.rng.random_ratio(2, 3));
+        self.harness.fence_replicas(&command)?;
+        self.harness.cluster.stop_node(command.node, Stop::Kill);
+        self.harness.cluster.start_node(command.node);
+        self.run_with_load(OPERATOR_DELAY)
     }
 
     fn get_shards(&self) -> Range<ShardId> {

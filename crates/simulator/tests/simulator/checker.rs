@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation, Request};
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation};
 use bursa_replica::{get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{Harness, Loss, Stop, Verdict, create_node_info};
 use bursa_storage::{Disk, StoreFault, get_segment_name};
 
+use crate::forks::set_epoch;
 use crate::membership::update_map;
 use crate::scenario::{Scenario, TIMEOUT, create_options};
 
@@ -150,39 +151,30 @@ fn a_retained_history_may_lack_a_segment_that_was_evicted_after_its_snapshot() {
     assert_eq!(list_retained_histories(scenario.cluster.get_disk(follower)).unwrap().len(), 1);
 }
 
-/// Both commands are planned before either recovery completes, and the loser completes first.
+/// Both commands are planned before either recovery completes.
 #[test]
-fn the_recovery_command_with_the_later_clock_replaces_a_concurrent_one() {
-    for is_last_clock_behind in [false, true] {
+fn the_checker_requires_the_history_that_the_operator_keeps_of_two_concurrent_recoveries() {
+    for (epochs, kept_epoch) in [([5, 6], 6), ([6, 5], 6), ([5, 6], 5)] {
         let mut scenario = Scenario::new(1, 3);
-        let [lost_node, first_node, last_node] = scenario.get_replica_nodes(0);
+        let [lost_node, nodes @ ..] = scenario.get_replica_nodes(0);
         scenario.cluster.stop_node(lost_node, Stop::Kill);
-        scenario.cluster.set_isolated(last_node, true);
-        let mut completion_order = [first_node, last_node];
-        if is_last_clock_behind {
-            scenario.cluster.jump_clocks(last_node, -60_000, Duration::ZERO);
-            completion_order.reverse();
-        }
+        scenario.cluster.set_isolated(nodes[1], true);
         scenario.advance(Duration::from_secs(3));
-        for node in [first_node, last_node] {
-            scenario.cluster.set_disk_stalled(node, true);
-            let (_, plan) = scenario.plan_recovery(0, &[node]).unwrap();
-            scenario.expect_loss([0], Loss::Unnoticed).unwrap();
-            let harness = &mut *scenario;
-            harness.checker.expect_recovery_on(&harness.cluster, 0, node, &plan);
-            let request = Request::RecoverShard { shard: 0, plan: plan.into() };
-            scenario.cluster.send_request(node, request);
-            scenario.advance(Duration::from_millis(500));
-        }
-        for node in completion_order {
-            scenario.cluster.set_disk_stalled(node, false);
+        scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+        let commands = nodes.map(|node| scenario.plan_recovery(0, &[node]).unwrap());
+        for (mut command, epoch) in commands.into_iter().zip(epochs) {
+            set_epoch(&mut command, epoch);
+            scenario.checker.expect_recovery(&command);
+            scenario.run_recovery_command(&command).unwrap();
             scenario.advance(Duration::from_secs(2));
         }
-        scenario.cluster.set_isolated(last_node, false);
+        scenario.cluster.set_isolated(nodes[1], false);
         scenario.cluster.start_node(lost_node);
-        scenario.verify_recovery(TIMEOUT).unwrap();
-        let loser_disk = scenario.cluster.get_disk(completion_order[0]);
-        assert_eq!(list_retained_histories(loser_disk).unwrap().len(), 1);
+        scenario.advance(Duration::from_secs(5));
+        scenario.recover_shard_from(0, nodes[usize::from(epochs[1] == kept_epoch)]).unwrap();
+        // Without `expect_loss`, only the higher epoch may be kept.
+        let promise = scenario.verify_recovery(TIMEOUT).err().map(|violation| violation.promise);
+        assert_eq!(promise, (kept_epoch == 5).then_some("P1"), "epochs are {epochs:?}");
     }
 }
 
@@ -216,8 +208,9 @@ fn recover_unequal_logs_in_one_epoch(scenario: &mut Scenario) -> NodeId {
     scenario.advance(Duration::from_secs(3));
 
     let nodes = [lagging_node, follower];
-    for (node, plan) in nodes.map(|node| scenario.plan_recovery(0, &[node]).unwrap()) {
-        scenario.request_node(node, Request::RecoverShard { shard: 0, plan: plan.into() }).unwrap();
+    for mut command in nodes.map(|node| scenario.plan_recovery(0, &[node]).unwrap()) {
+        set_epoch(&mut command, 5);
+        scenario.run_recovery_command(&command).unwrap();
     }
     scenario.cluster.check_copies().unwrap();
     // The WAL releases the entries from before the recovery.
@@ -252,8 +245,9 @@ fn recover_from_uninformed_node(open_duration: Duration) -> Verdict {
     scenario.expect_loss([0], Loss::Noticed)?;
     [leader, follower].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
     scenario.advance(Duration::from_secs(3));
-    let (_, plan) = scenario.plan_recovery(0, &[survivor]).unwrap();
-    scenario.cluster.send_request(survivor, Request::RecoverShard { shard: 0, plan: plan.into() });
+    let command = scenario.plan_recovery(0, &[survivor]).unwrap();
+    scenario.fence_replicas(&command)?;
+    scenario.cluster.send_request(survivor, command.create_recovery_request());
     scenario.step_until(|harness| harness.cluster.find_leader(0).is_some());
     // The checker notices the recovery at its first entry.
     let digest = scenario.get_replica(survivor, 0).state_digest;

@@ -1,6 +1,5 @@
 //! Scripted scenarios, fixed seeds and planted bugs. The checker watches every step of each.
 
-mod aborted_recoveries;
 mod archive_moves;
 mod arrival;
 mod backup;
@@ -13,13 +12,13 @@ mod forks;
 mod health;
 mod history;
 mod ids;
+mod interrupted_recoveries;
 mod membership;
 mod overload;
 mod past;
 mod planted_bugs;
 mod recovered_map;
 mod recovery;
-mod recovery_limits;
 mod resends;
 mod restores;
 mod retention;

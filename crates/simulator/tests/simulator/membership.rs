@@ -234,7 +234,7 @@ fn a_shard_that_loses_two_voters_in_a_joint_configuration_can_be_recovered() {
     assert_eq!(scenario.cluster.find_leader(0), None);
 
     let plan = scenario.plan_recovery(0, &[outgoing, incoming]);
-    assert_eq!(plan.map(|(node, _)| node), Some(incoming));
+    assert_eq!(plan.map(|command| command.node), Some(incoming));
     [leader, follower].into_iter().for_each(|node| scenario.cluster.start_node(node));
     scenario.verify_recovery(TIMEOUT).unwrap();
     scenario.assert_replayed(&transfers);

@@ -328,8 +328,8 @@ fn only_a_majority_of_copies_with_a_history_waits_for_the_operator() {
         move_together(&mut scenario, nodes);
         scenario.advance(Duration::from_secs(30));
         assert_eq!(scenario.cluster.find_leader(0), None);
-        assert!(!scenario.plan_recovery(0, &nodes[..2]).unwrap().1.is_lossless);
-        assert!(scenario.plan_recovery(0, &[0, 1, 2]).unwrap().1.is_lossless);
+        assert!(!scenario.plan_recovery(0, &nodes[..2]).unwrap().plan.is_lossless);
+        assert!(scenario.plan_recovery(0, &[0, 1, 2]).unwrap().plan.is_lossless);
         scenario.expect_loss([0], Loss::Noticed).unwrap();
         scenario.verify_recovery(TIMEOUT).unwrap();
         scenario.assert_replayed(&transfers);
@@ -531,7 +531,7 @@ fn complete_copies_resume_without_loss_at_every_step_of_a_replica_move() {
             scenario.cluster.start_node(node);
         }
         scenario.advance(Duration::from_secs(10));
-        let (_, plan) = scenario.plan_recovery(0, &[0, 1, 2, 3]).unwrap();
+        let plan = scenario.plan_recovery(0, &[0, 1, 2, 3]).unwrap().plan;
         assert!(plan.is_lossless, "change_count {change_count}: {:?}", scenario.get_replicas(0));
         scenario.expect_loss([0], Loss::Noticed).unwrap();
         scenario.verify_recovery(TIMEOUT).unwrap();

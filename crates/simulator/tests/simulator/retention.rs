@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{
-    Event, LedgerOperation, NodeId, Operation, Request, Response, TransferResult, Wait,
-};
+use bursa_protocol::{Event, LedgerOperation, NodeId, Operation, Response, TransferResult, Wait};
 use bursa_replica::{RetainedHistory, list_retained_histories};
 use bursa_simulator::{Cluster, Loss, Stop, create_transfer_operation};
 
@@ -187,9 +185,9 @@ fn a_losing_history_is_retained_although_the_winner_has_its_last_event() {
     nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
     scenario.cluster.set_isolated(survivor, false);
     // The plan keeps the whole log, as that of `resume-shard` does.
-    let (_, mut plan) = scenario.plan_recovery(0, &[survivor]).unwrap();
-    plan.is_lossless = true;
-    scenario.request_node(survivor, Request::RecoverShard { shard: 0, plan: plan.into() }).unwrap();
+    let mut command = scenario.plan_recovery(0, &[survivor]).unwrap();
+    command.plan.is_lossless = true;
+    scenario.run_recovery_command(&command).unwrap();
     let history = scenario.cluster.get_history(survivor, 0).unwrap();
     assert_eq!(history.get_events(2, 1).unwrap(), expected[2..]);
     nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));

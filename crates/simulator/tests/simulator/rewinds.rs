@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
-    Request, Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
+    Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
 };
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
@@ -174,7 +174,7 @@ fn isolate_restored_leader(scenario: &mut Scenario) -> NodeId {
     scenario.expect_loss([0], Loss::Noticed).unwrap();
     restore_images(scenario, &images, MemoryDisk::copy_image);
     scenario.advance(Duration::from_secs(5));
-    let (leader, _) = scenario.plan_recovery(0, &[0, 1, 2]).unwrap();
+    let leader = scenario.plan_recovery(0, &[0, 1, 2]).unwrap().node;
     scenario.cluster.set_isolated(leader, true);
     scenario.recover_shard(0).unwrap();
     scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(leader));
@@ -414,76 +414,6 @@ fn a_new_replica_does_not_pass_on_a_leader_hint_from_before_a_rollback() {
     assert!(duration < Duration::from_millis(900), "a route timed out: {duration:?}");
     scenario.cluster.start_node(nodes[0]);
     scenario.assert_convergence();
-}
-
-#[test]
-fn a_delayed_recovery_does_not_rewind_a_later_one() {
-    #[derive(Debug, PartialEq)]
-    enum Delay {
-        Request,
-        Process,
-        FullDisk,
-    }
-    for delay in [Delay::Request, Delay::Process, Delay::FullDisk] {
-        let mut scenario = Scenario::new(1, 3);
-        scenario.settle_new_transfers(0, 1, 5);
-        let [lost_node, delayed_node, chosen_node] = scenario.get_replica_nodes(0);
-        scenario.expect_loss([0], Loss::Noticed).unwrap();
-        scenario.cluster.stop_node(lost_node, Stop::Kill);
-        scenario.cluster.set_isolated(delayed_node, true);
-        scenario.advance(Duration::from_secs(3));
-        let (_, plan) = scenario.plan_recovery(0, &[delayed_node]).unwrap();
-        let request = Request::RecoverShard { shard: 0, plan: plan.into() };
-        scenario.cluster.set_paused(delayed_node, delay == Delay::Process);
-        if delay != Delay::Request {
-            scenario.cluster.send_request(delayed_node, request.clone());
-        }
-        let disk = scenario.cluster.get_disk(delayed_node).clone();
-        disk.set_capacity((delay == Delay::FullDisk).then_some(0));
-        scenario.advance(Duration::from_secs(1));
-
-        scenario.recover_shard_from(0, chosen_node).unwrap();
-        scenario.advance(Duration::from_secs(1));
-        let transfers = scenario.create_transfers(0, 2, 3);
-        let operation = create_transfer_operation(transfers.clone(), Wait::Saved);
-        let call = scenario.send_to_node(chosen_node, 0, operation);
-        assert!(scenario.wait_for_call(call).unwrap().is_answered());
-        if delay == Delay::Request {
-            scenario.cluster.send_request(delayed_node, request);
-        }
-        scenario.cluster.set_paused(delayed_node, false);
-        disk.set_capacity(None);
-        scenario.advance(Duration::from_secs(3));
-        scenario.cluster.set_isolated(delayed_node, false);
-        scenario.cluster.start_node(lost_node);
-        let verdict = scenario.verify_recovery(TIMEOUT);
-        assert_eq!(verdict, Ok(()), "{delay:?}");
-        scenario.assert_replayed(&transfers);
-    }
-}
-
-#[test]
-fn the_later_of_two_recoveries_that_know_nothing_of_each_other_replaces_the_earlier() {
-    let mut scenario = Scenario::new(1, 3);
-    scenario.settle_new_transfers(0, 1, 5);
-    let [a, b, c] = scenario.get_replica_nodes(0);
-    scenario.cluster.stop_node(c, Stop::Kill);
-    scenario.cluster.stop_node(b, Stop::Kill);
-    for (node, other) in [(a, b), (b, a)] {
-        scenario.expect_loss([0], Loss::Noticed).unwrap();
-        scenario.cluster.stop_node(other, Stop::Kill);
-        scenario.cluster.start_node(node);
-        scenario.advance(Duration::from_secs(5));
-        scenario.recover_shard_from(0, node).unwrap();
-    }
-    let transfers = scenario.settle_new_transfers(0, 1, 3);
-    scenario.cluster.start_node(a);
-    scenario.advance(Duration::from_secs(10));
-    let roles = [a, b].map(|node| scenario.get_replica(node, 0).role);
-    assert_eq!(roles.iter().filter(|&&role| role == Role::Leader).count(), 1, "{roles:?}");
-    scenario.assert_replayed(&transfers);
-    scenario.cluster.start_node(c);
-    assert_recovery(&mut scenario);
 }
 
 /// Recovers shard 0 while its leader is down, and then loses that history too. Returns the former

@@ -598,7 +598,7 @@ fn no_restarts_make_old_copies_pass_for_moved_ones() {
     }
     start_nodes(&mut scenario, &[witness]);
     scenario.advance(REPORT_TIME);
-    assert!(!scenario.plan_recovery(0, &[0, 1, 2, 3]).unwrap().1.is_lossless);
+    assert!(!scenario.plan_recovery(0, &[0, 1, 2, 3]).unwrap().plan.is_lossless);
 }
 
 /// No other shard holds a trace of transfers within the shard.

@@ -5,10 +5,10 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{bail, ensure};
-use bursa_client::ClientError;
+use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    LedgerOperation, LogCondition, NodeId, Operation, RecoveryPlan, ReplicaStatus, Request,
-    RequestError, Response, ShardCondition, ShardId, ShardSurvey,
+    LedgerOperation, LogCondition, NodeId, Operation, RecoveryCommand, ReplicaStatus, RequestError,
+    Response, ShardCondition, ShardId, ShardSurvey, get_recovery_epoch,
 };
 use bursa_server::clear_node_removal;
 use futures::future::{join_all, try_join_all};
@@ -18,7 +18,7 @@ use super::Refusal;
 use super::key::{KeyOptions, KeySession};
 use super::recovery_report::{RecoveredShard, report_recoveries};
 use crate::context::{ClientOptions, Context, format_time};
-use crate::exit::{Exit, PendingRecovery};
+use crate::exit::{Exit, UnfinishedRecovery};
 use crate::overview::Overview;
 
 const LOSS_WARNING: &str = "The shard gets back every transfer that another shard still holds. \
@@ -45,18 +45,14 @@ impl ShardSelection {
     fn contains(&self, shard: ShardId) -> bool {
         self.shard.is_none_or(|it| it == shard)
     }
-
-    fn list_pending_recoveries(&self, overview: &Overview) -> Vec<PendingRecovery> {
-        let shards = (0..overview.leaders.len() as ShardId).filter(|&shard| self.contains(shard));
-        shards.flat_map(|shard| list_pending_recoveries(&overview.survey_shard(shard))).collect()
-    }
 }
 
 #[derive(clap::Args)]
 pub struct RecoverArguments {
     #[command(flatten)]
     selection: ShardSelection,
-    /// The node to rebuild from. By default, the one with the newest log
+    /// The node to rebuild from. By default, the one with the newest log. Required if the replicas
+    /// hold histories of different recoveries
     #[arg(long)]
     node: Option<NodeId>,
     /// Without this, the command only describes what it would do
@@ -79,7 +75,7 @@ struct Step<'a> {
     survey: ShardSurvey<'a>,
     node: NodeId,
     /// Absent if an earlier command has recovered the shard, which has yet to open.
-    plan: Option<RecoveryPlan>,
+    command: Option<RecoveryCommand>,
 }
 
 pub async fn recover_shards(
@@ -87,8 +83,7 @@ pub async fn recover_shards(
     arguments: RecoverArguments,
 ) -> anyhow::Result<Exit> {
     let session = arguments.selection.connect(options).await?;
-    let pending = arguments.selection.list_pending_recoveries(&session.overview);
-    run_steps(&session, options, plan_recoveries(&session, &arguments), pending).await
+    run_steps(&session, options, plan_recoveries(&session, &arguments)?).await
 }
 
 fn plan_recoveries<'a>(
@@ -118,8 +113,7 @@ pub async fn resume_shards(
     selection: ShardSelection,
 ) -> anyhow::Result<Exit> {
     let session = selection.connect(options).await?;
-    let pending = selection.list_pending_recoveries(&session.overview);
-    run_steps(&session, options, plan_resumptions(&session, &selection), pending).await
+    run_steps(&session, options, plan_resumptions(&session, &selection)?).await
 }
 
 fn plan_resumptions<'a>(
@@ -129,7 +123,7 @@ fn plan_resumptions<'a>(
     let mut steps = Vec::new();
     for survey in select_shards(&session.overview, selection.shard)? {
         let is_lossless = match survey.get_condition() {
-            ShardCondition::Electing if selection.all => continue,
+            ShardCondition::Electing | ShardCondition::Restarting if selection.all => continue,
             ShardCondition::Moved => session.unknown_nodes.is_empty(),
             condition => matches!(condition, ShardCondition::Reconciling { .. }),
         };
@@ -147,13 +141,6 @@ fn plan_resumptions<'a>(
     }
     ensure!(!steps.is_empty(), Refusal("no shard waits on copied files".into()));
     Ok(steps)
-}
-
-fn list_pending_recoveries(survey: &ShardSurvey) -> Vec<PendingRecovery> {
-    let replicas = survey.replicas.iter();
-    let pending =
-        replicas.filter(|(_, it)| it.log_end.is_some_and(|end| end.is_recovery_pending()));
-    pending.map(|&(node, _)| PendingRecovery { shard: survey.shard, node }).collect()
 }
 
 fn select_shards(
@@ -185,13 +172,13 @@ fn plan_step<'a>(
     survey: ShardSurvey<'a>,
     chosen_node: Option<NodeId>,
 ) -> Result<Step<'a>, Refusal> {
-    let (shard, plan) = (survey.shard, survey.plan_recovery(chosen_node));
-    let reason = match (survey.get_condition(), plan) {
+    let (shard, command) = (survey.shard, survey.plan_recovery(chosen_node, rand::random()));
+    let reason = match (survey.get_condition(), command) {
         (ShardCondition::Open { leader }, _) => {
             format!("node {leader} leads shard {shard}, which is open")
         }
         (ShardCondition::Reconciling { leader }, _) => {
-            return Ok(Step { survey, node: leader, plan: None });
+            return Ok(Step { survey, node: leader, command: None });
         }
         // Also with `chosen_node`: a working shard has no leader during each leadership transfer.
         (ShardCondition::Electing, _) => format!(
@@ -200,7 +187,18 @@ fn plan_step<'a>(
              {shard}`, and start them again. Do not use --all while they are stopped: it would \
              also rewind the shards that need them for a majority"
         ),
-        (_, Some((node, plan))) => return Ok(Step { survey, node, plan: Some(plan) }),
+        (ShardCondition::Restarting, _) => format!(
+            "the replicas of shard {shard} are still repairing their logs or verifying their \
+             disks, and may then elect a leader. If that does not end, check the network between \
+             their nodes"
+        ),
+        _ if chosen_node.is_none() && survey.has_conflicting_epochs() => format!(
+            "the replicas of shard {shard} hold the histories of different recoveries. Choose one \
+             with --node; the others are retained"
+        ),
+        (_, Some(command)) => {
+            return Ok(Step { survey, node: command.node, command: Some(command) });
+        }
         (_, None) => {
             let location =
                 chosen_node.map_or("any reachable node".into(), |it| format!("node {it}"));
@@ -210,37 +208,16 @@ fn plan_step<'a>(
     Err(Refusal(format!("{reason}:\n{}", describe_survey(unknown_nodes, &survey, None).trim_end())))
 }
 
-/// Each shard's recovery is one atomic write, so the command can be repeated after any failure.
 async fn run_steps(
     session: &KeySession,
     options: &ClientOptions,
-    steps: anyhow::Result<Vec<Step<'_>>>,
-    pending: Vec<PendingRecovery>,
+    steps: Vec<Step<'_>>,
 ) -> anyhow::Result<Exit> {
-    let (steps, planning_error) = match steps {
-        Ok(steps) => (steps, None),
-        Err(error) => (Vec::new(), Some(error)),
+    let run_step = async |Step { survey: ShardSurvey { shard, .. }, node, command }| match command {
+        Some(command) => run_command(&session.context.client, command).await,
+        None => Ok(RecoveredShard { shard, node, end: None, is_lossless: false }),
     };
-    let requests = steps.iter().filter(|step| step.plan.is_some());
-    let requests = Vec::from_iter(requests.map(|step| (step.survey.shard, step.node)));
-    let run_step = |Step { survey: ShardSurvey { shard, .. }, node, plan }| async move {
-        let Some(plan) = plan else {
-            return Ok(RecoveredShard { shard, node, end: None, is_lossless: false });
-        };
-        let is_lossless = plan.is_lossless;
-        let request = Request::RecoverShard { shard, plan: Box::new(plan) };
-        match session.context.client.request_node(node, request).await {
-            Ok(Response::ShardRecovered(end)) => {
-                Ok(RecoveredShard { shard, node, end: Some(end), is_lossless })
-            }
-            Ok(_) => bail!("node {node} sent no recovery report for shard {shard}"),
-            Err(error) => Err(convert_recovery_error(shard, error)),
-        }
-    };
-    let mut results: Vec<anyhow::Result<_>> = join_all(steps.into_iter().map(run_step)).await;
-    let successes = Vec::from_iter(results.iter().flatten().map(|it| (it.shard, it.node)));
-    let pending = list_unresolved_recoveries(pending, &requests, &successes);
-    results.extend(planning_error.into_iter().chain(pending.into_iter().map(Into::into)).map(Err));
+    let results = join_all(steps.into_iter().map(run_step)).await;
     if let Some(config_path) = &session.config_path {
         results.iter().flatten().for_each(|shard| trust_survivor(config_path, shard.node));
     }
@@ -252,23 +229,40 @@ async fn run_steps(
     report_recoveries(&session.context, collect_results(results)?, options.timeout).await
 }
 
-/// Returns those of `pending` that may still rewind their shard. `requests` has the shard and node
-/// of each request that was sent, and `successes` those of each step that did not fail.
-fn list_unresolved_recoveries(
-    mut pending: Vec<PendingRecovery>,
-    requests: &[(ShardId, NodeId)],
-    successes: &[(ShardId, NodeId)],
-) -> Vec<PendingRecovery> {
-    // A pending recovery gives way only to a later one. A step that sent no request, or that joined
-    // another pending recovery, may have reported an earlier one.
-    let is_new = |&&request: &&(ShardId, NodeId)| {
-        successes.contains(&request) && pending.iter().all(|it| (it.shard, it.node) != request)
+/// Nothing is reverted after a failure. A repetition surveys anew, and fences with a higher epoch.
+async fn run_command(client: &Client, command: RecoveryCommand) -> anyhow::Result<RecoveredShard> {
+    let RecoveryCommand { shard, node, .. } = command;
+    let fences = command.list_fence_requests().into_iter();
+    let results = join_all(fences.map(|(node, request)| client.request_node(node, request))).await;
+    check_fence_results(shard, results)?;
+    match client.request_node(node, command.create_recovery_request()).await {
+        Ok(Response::ShardRecovered(end)) => Ok(RecoveredShard {
+            shard,
+            node,
+            end: Some(end),
+            is_lossless: command.plan.is_lossless,
+        }),
+        Ok(_) => bail!("node {node} sent no recovery report for shard {shard}"),
+        Err(error) => Err(anyhow::Error::new(error).context(UnfinishedRecovery(shard))),
+    }
+}
+
+/// The failure is a [`Refusal`] only if every replica has refused, so that nothing has changed.
+fn check_fence_results(
+    shard: ShardId,
+    results: Vec<Result<Response, ClientError>>,
+) -> anyhow::Result<()> {
+    let is_refused = |result: &Result<_, _>| {
+        matches!(result, Err(ClientError::Request(RequestError::Invalid(_))))
     };
-    let new_shards = Vec::from_iter(requests.iter().filter(is_new).map(|&(shard, _)| shard));
-    // A request to the same node gets the pending recovery's outcome.
-    pending
-        .retain(|it| !new_shards.contains(&it.shard) && !requests.contains(&(it.shard, it.node)));
-    pending
+    let is_unchanged = results.iter().all(is_refused);
+    match results.into_iter().find_map(Result::err) {
+        None => Ok(()),
+        Some(ClientError::Request(RequestError::Invalid(reason))) if is_unchanged => {
+            Err(Refusal(reason).into())
+        }
+        Some(error) => Err(anyhow::Error::new(error).context(UnfinishedRecovery(shard))),
+    }
 }
 
 /// Returns the error with the highest exit code, and prints the others. A refusal must not hide
@@ -304,18 +298,6 @@ fn trust_survivor(config_path: &Path, node: NodeId) {
     }
 }
 
-fn convert_recovery_error(shard: ShardId, error: ClientError) -> anyhow::Error {
-    match error {
-        ClientError::Request(RequestError::Invalid(reason)) => Refusal(reason).into(),
-        // Its usual exit code, 3, would say here that the shard is recovered.
-        ClientError::Request(RequestError::Unavailable(reason)) => {
-            Refusal(format!("shard {shard} is unchanged: {reason}; repeat the command")).into()
-        }
-        error => anyhow::Error::new(error)
-            .context(format!("shard {shard} may or may not be recovered; repeat the command")),
-    }
-}
-
 fn describe_survey(
     unknown_nodes: &Range<NodeId>,
     survey: &ShardSurvey,
@@ -345,16 +327,19 @@ fn describe_survey(
 fn describe_replica(replica: &ReplicaStatus) -> String {
     match (replica.log_end, replica.leader) {
         (Some(end), _) => format!(
-            "log index {}, {} events, last written {}, {}",
+            "log index {}, {} events, last written {}, {}, epoch {}{}",
             end.last_entry.index,
             end.state.event_count,
             format_time(end.state.last_entry.unix_ms),
             match end.condition {
-                _ if end.is_recovery_pending() => "with a pending recovery",
+                _ if end.is_recovery_pending => "with a pending recovery",
                 LogCondition::Intact => "intact",
                 LogCondition::Copied => "a copy",
                 LogCondition::Incomplete => "incomplete",
-            }
+                LogCondition::Diverged => "diverged",
+            },
+            get_recovery_epoch(end.last_entry.term),
+            if replica.fence_epoch.is_some() { ", fenced" } else { "" }
         ),
         (None, Some(leader)) => format!("{} events, led by node {leader}", replica.event_count),
         (None, None) => "no usable state".into(),
@@ -415,63 +400,59 @@ mod tests {
             state: HistoryPoint { last_entry: Stamp::default(), event_count: 0 },
             condition: LogCondition::Intact,
             vote_floor: Some(last_entry),
-            observed_unix_ms: 0,
+            is_recovery_pending: false,
         };
         let (log_end, voter_ids) = (Some(log_end), vec![0, 1, 2]);
         let replica = ReplicaStatus { role, term: 2, log_end, voter_ids, ..Default::default() };
         NodeStatus { node, replicas: vec![replica], ..Default::default() }
     }
 
+    fn create_refusal() -> Result<Response, ClientError> {
+        Err(RequestError::Invalid("node 1 leads it".into()).into())
+    }
+
     #[test]
-    fn a_recovery_on_a_node_that_is_starting_is_a_refusal() {
-        let error = RequestError::Unavailable("the node is starting".into());
-        assert!(convert_recovery_error(0, error.into()).is::<Refusal>());
+    fn a_failed_fence_is_a_refusal_only_if_no_replica_may_have_changed() {
+        let error = check_fence_results(0, vec![create_refusal(), create_refusal()]).unwrap_err();
+        assert!(error.is::<Refusal>());
+        let write_error = RequestError::Unavailable("node 2 cannot write its state".into());
+        for other_result in [Ok(Response::ShardFenced), Err(write_error.into())] {
+            let error = check_fence_results(0, vec![create_refusal(), other_result]).unwrap_err();
+            assert_eq!(Exit::from_error(&error), Exit::Unknown);
+        }
+        check_fence_results(0, vec![Ok(Response::ShardFenced)]).unwrap();
     }
 
     #[test]
     fn a_refusal_does_not_hide_an_unknown_outcome() {
         for refused_shard in 0..2 {
             let create_result = |shard| {
-                let error = match shard == refused_shard {
-                    true => RequestError::Invalid("node 1 leads it".into()).into(),
-                    false => ClientError::Protocol("the response is truncated".into()),
+                let result = match shard == refused_shard {
+                    true => create_refusal(),
+                    false => Err(ClientError::Protocol("the response is truncated".into())),
                 };
-                Err(convert_recovery_error(shard, error))
+                check_fence_results(shard, vec![result])
             };
-            let error = collect_results::<()>([0, 1].map(create_result).into()).unwrap_err();
+            let error = collect_results([0, 1].map(create_result).into()).unwrap_err();
             assert_eq!(Exit::from_error(&error), Exit::Unknown, "refused_shard is {refused_shard}");
         }
     }
 
     #[test]
-    fn only_a_new_recovery_resolves_the_pending_one_of_another_node() {
-        let list_nodes = |nodes: &[NodeId], requests: &[_], successes: &[_]| {
-            let pending = nodes.iter().map(|&node| PendingRecovery { shard: 0, node }).collect();
-            let unresolved = list_unresolved_recoveries(pending, requests, successes);
-            Vec::from_iter(unresolved.iter().map(|it| it.node))
-        };
-        let step = [(0, 1)];
-        assert_eq!(list_nodes(&[2], &[], &step), [2], "the step only waited for its shard");
-        assert_eq!(list_nodes(&[1, 2], &step, &step), [2], "the step joined a pending recovery");
-        assert_eq!(list_nodes(&[2], &step, &[]), [2], "the step failed");
-        assert_eq!(list_nodes(&[2], &[(1, 1)], &[(1, 1)]), [2], "the step had another shard");
-        assert!(list_nodes(&[2], &step, &step).is_empty());
-        assert!(list_nodes(&[1], &step, &[]).is_empty());
-    }
-
-    #[test]
-    fn a_refusal_does_not_hide_a_pending_recovery() {
-        let mut statuses = [1, 2].map(|node| create_leaderless_status(node, Role::Recovering));
+    fn only_the_operator_chooses_between_two_epochs() {
+        const EPOCH: u64 = 5;
+        let mut statuses = [1, 2].map(|node| create_leaderless_status(node, Role::Diverged));
         let end = statuses[1].replicas[0].log_end.as_mut().unwrap();
-        end.vote_floor = Some(LogEnd::PENDING_RECOVERY_FLOOR);
-        let pending = list_pending_recoveries(&ShardSurvey::new(&create_map(), 0, &statuses));
-        let [pending @ PendingRecovery { shard: 0, node: 2 }] =
-            <[_; 1]>::try_from(pending).unwrap()
-        else {
-            panic!("expected the pending recovery of node 2");
+        end.last_entry.term = bursa_protocol::get_first_term(EPOCH);
+        let plan_node = |statuses: &[NodeStatus], chosen_node| {
+            let survey = ShardSurvey::new(&create_map(), 0, statuses);
+            plan_step(&(0..0), survey, chosen_node).map(|step| step.node)
         };
-        let results = vec![Err(pending.into()), Err(Refusal("shard 0 is open".into()).into())];
-        assert_eq!(Exit::from_error(&collect_results::<()>(results).unwrap_err()), Exit::Unknown);
+        assert!(plan_node(&statuses, None).unwrap_err().0.contains("--node"));
+        assert_eq!(plan_node(&statuses, Some(1)).unwrap(), 1);
+        // The recovery that fenced node 1 has made that choice.
+        statuses[0].replicas[0].fence_epoch = Some(EPOCH);
+        assert_eq!(plan_node(&statuses, None).unwrap(), 2);
     }
 
     #[test]
