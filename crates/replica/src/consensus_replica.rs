@@ -53,6 +53,8 @@ pub struct ConsensusReplica {
     pub last_leader_contact: Duration,
     /// Repeated in the replies to this replica's queries.
     pub query_nonce: u64,
+    /// Where the log ended when the replica was last unverified.
+    unverified_end: LogPosition,
     log_repair: LogRepair,
     election: Election,
     leadership: Option<Leadership>,
@@ -87,6 +89,7 @@ impl ConsensusReplica {
             incarnations: verification.incarnations,
             wal_nonce: context.wal_nonce,
             query_nonce: rng.random(),
+            unverified_end: LogPosition::default(),
             log_repair,
             last_leader_contact: now,
             leadership: None,
@@ -128,6 +131,9 @@ impl ConsensusReplica {
     }
 
     pub fn write_state(&mut self, wal: &mut WalWriter) -> RecordSequence {
+        if self.state.is_unverified() {
+            self.unverified_end = self.raft.get_last_position();
+        }
         let was_complete = self.state.is_complete();
         let validity = self.state.record_log(self.raft.get_log().get_last());
         wal.set_verification(&VerificationRecord {
@@ -140,6 +146,11 @@ impl ConsensusReplica {
             self.record_promotion(sequence);
         }
         sequence
+    }
+
+    /// Whether it has applied an entry that it did not hold when it was last unverified.
+    pub fn has_applied_new_commit(&self) -> bool {
+        self.raft.get_applied_position() > self.unverified_end
     }
 
     pub fn get_recovery_epoch(&self) -> u64 {

@@ -104,7 +104,9 @@ impl Pacer {
         self.fixed_interval.unwrap_or(interval.min(self.interval_max))
     }
 
+    /// The round's append gathers nothing further, since its entries leave only after it.
     pub fn record_round(&mut self, now: Duration) {
+        self.next_append = now;
         (self.last_round, self.next_round) = (now, now + self.get_interval());
     }
 

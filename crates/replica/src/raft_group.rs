@@ -57,6 +57,8 @@ pub struct RaftGroup {
     /// A term that the replica entered without an election, until it has asked a peer to start one.
     unelected_term: Option<u64>,
     pending_readies: VecDeque<PendingReady>,
+    /// A leader's appends, until their entries are durable here.
+    held_appends: Vec<eraftpb::Message>,
     messages: Vec<OutgoingMessage>,
 }
 
@@ -119,6 +121,7 @@ impl RaftGroup {
             apply_limit: commit,
             durable_term: state.term,
             pending_readies: VecDeque::new(),
+            held_appends: Vec::new(),
             messages: Vec::new(),
         }
     }
@@ -342,6 +345,16 @@ impl RaftGroup {
 
     pub fn hand_over(&mut self, successor: ReplicaId) {
         self.node.transfer_leader(successor);
+    }
+
+    /// Tells `successor` to campaign once it has all durable entries. A handover waits for the others
+    /// too, which a stalled disk keeps from being sent.
+    pub fn hand_over_durable_log(&mut self, successor: ReplicaId) {
+        let matched_index = self.get_progress(successor).map(|progress| progress.matched_index);
+        let log = &self.node.raft.raft_log;
+        if log.persisted < log.last_index() && matched_index >= Some(log.persisted) {
+            self.node.raft.send_timeout_now(successor);
+        }
     }
 
     pub fn is_handing_over(&self) -> bool {

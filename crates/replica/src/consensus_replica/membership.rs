@@ -255,6 +255,9 @@ impl ConsensusReplica {
             leadership.handover_deadline = now + HANDOVER_TIMEOUT;
             output.count(|counters| counters.leader_handovers += 1);
             self.raft.hand_over(successor);
+            if context.wal.is_stalled(now) {
+                self.raft.hand_over_durable_log(successor);
+            }
         }
     }
 

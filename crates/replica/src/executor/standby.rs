@@ -1,7 +1,8 @@
 //! Lets any one replica deliver its shard's receipts when the shard cannot commit.
 //!
 //! A replica may deliver only receipts that it knows to be committed. So a leader announces such a
-//! commit together with the receipts, and every replica persists it soon after.
+//! commit together with the receipts, and every replica persists it soon after. After an unverified
+//! start it first waits for a new commit, since its receipts may be those of a drill.
 
 use std::time::Duration;
 
@@ -50,6 +51,7 @@ impl ShardExecutor {
             && now >= next_seal + STANDBY_DELAY
             && !self.consensus.is_waiting_for_slow_link(SLOW_LINK_TIMEOUT, context);
         if let Some(machine) = &self.machine
+            && self.consensus.has_applied_new_commit()
             && (is_isolated || is_stalled)
             && now >= self.standby.next_delivery
         {

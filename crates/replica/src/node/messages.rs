@@ -25,7 +25,11 @@ impl Node {
             sender.last_part_received = now;
         }
         for message in packet.messages {
-            self.receive_message(peer, message);
+            // No address can have vouched for the process of a node that the map does not list.
+            let is_listed = (peer as usize) < self.host.context.map.nodes.len();
+            if is_listed || matches!(message, Message::ClusterMap(_)) {
+                self.receive_message(peer, message);
+            }
         }
     }
 

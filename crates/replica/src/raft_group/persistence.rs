@@ -46,10 +46,10 @@ impl RaftGroup {
         let durable_sequence = wal.get_durable_sequence(status);
         self.release_durable_readies(durable_sequence);
         if !self.node.has_ready() {
-            return std::mem::take(&mut self.messages);
+            return self.take_messages();
         }
         let mut ready = self.node.ready();
-        // A leader's messages need not wait for its disk, but a sole voter leads before its term is
+        // A leader's heartbeats need not wait for its disk, but a sole voter leads before its term is
         // durable. After a crash it would lead that term again, with other entries.
         let mut messages = ready.take_messages();
         if self.get_term() == self.durable_term {
@@ -92,6 +92,17 @@ impl RaftGroup {
             _ => self.pending_readies.push_back(PendingReady { sequence, number, term, messages }),
         }
         self.release_durable_readies(durable_sequence);
+        self.take_messages()
+    }
+
+    /// An entry leaves only once it is durable on its leader. A follower of three voters then knows
+    /// that its entries of the current term are on a majority, which a recovery relies on.
+    fn take_messages(&mut self) -> Vec<OutgoingMessage> {
+        let (term, persisted_index) = (self.get_term(), self.node.raft.raft_log.persisted);
+        self.held_appends.retain(|append| append.term == term);
+        let appends = (self.held_appends)
+            .extract_if(.., |append| append.index + append.entries.len() as u64 <= persisted_index);
+        self.messages.extend(appends.filter_map(RaftMessage::from_raft).map(OutgoingMessage::Raft));
         std::mem::take(&mut self.messages)
     }
 
@@ -116,6 +127,10 @@ impl RaftGroup {
         let commit_max = if is_membership_durable { self.applied_index } else { 0 };
         self.messages.extend(messages.into_iter().filter_map(|mut message| {
             match message.msg_type {
+                MessageType::MsgAppend => {
+                    self.held_appends.push(message);
+                    return None;
+                }
                 MessageType::MsgSnapshot => {
                     return Some(OutgoingMessage::Snapshot { to: message.to, term: message.term });
                 }

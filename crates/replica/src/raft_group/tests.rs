@@ -269,3 +269,43 @@ fn only_the_addition_or_removal_of_a_learner_is_known_to_keep_the_voters() {
         assert_eq!(membership.may_change_voters(&entry), expected, "{change:?}");
     }
 }
+
+/// Replica 1 leads term 3. Replica 2 has acknowledged its log, and the next entry is not durable.
+fn create_leader_with_unsynced_entry() -> Follower {
+    let mut leader = Follower::new();
+    leader.group.step(create_message(RaftMessageKind::TimeoutNow, 2, 2));
+    leader.sync();
+    leader.group.step(create_message(RaftMessageKind::VoteResponse, 2, 3));
+    leader.sync();
+    let log = leader.group.get_last_position();
+    leader.group.step(RaftMessage { log, ..create_message(RaftMessageKind::AppendResponse, 2, 3) });
+    leader.sync();
+    leader.group.propose_ledger_entry(vec![7]).unwrap();
+    leader
+}
+
+fn list_kinds(messages: Vec<RaftMessage>) -> Vec<RaftMessageKind> {
+    messages.into_iter().filter(|message| message.to == 2).map(|message| message.kind).collect()
+}
+
+#[test]
+fn a_leader_sends_heartbeats_at_once_and_an_entry_only_after_its_sync() {
+    let mut leader = create_leader_with_unsynced_entry();
+    leader.group.tick_leader();
+    assert_eq!(list_kinds(leader.take_messages()), [RaftMessageKind::Heartbeat]);
+    let messages = leader.sync();
+    let entries = messages.iter().filter(|message| message.to == 2).flat_map(|it| &it.entries);
+    assert_eq!(Vec::from_iter(entries.map(|entry| &entry.data[..])), [[7]]);
+}
+
+#[test]
+fn a_leader_with_a_stalled_disk_hands_over_without_its_unsent_entries() {
+    let mut leader = create_leader_with_unsynced_entry();
+    leader.group.hand_over(2);
+    assert_eq!(list_kinds(leader.take_messages()), []);
+    leader.group.hand_over_durable_log(2);
+    assert_eq!(list_kinds(leader.take_messages()), [RaftMessageKind::TimeoutNow]);
+
+    leader.group.step(create_message(RaftMessageKind::Heartbeat, 2, 4));
+    assert!(!list_kinds(leader.sync()).contains(&RaftMessageKind::Append));
+}
