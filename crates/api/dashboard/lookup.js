@@ -109,6 +109,7 @@ export class Search {
     const balance = createElement("span", null, this.formatAmount(account.balance));
     const fields = [["Balance", createElement("span", null, balance, account.frozen ? " (frozen)" : "")]];
     if (Number(account.held) > 0) fields.push(["Held", this.formatAmount(account.held)]);
+    if (Number(account.debt) > 0) fields.push(["Debt", this.formatAmount(account.debt)]);
     if (account.status !== "open") fields.push(["Status", account.status]);
     if (account.external_id != null) fields.push(["External id", createElement("bdi", "verbatim", formatExternalId(account.external_id))]);
     // The statement is a later read than the account, so its balance replaces the account's.

@@ -46,6 +46,7 @@ impl Client {
             id: RECOVERY_ACCOUNT,
             balance: balance.clamp(0, Amount::MAX.into()) as Amount,
             held: 0,
+            debt: 0,
             frozen: false,
             freeze_version: 0,
             status: AccountStatus::Open,

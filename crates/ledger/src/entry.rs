@@ -110,6 +110,10 @@ pub enum AccountUpdate {
     AdvanceFreezeVersion {
         account: AccountId,
     },
+    RepayDebt {
+        account: AccountId,
+        amount: Amount,
+    },
 }
 
 /// Ends the open block.

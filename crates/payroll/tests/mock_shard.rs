@@ -149,6 +149,7 @@ fn create_account(id: AccountId) -> Account {
         id,
         balance: 1000,
         held: 0,
+        debt: 0,
         frozen: false,
         freeze_version: 0,
         status: AccountStatus::Open,

@@ -17,8 +17,8 @@ pub const EXTERNAL_ID_BYTES_MAX: usize = 128;
 /// and a burn is a transfer to it, so both get the guarantees of an ordinary transfer.
 pub const ISSUER_ACCOUNT: AccountId = 0xFFFF_0000_0000_0000;
 
-/// The payer of `Shortfall` records. It cannot be paid, and no shard stores it: its balance is
-/// `SUPPLY_MAX` less the audit's `recovery_adjustment`.
+/// The payer of `Shortfall` records, and the payee of `Repayment` records. No transfer can pay it, and
+/// no shard stores it: its balance is `SUPPLY_MAX` less the audit's `recovery_adjustment`.
 pub const RECOVERY_ACCOUNT: AccountId = ISSUER_ACCOUNT - 1;
 
 const FIRST_FEE_ACCOUNT: AccountId = ISSUER_ACCOUNT + 1;
@@ -72,6 +72,8 @@ pub struct Account {
     pub balance: Amount,
     /// The sum of the account's open holds.
     pub held: Amount,
+    /// The shortfalls that the account has yet to return to the recovery account.
+    pub debt: Amount,
     pub frozen: bool,
     /// Counts the account's freezes and unfreezes, also those that found it in that state.
     /// It jumps at each recovery of the shard.
@@ -85,7 +87,7 @@ pub struct Account {
 impl Account {
     /// Returns what transfers, fees and new holds may spend.
     pub const fn get_available(&self) -> Amount {
-        self.balance.saturating_sub(self.held)
+        self.balance.saturating_sub(self.held).saturating_sub(self.debt)
     }
 }
 

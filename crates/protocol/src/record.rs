@@ -51,6 +51,8 @@ pub enum RecordKind {
     AccountClosing,
     /// The closure of account `from`, whose balance went to `to`, is complete.
     AccountClosed,
+    /// Account `from` returned `amount` of its shortfalls to the recovery account.
+    Repayment,
 }
 
 /// Defines both directions of the mapping from one table, whose codes must be consecutive.
@@ -108,6 +110,7 @@ define_kind_codes! {
     29 => AccountClosing,
     30 => AccountClosed,
     31 => Rejected(AccountClosed),
+    32 => Repayment,
 }
 
 impl RecordKind {
@@ -128,6 +131,13 @@ impl RecordKind {
     }
 
     /// Whether a record of this kind lowers the balance of `from`.
+    #[inline]
+    pub const fn has_debit_posting(self) -> bool {
+        // One pattern would compile to a branch.
+        self.debits_payer() | matches!(self, Self::Repayment)
+    }
+
+    /// Whether a record of this kind is the debit of a transfer.
     #[inline]
     pub const fn debits_payer(self) -> bool {
         matches!(self, Self::Local | Self::Debit)
@@ -197,6 +207,15 @@ impl Record {
         matches!(self.kind, RecordKind::Rejected(_))
     }
 
+    /// Returns what the record adds to the audit's `recovery_adjustment`.
+    pub const fn get_recovery_adjustment(&self) -> i128 {
+        match self.kind {
+            RecordKind::Shortfall => self.amount as i128,
+            RecordKind::Repayment => -(self.amount as i128),
+            _ => 0,
+        }
+    }
+
     /// Returns a record without an id or an amount.
     pub const fn new(kind: RecordKind, from: AccountId, to: AccountId) -> Self {
         Self { kind, id: TransferId::nil(), from, to, amount: 0, fee: 0, sequence: 0 }
@@ -207,7 +226,7 @@ impl Record {
     #[inline]
     pub fn get_postings(&self, shard: ShardId) -> [Option<Posting>; 3] {
         let Self { kind, from, to, amount, fee, .. } = *self;
-        let (is_debit, is_credit) = (kind.debits_payer(), kind.credits_payee());
+        let (is_debit, is_credit) = (kind.has_debit_posting(), kind.credits_payee());
         let create_posting = |kind, account, amount, fee| Posting { kind, account, amount, fee };
         let fee_posting = create_posting(PostingKind::Fee, get_fee_account(shard), fee, 0);
         [

@@ -152,11 +152,13 @@ class Account(Struct, frozen=True, gc=False):
     status: AccountStatus | str = "open"
     # Counts the account's freezes and unfreezes. Version 0.2.0 of the server has none.
     freeze_version: int | None = None
+    # What the account owes the recovery account for shortfalls. Its next funds repay that.
+    debt: int = 0
 
     @property
     def available(self) -> int:
         """What transfers, fees and new holds may spend."""
-        return self.balance - self.held
+        return max(self.balance - self.held - self.debt, 0)
 
 
 class CreatedAccount(Struct, frozen=True, gc=False):

@@ -79,7 +79,9 @@ pub(super) struct AccountView {
     balance: Decimal,
     /// The sum of the account's open holds.
     held: Decimal,
-    /// `balance` less `held`: what transfers, fees and new holds may spend.
+    /// What the account owes the recovery account for shortfalls. Its next funds repay that.
+    debt: Decimal,
+    /// `balance` less `held` and `debt`, and at least 0: what transfers, fees and new holds may spend.
     available: Decimal,
     /// A frozen account cannot pay, but can be paid.
     frozen: bool,
@@ -96,13 +98,23 @@ pub(super) struct AccountView {
 impl From<Account> for AccountView {
     fn from(account: Account) -> Self {
         let available = account.get_available().into();
-        let Account { id, balance, held, frozen, freeze_version, status, external_id, height } =
-            account;
+        let Account {
+            id,
+            balance,
+            held,
+            debt,
+            frozen,
+            freeze_version,
+            status,
+            external_id,
+            height,
+        } = account;
         Self {
             id,
             name: get_account_name(id),
             balance: balance.into(),
             held: held.into(),
+            debt: debt.into(),
             available,
             frozen,
             freeze_version,

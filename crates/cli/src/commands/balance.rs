@@ -30,6 +30,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         if account.held > 0 {
             text += &format!(" ({held} held, {available} available)");
         }
+        if account.debt > 0 {
+            text +=
+                &format!(" (owes {} to the recovery account)", context.format_amount(account.debt));
+        }
         text + get_state_suffix(&account)
     })?;
     Ok(Exit::Done)
@@ -63,6 +67,7 @@ pub fn create_account_json(account: &Account) -> Value {
         "id": account.id,
         "balance": account.balance.to_string(),
         "held": account.held.to_string(),
+        "debt": account.debt.to_string(),
         "available": account.get_available().to_string(),
         "frozen": account.frozen,
         "status": account.status,

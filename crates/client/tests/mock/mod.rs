@@ -224,6 +224,7 @@ impl State {
                     id: accounts[0],
                     balance: 0,
                     held: 0,
+                    debt: 0,
                     frozen: true,
                     freeze_version: self.freeze_version,
                     status: AccountStatus::Open,

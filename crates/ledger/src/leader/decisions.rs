@@ -403,13 +403,15 @@ impl<'a> Decisions<'a> {
         let mut balance_index = self.load_balance(transfer.from);
         let fee_max = transfer.max_fee.min(self.ledger.config.fee_ceiling);
         let captured = self.get_captured_funds();
+        let debt = self.ledger.get_debt(transfer.from);
+        let get_funds = |balance: Amount| balance.saturating_sub(debt) + captured;
         if self.lacks_credits
-            && self.balances[balance_index] + captured < transfer.amount.saturating_add(fee_max)
+            && get_funds(self.balances[balance_index]) < transfer.amount.saturating_add(fee_max)
         {
             self.load_credits();
             balance_index = self.load_balance(transfer.from);
         }
-        let remaining_balance = ((self.balances[balance_index] + captured)
+        let remaining_balance = (get_funds(self.balances[balance_index])
             .checked_sub(transfer.amount))
         .or(is_planted(PlantedBug::Overdraft).then_some(0))
         .ok_or(RejectReason::InsufficientFunds)?;
@@ -474,7 +476,9 @@ impl<'a> Decisions<'a> {
         // An account that only waits stays out of the overlay.
         self.ledger.accounts.get_balance(account).filter(|&balance| balance > 0)?;
         let index = self.load_balance(account);
-        Some(self.balances[index]).filter(|&balance| balance > 0)
+        self.balances[index]
+            .checked_sub(self.ledger.get_debt(account))
+            .filter(|&balance| balance > 0)
     }
 
     /// Moves those funds. A cross-shard sweep has a `sequence`.

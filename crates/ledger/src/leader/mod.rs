@@ -369,6 +369,7 @@ impl Leader {
         }
         let effects = self.decide_requests(ledger, ids, now, &mut header, &mut queries);
         if header.seal.is_some() {
+            header.account_updates.extend(ledger.plan_repayments());
             self.closer.plan_seal(ledger, &mut header);
         }
         self.witnesses.plan_entry(

@@ -90,6 +90,7 @@ impl Ledger {
             self.apply_account_update(update, &mut records)?;
             if let AccountUpdate::Recovery(_) = update {
                 self.track_restored_debits(&records, encoded.format_version);
+                self.add_debts(&records, encoded.format_version);
             }
             emit(&records);
         }
@@ -275,6 +276,9 @@ impl Ledger {
             }
             AccountUpdate::ExpirePayrollState(cutoffs) => {
                 Arc::make_mut(&mut self.payroll).expire_state(cutoffs);
+            }
+            AccountUpdate::RepayDebt { account, amount } => {
+                records.push(self.repay_debt(account, amount)?)
             }
             AccountUpdate::Closure(ref step) => self.apply_closure_step(step, records)?,
             AccountUpdate::Recovery(ref step) => self.apply_recovery_step(step, records)?,

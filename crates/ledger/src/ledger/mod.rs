@@ -5,13 +5,14 @@ mod apply;
 mod audit;
 mod closures;
 mod credits;
+mod debts;
 mod holds;
 mod postings;
 mod recovery;
 mod results;
 mod snapshot;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bursa_protocol::wire::encode_value;
@@ -53,6 +54,8 @@ pub struct Ledger {
     /// Shared, so that a clone for a snapshot copies no batches.
     pub(crate) payroll: Arc<PayrollBatches>,
     pub(crate) closures: Closures,
+    /// What accounts owe the recovery account. No amount is zero.
+    debts: BTreeMap<AccountId, Amount>,
     pub(crate) heights: Heights,
 }
 
@@ -108,6 +111,7 @@ impl Ledger {
             recovery: RecoveryState::default(),
             payroll: Arc::default(),
             closures: Closures::default(),
+            debts: BTreeMap::new(),
             heights: Heights::default(),
         }
     }
@@ -215,6 +219,7 @@ impl Ledger {
             id: account,
             balance: self.accounts.get_balance(account)? + held,
             held,
+            debt: self.get_debt(account),
             frozen: self.accounts.is_frozen(account),
             freeze_version: self.accounts.get_freeze_version(account),
             status: self.closures.get_status(account),

@@ -197,7 +197,9 @@ impl Ledger {
             | AccountUpdate::ExpirePayrollState(_)
             | AccountUpdate::AdvanceFreezeVersion { .. } => false,
             AccountUpdate::Closure(step) => step.has_record(),
-            AccountUpdate::Create { .. } | AccountUpdate::SetFrozen { .. } => true,
+            AccountUpdate::Create { .. }
+            | AccountUpdate::SetFrozen { .. }
+            | AccountUpdate::RepayDebt { .. } => true,
         };
         let update_count = updates.filter(has_record).count();
         let credit_count: usize = header.credit_runs.iter().map(|run| run.length).sum();
@@ -219,6 +221,7 @@ impl Ledger {
             AccountUpdate::Create { external_id } => !external_id.is_empty(),
             AccountUpdate::Closure(step) => !step.has_record(),
             AccountUpdate::SetFrozen { .. }
+            | AccountUpdate::RepayDebt { .. }
             | AccountUpdate::ExpirePayrollClaims
             | AccountUpdate::ExpirePayrollState(_) => false,
         })

@@ -25,6 +25,7 @@ enum SnapshotSection {
     Closures,
     FreezeVersions,
     Heights,
+    Debts,
 }
 
 impl SnapshotSection {
@@ -35,6 +36,7 @@ impl SnapshotSection {
         Self::Closures,
         Self::FreezeVersions,
         Self::Heights,
+        Self::Debts,
     ];
 
     /// Returns the sections that a snapshot of `version` has without tags.
@@ -118,6 +120,7 @@ impl Ledger {
                 }
             }
             SnapshotSection::Heights => encode_value(&self.heights, output),
+            SnapshotSection::Debts => encode_value(&self.debts, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
         }
@@ -142,6 +145,7 @@ impl Ledger {
                 }
             }
             SnapshotSection::Heights => self.heights = take_value(input)?,
+            SnapshotSection::Debts => self.debts = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,
         }

@@ -41,6 +41,7 @@ fn creation_is_idempotent() {
         id: 201,
         balance: 0,
         held: 0,
+        debt: 0,
         frozen: false,
         freeze_version: 0,
         status: AccountStatus::Open,

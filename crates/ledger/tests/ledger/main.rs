@@ -6,6 +6,7 @@ mod accounts;
 mod admission;
 mod arrival;
 mod closures;
+mod debts;
 mod details;
 mod fees;
 mod harness;

@@ -55,8 +55,7 @@ fn run_seed(seed: u64) {
     cluster.assert_reconciled();
     assert!(held.is_subset(&get_receipts(&cluster)));
     let records = cluster.shards.iter().flat_map(|shard| &shard.history.records);
-    let shortfalls = records.filter(|record| record.kind == RecordKind::Shortfall);
-    let shortfall: i128 = shortfalls.map(|record| i128::from(record.amount)).sum();
+    let shortfall: i128 = records.map(Record::get_recovery_adjustment).sum();
     let audit = cluster.run_audit(1);
     assert_eq!((audit.is_ok(), audit.in_flight, audit.recovery_adjustment), (true, 0, shortfall));
 }

@@ -34,6 +34,7 @@ pub struct AccountState {
     pub position: usize,
     pub balance: Amount,
     pub held: Amount,
+    pub debt: Amount,
     pub frozen: bool,
     pub status: AccountStatus,
     /// The number of balance changes so far.
@@ -242,10 +243,15 @@ impl<'a> History<'a> {
 }
 
 impl AccountState {
+    pub fn get_available(&self) -> Amount {
+        (self.balance - self.held - self.debt).max(0)
+    }
+
     fn apply_event(self, LocatedEvent { index, event, .. }: LocatedEvent) -> Self {
         Self {
             position: index + 1,
             balance: self.balance + event.balance_change(),
+            debt: self.debt + event.get_debt_change(),
             held: match event.kind {
                 EventKind::HoldCreated => self.held + event.amount,
                 kind if kind.get_hold_ending().is_some() => self.held - event.amount,

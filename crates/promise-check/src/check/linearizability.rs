@@ -98,7 +98,7 @@ impl AccountCondition {
     fn matches_state(self, state: &AccountState) -> bool {
         match self {
             Self::Equals(Account { balance, held, available, frozen, status, .. }) => {
-                (state.balance, state.held, state.balance - state.held, state.frozen, state.status)
+                (state.balance, state.held, state.get_available(), state.frozen, state.status)
                     == (balance, held, available, frozen, status)
             }
             Self::Status(status) => state.status == status,

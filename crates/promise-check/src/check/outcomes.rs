@@ -184,7 +184,7 @@ fn is_reason_true(
     match reason {
         // A payer who lacks only the fee gets `fee_too_low`, and a frozen one `account_frozen`.
         Rejection::InsufficientFunds => {
-            state.balance - state.held < compute_total(legs) && !state.frozen
+            state.get_available() < compute_total(legs) && !state.frozen
         }
         Rejection::AccountFrozen => state.frozen,
         Rejection::SameAccount => payees.any(|payee| payee == payer),

@@ -36,10 +36,8 @@ pub fn check_supply(history: &History, report: &mut Report) {
     let debits = list_run_events(history.record).filter(|e| e.event.kind == EventKind::Debit);
     let supply = initial.supply + changes.iter().map(|change| change.change).sum::<Amount>();
     let fees = initial.fees + debits.map(|debit| debit.event.fee).sum::<Amount>();
-    let shortfalls =
-        list_run_events(history.record).filter(|e| e.event.kind == EventKind::Shortfall);
-    let adjustment =
-        initial.recovery_adjustment + shortfalls.map(|e| e.event.amount).sum::<Amount>();
+    let debt_changes = list_run_events(history.record).map(|e| e.event.get_debt_change());
+    let adjustment = initial.recovery_adjustment + debt_changes.sum::<Amount>();
     let is_expected = (actual.supply, actual.fees, actual.recovery_adjustment, actual.in_flight)
         == (supply, fees, adjustment, 0);
     let evidence = format_args!(
@@ -60,6 +58,7 @@ fn check_account_states(history: &History, report: &mut Report) {
         let log = &history.record.events[history.get_shard(*account)];
         for state in &states[1..] {
             require!(report, P3, state.balance >= 0, "account {account} is negative: {state:?}");
+            require!(report, P3, state.debt >= 0, "account {account} repaid too much: {state:?}");
             let event = log.get(state.position - 1);
             let has_paid =
                 event.is_some_and(|e| e.kind == EventKind::Debit && !history.may_be_restored(e));

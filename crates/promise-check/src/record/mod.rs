@@ -499,7 +499,15 @@ impl Event {
     pub fn balance_change(&self) -> Amount {
         match self.kind {
             EventKind::Credit | EventKind::Shortfall => self.amount,
-            EventKind::Debit => -self.amount - self.fee,
+            EventKind::Debit | EventKind::Repayment => -self.amount - self.fee,
+            _ => 0,
+        }
+    }
+
+    /// The change to the account's debt, and to the audit's `recovery_adjustment`.
+    pub fn get_debt_change(&self) -> Amount {
+        match self.kind {
+            EventKind::Shortfall | EventKind::Repayment => self.balance_change(),
             _ => 0,
         }
     }
@@ -516,6 +524,7 @@ pub enum EventKind {
     Unfrozen,
     PairResumed,
     Shortfall,
+    Repayment,
     Recovered,
     HoldCreated,
     HoldCaptured,

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::Limits;
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, Details, Event, ISSUER_ACCOUNT, LedgerConfig,
-    Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId, get_fee_account,
-    get_shard,
+    Account, AccountId, AccountStatus, Amount, Details, Event, HoldState, ISSUER_ACCOUNT,
+    LedgerConfig, Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId,
+    get_fee_account, get_shard,
 };
 
 use self::holds::HoldEvents;
@@ -58,17 +58,20 @@ struct ShardModel {
 pub struct AccountState {
     pub balance: Amount,
     pub held: Amount,
+    pub debt: Amount,
     pub frozen: bool,
     pub status: AccountStatus,
 }
 
 impl AccountState {
-    pub const fn from_account(&Account { balance, held, frozen, status, .. }: &Account) -> Self {
-        Self { balance, held, frozen, status }
+    pub const fn from_account(
+        &Account { balance, held, debt, frozen, status, .. }: &Account,
+    ) -> Self {
+        Self { balance, held, debt, frozen, status }
     }
 
     pub const fn get_available(self) -> Amount {
-        self.balance.saturating_sub(self.held)
+        self.balance.saturating_sub(self.held).saturating_sub(self.debt)
     }
 }
 
@@ -129,7 +132,7 @@ impl Model {
         &self.shards[shard as usize].ordinary_accounts
     }
 
-    /// Returns what the recovery account has paid.
+    /// Returns what the recovery account has paid, less the repayments.
     pub fn get_shortfall(&self) -> i128 {
         self.shortfall
     }
@@ -207,6 +210,7 @@ impl Model {
             RecordKind::AccountClosing | RecordKind::AccountClosed => {
                 self.set_status(shard, &record)?
             }
+            RecordKind::Repayment => self.apply_repayment(shard, &record)?,
             RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {
                 violate!("recovery", "shard {shard} has {event:?}, but has lost nothing")
             }
@@ -230,7 +234,12 @@ impl Model {
             match record.kind {
                 RecordKind::Debit => self.pairs.entry(pair).or_default().debits.push(record),
                 RecordKind::Credit => self.pairs.entry(pair).or_default().credited_count += 1,
-                RecordKind::Shortfall => self.shortfall += i128::from(record.amount),
+                RecordKind::Shortfall => self.update_account(shard, record.to, |state| {
+                    state.debt = state.debt.saturating_add(record.amount)
+                })?,
+                RecordKind::Repayment => {
+                    self.update_account(shard, record.from, |state| state.debt -= record.amount)?
+                }
                 RecordKind::AccountCreated => self.insert_account(shard, record.to),
                 RecordKind::AccountClosing | RecordKind::AccountClosed => {
                     self.set_status(shard, &record)?
@@ -242,6 +251,7 @@ impl Model {
                 | RecordKind::Rejected(_)
                 | RecordKind::PairResumed => {}
             }
+            self.shortfall += record.get_recovery_adjustment();
             for posting in record.get_postings(shard).into_iter().flatten() {
                 self.update_account(shard, posting.account, |state| {
                     state.balance = posting.apply_to(state.balance);
@@ -252,6 +262,18 @@ impl Model {
         self.shards[shard as usize].first_regular_height = height + 1;
         self.shards[shard as usize].imported_count = events.len();
         Ok(())
+    }
+
+    fn apply_repayment(&mut self, shard: ShardId, record: &Record) -> Verdict {
+        let (payer, amount) = (self.get_account(record.from), record.amount);
+        let is_owed = payer.is_some_and(|it| {
+            (1..=it.debt.min(it.balance.saturating_sub(it.held))).contains(&amount)
+        });
+        require!(is_owed, "P3", "{record:?} debits {payer:?}");
+        self.shortfall -= i128::from(amount);
+        self.update_account(shard, record.from, |state| {
+            (state.balance, state.debt) = (state.balance - amount, state.debt - amount);
+        })
     }
 
     fn set_frozen(&mut self, shard: ShardId, record: &Record) -> Verdict {
@@ -291,10 +313,15 @@ impl Model {
         require!(record.fee <= fee_limit, "P5", "the fee of {record:?} exceeds {fee_limit}");
 
         let (payer, cost) = (self.get_account(record.from), record.amount + record.fee);
+        let previous = self.get_events(shard).last().map(|event| event.record);
+        let capture = previous.filter(|it| it.kind == RecordKind::Hold(HoldState::Captured));
+        let captured = capture.map_or(0, |capture| capture.amount);
         // The rules of closures say when a frozen account may be swept.
         let can_pay = payer.is_some_and(|payer| {
-            (!payer.frozen || payer.status == AccountStatus::Closing)
-                && payer.get_available() >= cost
+            // A capture spends its hold, which the previous event has released, despite a debt.
+            let unheld = payer.balance.saturating_sub(payer.held);
+            let funds = unheld.saturating_sub(captured).saturating_sub(payer.debt) + captured;
+            (!payer.frozen || payer.status == AccountStatus::Closing) && funds.min(unheld) >= cost
         });
         require!(can_pay, "P3", "{record:?} debits {payer:?}");
         self.update_account(shard, record.from, |state| state.balance -= cost)?;

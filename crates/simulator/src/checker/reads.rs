@@ -289,10 +289,11 @@ impl Checker {
         events: &[Event],
         page: &StatementPage,
     ) -> bool {
-        use RecordKind::{Credit, Debit, Local, Shortfall};
+        use RecordKind::{Credit, Debit, Local, Repayment, Shortfall};
         let is_fee_account = account == get_fee_account(self.model.get_shard(account));
         let is_line = |Event { record, .. }: &&Event| {
-            let is_payer = matches!(record.kind, Local | Debit) && record.from == account;
+            let is_payer =
+                matches!(record.kind, Local | Debit | Repayment) && record.from == account;
             let is_payee =
                 matches!(record.kind, Local | Credit | Shortfall) && record.to == account;
             is_payer || is_payee || is_fee_account && record.fee > 0

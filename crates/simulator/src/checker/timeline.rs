@@ -26,6 +26,8 @@ pub struct Timeline {
     settled: BTreeSet<(TransferKey, Option<u8>)>,
     /// The amounts of the open holds.
     holds: BTreeMap<TransferKey, Amount>,
+    /// The shortfalls that are not repaid.
+    debts: BTreeMap<AccountId, Amount>,
     /// The cross-shard payments of which this shard has its half.
     pub halves: BTreeSet<Payment>,
     /// By source and destination.
@@ -43,6 +45,7 @@ impl Timeline {
             balances: own_accounts.map(|id| (id, config.get_genesis_balance(id))).collect(),
             settled: BTreeSet::new(),
             holds: BTreeMap::new(),
+            debts: BTreeMap::new(),
             halves: BTreeSet::new(),
             receipt_counts: BTreeMap::new(),
         }
@@ -67,6 +70,7 @@ impl Timeline {
             *count += 1;
         }
         self.apply_record(&record)?;
+        self.track_debt(&record, is_restored || continues_hold)?;
         if let Some(Event { record: shortfall, .. }) =
             self.events.last().filter(|last| last.record.kind == RecordKind::Shortfall)
         {
@@ -95,6 +99,27 @@ impl Timeline {
         }))
     }
 
+    /// A restored debit and a capture are exempt: they may leave less than the payer's debt.
+    fn track_debt(&mut self, record: &Record, is_exempt: bool) -> Verdict {
+        let debt = self.debts.get(&record.from).copied().unwrap_or(0);
+        match record.kind {
+            RecordKind::Shortfall => {
+                let debt = self.debts.entry(record.to).or_default();
+                *debt = debt.saturating_add(record.amount);
+            }
+            RecordKind::Repayment => {
+                require!(record.amount <= debt, "P3", "{record:?} exceeds the debt of {debt}");
+                self.debts.insert(record.from, debt - record.amount);
+            }
+            RecordKind::Local | RecordKind::Debit if debt > 0 && !is_exempt => {
+                let unheld = self.balances[&record.from].saturating_sub(self.get_held(record.from));
+                require!(unheld >= debt, "P3", "{record:?} leaves {unheld} for a debt of {debt}");
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
     fn get_held(&self, account: AccountId) -> Amount {
         let keys = (account, TransferId::nil())..=(account, TransferId::max());
         self.holds.range(keys).map(|(_, amount)| amount).sum()
@@ -106,7 +131,7 @@ impl Timeline {
         let debit = [(from, -amount - fee), (get_fee_account(self.shard), fee)];
         let changes = match record.kind {
             RecordKind::Local => &[debit[0], debit[1], (to, amount)][..],
-            RecordKind::Debit => &debit,
+            RecordKind::Debit | RecordKind::Repayment => &debit,
             RecordKind::Credit | RecordKind::Shortfall => &[(to, amount)],
             RecordKind::AccountCreated => {
                 require!(

@@ -216,7 +216,7 @@ impl IdRange {
 /// Unlike [`Record::get_postings`], it has no branch on the unpredictable kind.
 #[inline]
 pub fn get_changed_accounts(record: &Record, shard: ShardId) -> [(AccountId, bool); 3] {
-    let is_debit = record.kind.debits_payer();
+    let is_debit = record.kind.has_debit_posting();
     [
         (record.from, is_debit),
         (record.to, record.kind.credits_payee()),

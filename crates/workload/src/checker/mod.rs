@@ -193,7 +193,10 @@ impl<'a> ShardChecker<'a> {
             RecordKind::AccountClosing | RecordKind::AccountClosed => {
                 violations.add(Promise::P1, format_args!("no client requested {event:?}"));
             }
-            RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {
+            RecordKind::PairResumed
+            | RecordKind::Shortfall
+            | RecordKind::Repayment
+            | RecordKind::Recovered => {
                 violations.add(Promise::P2, format_args!("a shard was rewound: {event:?}"));
             }
         }
@@ -207,6 +210,7 @@ fn is_on_correct_shard(record: &Record, owns_payer: bool, owns_payee: bool) -> b
         RecordKind::Credit => !owns_payer && owns_payee,
         RecordKind::AccountCreated | RecordKind::Shortfall => owns_payee,
         RecordKind::Rejected(_)
+        | RecordKind::Repayment
         | RecordKind::Hold(_)
         | RecordKind::AccountClosing
         | RecordKind::AccountClosed

@@ -158,8 +158,8 @@ impl ShardState {
             }
         }
         self.sequences.revert_record(record);
-        if record.kind == RecordKind::Shortfall && *index < self.adjustment_event_count {
-            self.recovery_adjustment -= i128::from(record.amount);
+        if *index < self.adjustment_event_count {
+            self.recovery_adjustment -= record.get_recovery_adjustment();
         }
         if record.kind == RecordKind::AccountCreated
             && let Some(row) = self.find_row(record.to)

@@ -166,6 +166,7 @@ pub fn get_kind_name(kind: RecordKind) -> &'static str {
         RecordKind::PairResumed => "pair_resumed",
         RecordKind::Rejected(_) => "rejected",
         RecordKind::Shortfall => "shortfall",
+        RecordKind::Repayment => "repayment",
         RecordKind::Recovered => "recovered",
         RecordKind::Hold(state) => state.get_event_name(),
     }

@@ -129,6 +129,14 @@ fn detects_a_cursor_that_skips_events() {
 }
 
 #[test]
+fn detects_a_repayment_without_a_debt() {
+    assert_rewind_violation(Promise::P3, "repaid too much", |record| {
+        let payment = build_transfer(100, ALICE, ISSUER - 1, 5);
+        record.events[0].push(build_event(EventKind::Repayment, payment, None));
+    });
+}
+
+#[test]
 fn detects_shortfalls_that_no_rewind_or_audit_explains() {
     let append_shortfall = |record: &mut Record, shard: ShardIndex, account| {
         let payment = build_transfer(100, ISSUER - 1, account, 5);
