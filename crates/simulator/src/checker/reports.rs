@@ -18,12 +18,14 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// The reports of one shard.
 pub struct ReportChecker {
     shard: ShardId,
-    /// By recovery epoch.
-    histories: BTreeMap<u64, OpenHistory>,
-    /// An earlier report or a rollback accounts for the histories of lower epochs.
-    epoch_min: u64,
-    /// By recovery epoch, what could be known when the recovery started.
-    starts: BTreeMap<u64, RecoveryStart>,
+    /// In the order in which they took effect, which their numbers do not show.
+    epochs: Vec<u64>,
+    /// By index in `epochs`, as are the other fields.
+    histories: BTreeMap<usize, OpenHistory>,
+    /// An earlier report or a rollback accounts for the histories of earlier epochs.
+    index_min: usize,
+    /// What could be known when the recovery started.
+    starts: BTreeMap<usize, RecoveryStart>,
 }
 
 /// The events that clients may have been told of in one recovery epoch.
@@ -40,10 +42,10 @@ struct OpenHistory {
 
 #[derive(Clone, Default)]
 struct RecoveryStart {
-    /// The highest epoch that had opened.
-    opened_epoch: u64,
-    /// The highest epoch that had opened, and that a running node had on its disk.
-    witnessed_epoch: u64,
+    /// The index of the last epoch that had opened.
+    opened_index: usize,
+    /// The index of the last epoch that had opened, and that a running node had on its disk.
+    witnessed_index: usize,
     /// The nodes that were down, and so missed the announcement of the recovered leader.
     stopped_nodes: BTreeSet<NodeId>,
 }
@@ -62,21 +64,31 @@ impl ReportChecker {
         let history = OpenHistory { events: events.to_vec(), ..OpenHistory::default() };
         Self {
             shard,
-            histories: BTreeMap::from([(epoch, history)]),
-            epoch_min: epoch,
-            starts: BTreeMap::from([(epoch, RecoveryStart::default())]),
+            epochs: vec![epoch],
+            histories: BTreeMap::from([(0, history)]),
+            index_min: 0,
+            starts: BTreeMap::from([(0, RecoveryStart::default())]),
         }
     }
 
     /// A shard that runs on from rolled-back disks may lose events that no recovery ever learns of.
     pub fn record_rollback(&mut self) {
         self.histories.clear();
-        self.epoch_min = self.starts.last_key_value().map_or(0, |(epoch, _)| epoch + 1);
+        self.index_min = self.epochs.len();
+    }
+
+    /// Appends `epoch` to `epochs` if it is new.
+    fn register_epoch(&mut self, epoch: u64) -> usize {
+        self.epochs.iter().position(|&known| known == epoch).unwrap_or_else(|| {
+            self.epochs.push(epoch);
+            self.epochs.len() - 1
+        })
     }
 
     /// Returns whether `epoch` is new, and so that of a recovery which has just taken effect.
     pub fn record_epoch(&mut self, epoch: u64, cluster: &Cluster) -> bool {
-        if self.starts.contains_key(&epoch) {
+        let index = self.register_epoch(epoch);
+        if self.starts.contains_key(&index) {
             return false;
         }
         let witnesses = list_witnesses(cluster);
@@ -85,18 +97,18 @@ impl ReportChecker {
                 witnesses.get(node) == Some(count) && !history.pending_witnesses.contains(node)
             })
         };
-        let find_epoch = |is_match: &dyn Fn(&OpenHistory) -> bool| {
-            self.histories.iter().rfind(|(_, it)| is_match(it)).map_or(0, |(&epoch, _)| epoch)
+        let find_index = |is_match: &dyn Fn(&OpenHistory) -> bool| {
+            self.histories.iter().rfind(|(_, it)| is_match(it)).map_or(0, |(&index, _)| index)
         };
         let start = RecoveryStart {
-            opened_epoch: find_epoch(&|_| true),
-            witnessed_epoch: find_epoch(&is_witnessed),
+            opened_index: find_index(&|_| true),
+            witnessed_index: find_index(&is_witnessed),
             stopped_nodes: cluster
                 .get_node_ids()
                 .filter(|&it| cluster.get_node(it).is_none())
                 .collect(),
         };
-        self.starts.insert(epoch, start);
+        self.starts.insert(index, start);
         true
     }
 
@@ -104,9 +116,10 @@ impl ReportChecker {
     pub fn update_witnesses(&mut self, node: NodeId, cluster: &Cluster) {
         let histories =
             self.histories.iter_mut().filter(|(_, it)| !it.pending_witnesses.is_empty());
-        for (&epoch, history) in histories {
+        for (&index, history) in histories {
             let Some(status) = cluster.get_node_status(node) else { return };
-            if get_recovery_epoch(status.announced_terms[self.shard as usize]) == epoch {
+            if get_recovery_epoch(status.announced_terms[self.shard as usize]) == self.epochs[index]
+            {
                 history.pending_witnesses.remove(&node);
                 if cluster.get_time() >= history.witness_deadline {
                     history.pending_witnesses.clear();
@@ -124,14 +137,15 @@ impl ReportChecker {
         evidence: Evidence,
         cluster: &Cluster,
     ) -> Verdict<u64> {
-        if epoch < self.epoch_min {
+        let index = self.register_epoch(epoch);
+        if index < self.index_min {
             return Ok(0);
         }
-        self.epoch_min = epoch;
-        let later_histories = self.histories.split_off(&epoch);
+        self.index_min = index;
+        let later_histories = self.histories.split_off(&index);
         let replaced_histories = std::mem::replace(&mut self.histories, later_histories);
-        let start = self.starts.get(&epoch).cloned().unwrap_or_default();
-        let history = self.histories.entry(epoch).or_insert_with(|| {
+        let start = self.starts.get(&index).cloned().unwrap_or_default();
+        let history = self.histories.entry(index).or_insert_with(|| {
             let (witnesses, mut pending_witnesses) = (list_witnesses(cluster), start.stopped_nodes);
             pending_witnesses.retain(|node| witnesses.contains_key(node));
             let witness_deadline = cluster.get_time() + WITNESS_TIMEOUT;
@@ -142,11 +156,11 @@ impl ReportChecker {
         let intact_unix_ms = report.last_intact_entry.map_or(0, |stamp| stamp.unix_ms);
         let is_lost = |event: &&Event| events.get(event.index as usize) != Some(event);
         let mut loss_count = 0;
-        for (lost_epoch, history) in replaced_histories {
+        for (lost_index, history) in replaced_histories {
             let Some(lost) = history.events.iter().find(is_lost) else { continue };
             let is_missed = find_last_recovery(&history.events).is_some_and(|it| is_lost(&it));
-            let is_knowable = evidence.has_intact_peer && lost_epoch <= start.opened_epoch
-                || evidence.is_every_node_reached && lost_epoch <= start.witnessed_epoch;
+            let is_knowable = evidence.has_intact_peer && lost_index <= start.opened_index
+                || evidence.is_every_node_reached && lost_index <= start.witnessed_index;
             if is_missed && !is_knowable {
                 continue;
             }

@@ -20,7 +20,8 @@ fn a_majority_adds_a_node_after_a_recovery_that_it_has_not_heard_of() {
     scenario.cluster.set_isolated(isolated_node, true);
     scenario.advance(Duration::from_secs(3));
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
-    scenario.recover_shard_from(0, isolated_node).unwrap();
+    let command = scenario.plan_recovery(0, &[isolated_node]).unwrap();
+    scenario.run_recovery_command(&command).unwrap();
 
     map.version += 1;
     map.nodes.push(create_node_info(3));

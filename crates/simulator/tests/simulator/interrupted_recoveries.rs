@@ -8,7 +8,7 @@ use bursa_replica::get_recovery_epoch;
 use bursa_simulator::{Harness, Loss, Stop};
 use bursa_storage::read_file;
 
-use crate::forks::{CLOCK_OFFSETS_MS, assert_divergence, keep_history, set_epoch, settle_through};
+use crate::forks::{CLOCK_OFFSETS_MS, assert_divergence, keep_history, set_epoch};
 use crate::rewinds::assert_recovery;
 use crate::scenario::Scenario;
 
@@ -109,6 +109,9 @@ impl Outage {
         self.scenario.advance(Duration::from_secs(10));
         let recovery = self.scenario.get_replica(self.survivor, 0).summary.unwrap().recovery;
         assert_eq!(recovery.recovery_count, 0, "the recovery rewound a working shard");
+        if self.scenario.checker.is_expecting_loss() {
+            assert_recovery(&mut self.scenario);
+        }
         self.scenario.assert_replayed(transfers);
         self.scenario.assert_convergence();
     }
@@ -207,7 +210,7 @@ fn an_interrupted_resumption_of_copies_can_be_repeated_without_loss() {
     let mut scenario = Scenario::new(1, 3);
     let transfers = scenario.settle_new_transfers(0, 1, 5);
     scenario.expect_loss([0], Loss::Noticed).unwrap();
-    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
     for node in 0..3 {
         let disk = scenario.cluster.get_disk(node);
         disk.copy_image(disk.get_image());
@@ -308,7 +311,7 @@ fn a_written_recovery_replaces_nothing_when_its_node_resumes_or_restarts() {
 #[test]
 fn a_power_loss_at_any_write_of_a_recovery_loses_nothing_of_a_returned_majority() {
     let mut outcomes = Vec::new();
-    for write_count in 0..16 {
+    for write_count in 0..40 {
         let mut outage = Outage::new();
         let survivor = outage.survivor;
         outage.scenario.expect_loss([0], Loss::Overridden).unwrap();
@@ -352,7 +355,7 @@ fn a_pending_recovery_does_not_replace_another_that_has_served() {
         );
         scenario.run_recovery_command(&command).unwrap();
         scenario.advance(Duration::from_secs(5));
-        let transfers = [missed_transfers, settle_through(&mut scenario, node)].concat();
+        let transfers = [missed_transfers, scenario.settle_new_transfers(0, 2, 1)].concat();
 
         scenario.cluster.set_disk_stalled(survivor, false);
         assert_divergence(&mut scenario);

@@ -46,7 +46,7 @@ fn the_first_status_after_a_restart_lists_the_retained_history() {
     let ([leader, ..], _) = replace_history(&mut scenario, Duration::ZERO);
     let get_retained_ids =
         |cluster: &Cluster| cluster.get_node_status(leader).unwrap().history.retained_histories;
-    scenario.cluster.start_node(leader);
+    scenario.cluster.recover_node(leader);
     scenario.advance(Duration::from_secs(5));
     let expected_ids = get_retained_ids(&scenario.cluster);
     assert_eq!(expected_ids.len(), 1);
@@ -102,7 +102,7 @@ fn a_lost_entry_is_retained_although_the_recovery_repeats_its_event() {
         [&expected, &events].map(|events| (events[1].stamp.height, events[1].record));
     assert_eq!(lost, replayed);
 
-    scenario.cluster.start_node(leader);
+    scenario.cluster.recover_node(leader);
     scenario.advance(Duration::from_secs(5));
     assert_eq!(read_retained_events(&scenario, leader), [expected]);
 }
@@ -116,10 +116,10 @@ fn a_replica_that_returns_with_further_commits_retains_them_through_a_crash_at_a
             replace_history(&mut scenario, Duration::ZERO);
 
         scenario.cluster.fail_writes_after(follower, write_count, Some(Stop::PowerLoss));
-        scenario.cluster.start_node(follower);
+        scenario.cluster.recover_node(follower);
         scenario.advance(Duration::from_secs(5));
         scenario.cluster.stop_node(follower, Stop::PowerLoss);
-        scenario.cluster.start_node(follower);
+        scenario.cluster.recover_node(follower);
         scenario.advance(Duration::from_secs(5));
         scenario.cluster.start_node(leader);
         assert_recovery(&mut scenario);
@@ -138,16 +138,16 @@ fn a_replica_whose_rebuild_was_interrupted_has_its_own_segments_when_it_is_recov
         // The old snapshot must name segments that the rebuild replaces.
         options.node.snapshot_interval = Duration::from_millis(500);
         let mut scenario = Scenario::with_options(options);
-        let ([leader, _, survivor], expected) =
+        let ([leader, follower, survivor], expected) =
             replace_history(&mut scenario, Duration::from_secs(2));
+        scenario.cluster.get_disk(follower).wipe();
+        scenario.cluster.start_node(follower);
         scenario.cluster.fail_writes_after(leader, write_count, Some(Stop::PowerLoss));
         scenario.cluster.start_node(leader);
         scenario.advance(Duration::from_secs(5));
 
         scenario.expect_loss([0], Loss::Noticed).unwrap();
-        [leader, survivor]
-            .into_iter()
-            .for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
         scenario.cluster.start_node(leader);
         scenario.advance(Duration::from_secs(3));
         if scenario.get_replica(leader, 0).summary.unwrap().recovery.recovery_count == 0 {
