@@ -63,3 +63,8 @@ every idle reader would fail for as long as one shard is down, and clients would
 
 Reading all shards for every page is fair, but with 64 shards and 1,000 events it takes 64 reads of 15 events. A page takes shards in turn
 until each could have 256 events, and divides itself equally. The turn is in the cursor.
+
+## A unique key
+
+Consumers deduplicated by `(shard, index)`, which the halves of a local transfer share. Adding the half is not enough: a recovery or a restore reuses
+indexes, and a consumer would drop the new events. So `event_id` also has the event's checksum, as cursors do. It adds up to 50 bytes to an event's JSON.

@@ -99,3 +99,12 @@ CPU time per operation, which the load disturbs less, was 1.1 to 1.6 times a tra
 a transfer's, so a shard that is limited by them alone is at the edge of the target.
 
 Not measured: copying a full table for a snapshot (about 110 MB, on the shard's thread), and the scan at each seal.
+
+## Sharing the limit
+
+The shard's limit was applied in order of arrival, so eight accounts could block every other payer for 30 days. Admitting a payer only while it has fewer
+holds than are free is not enough: each further account takes half of the rest, so 25 accounts do it. That rule stays, since it leaves room for
+mid-sized payers. In addition, a payer's first 16 holds may use a reserve, which is sized for all 65,536 accounts that limited tokens can name. It doubles
+the worst-case memory of holds. A token without that limit can still exhaust it, but can also spend every account's money.
+
+The limit on closures needs no such rule: a limited token names at most 16,384 of the 65,536 accounts that may be closing.

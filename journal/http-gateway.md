@@ -189,3 +189,16 @@ real nodes.
 schemathesis runs without its check that all schema-valid input is accepted. That check reported cursors that no page had
 issued, floats such as `204.0` as amounts and a token name in use, all of which are refused on purpose. The route that revokes
 tokens is excluded too, because the run listed the tokens and revoked them.
+
+## Refusals before the body
+
+hyper closes a connection whose body is dropped unread, and the kernel resets it. Clients lost the status, and nginx disabled each node for 10 s.
+
+| Option | Result |
+|---|---|
+| Read the body before the response | A stalled sender delays its own refusal, and a declared 4 GiB cannot be read |
+| Always send `Connection: close`, and linger | Each 503 of an overload costs a TLS handshake |
+| Answer at once, and discard the rest in the background | Chosen. The connection stays usable |
+
+Where the node must close, it says so, shuts down its side, and discards input until the client closes, for at most 30 s. It does not linger on other closes,
+since idle connections would delay every shutdown. Through nginx, nine refused batches of 935 kB now all get 403, and the next read 200.

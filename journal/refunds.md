@@ -66,3 +66,20 @@ The read costs what the original's refunds are. Three single refunds over HTTP, 
 | 300,000 | 531, 643, 285 |
 
 Nothing limits their number. A running total in the record would make the read constant only if the index could name the newest alone.
+
+## Memory of the sum
+
+The read first kept one event for each pair of a row and an earlier refund, because the index key lacks the payee. It now lists each key once,
+gives all payees of a key one job, and adds up each block as it is visited. Several indexes can name one block, so the first visit is for all keys
+and later ones are skipped. Merging the events per block was rejected: a client that interleaves 256 originals defeats it. A seal no longer repeats a sum that is still running.
+
+Peak RSS of the leader around one batch, one run each. The earlier figures are the bug report's, and the later ones are of the dev profile on a loaded machine.
+
+| Earlier refunds | Rows | Before | After |
+|---|---|---|---|
+| 16,000 | 256 | 1.6 to 1.8 GiB | 73 to 96 MiB |
+| 64,000 | 256 | Aborted at 4 GiB | 85 to 108 MiB |
+| 1,000 | 16,000 | 675 MiB | 73 to 146 MiB |
+| 1,000,000 | 1 | 293 to 912 MiB | 313 to 330 MiB |
+
+The time of a sum still grows with the original's refunds.

@@ -55,3 +55,12 @@ As in [refunds](refunds.md), two runs:
 The simulator finds the planted partial split in 72 of 200 seeds, and refunds that are not summed in 52.
 Random resends completed only 2 splits after a recovery in 12,000 seeds. The load now resends its latest splits then, which
 completes 26 in 4,000.
+
+## Light payers and long lists
+
+One payer could fill the 4,096 legs that wait for a congested destination. Giving each payer at most half of the free room would have halved the
+throughput of a payer that is alone. So a payer with fewer than 64 waiting legs may use another 4,096, and it takes 64 further payers to block one.
+
+A client divided its batch length by the longest split's leg count, so one split cut a request into 16 batches, each sent at the first result of the previous one.
+Batches are now filled by their own record counts, and an empty response also releases the next. Transfers behind 16,000 congested ones were saved after
+49 ms in one run, against 5.5 to 7.0 s.
