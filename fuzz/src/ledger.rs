@@ -124,6 +124,7 @@ fn create_payroll_operation(payer: u64, round: u64) -> LedgerOperation {
                 allows_similar_name: false,
                 allows_same_content: true,
             },
+            is_retry: false,
             chunk_count: 0,
             compared_revision: 0,
             batch_version: 0,
@@ -136,13 +137,13 @@ fn create_payroll_operation(payer: u64, round: u64) -> LedgerOperation {
                 transfers,
                 wait: Wait::Saved,
                 allows_repeated_payee: false,
-                expected_restored_count: 0,
+                pays_pending: true,
             }
         }
         2 => PayrollAction::RestoreClaims { payees: vec![5], payment_count: Some(2) },
         _ => PayrollAction::Complete { digest },
     };
-    LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name, action }))
+    LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name, action, expected_recovery: None }))
 }
 
 /// Shard 0 is recovered halfway from an early state, so the later steps are of its reconciliation.

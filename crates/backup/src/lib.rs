@@ -20,7 +20,7 @@ pub use create::{create_backup, record_backup};
 pub use cut::UploadFailure;
 pub use later_history::{LaterHistory, LaterSummary};
 pub use manifest::Manifest;
-pub use resend::{ResendOutcome, resend_transfers};
+pub use resend::{ResendOutcome, RowPlan, resend_transfers};
 pub use restore::restore_shards;
 pub use store::BackupStore;
 pub use verify::{Verification, is_outage, verify_backups};

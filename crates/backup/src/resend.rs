@@ -4,13 +4,10 @@
 //! second: its funds may come from another lost transfer, and its accounts may be gone. So a transfer
 //! is sent only while the ledger would accept it. No other client may debit its payers meanwhile.
 
-mod payroll_rows;
-mod replaced_accounts;
-
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use bursa_client::{Client, ClientError};
+use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, Leg, RECOVERY_ACCOUNT,
     RejectReason, RetryReason, Transfer, TransferDetails, TransferId, TransferResult, Wait,
@@ -27,11 +24,26 @@ const IN_FLIGHT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResendOutcome {
     Sent(TransferResult),
+    /// It was not sent, because it is a payroll row that is paid, perhaps under another id.
+    Replayed,
     /// The ledger would have rejected it for this reason. Its id is still unused.
     Withheld(RejectReason),
-    /// It was not sent, because an earlier transfer of its payer has no final result, or a
-    /// payroll run of its payer is paying.
+    /// It was not sent, because its id is unused, and it may be a payroll row that has another one.
+    Unidentified,
+    /// It was not sent, because an earlier transfer of its payer has no final result, or the
+    /// payer's shard was recovered again.
     Postponed,
+}
+
+/// How a transfer with a payroll id is resent.
+#[derive(Clone, Copy)]
+pub enum RowPlan<'a> {
+    /// As a row of this batch.
+    Pay(&'a PayrollClient),
+    /// Only replayed. Otherwise it is [`ResendOutcome::Unidentified`].
+    Replay,
+    /// Not at all.
+    Report(ResendOutcome),
 }
 
 /// The index of a transfer, and the `max_fee` to send it with.
@@ -47,7 +59,7 @@ struct SettledId {
 struct Resender<'a> {
     client: &'a Client,
     transfers: &'a [DetailedTransfer],
-    former_external_ids: &'a BTreeMap<AccountId, String>,
+    row_plans: &'a BTreeMap<usize, RowPlan<'a>>,
     /// The index of the original of each refund whose original is being resent too.
     originals: BTreeMap<usize, usize>,
     /// By index, the unpaid legs of each split of which a recovery has restored the others.
@@ -55,8 +67,6 @@ struct Resender<'a> {
     outcomes: Vec<ResendOutcome>,
     /// By payer, the indexes of its unsent transfers, in order.
     queues: BTreeMap<AccountId, VecDeque<usize>>,
-    /// By payer, the paid rows of its batches when its payroll rows were compared with the history.
-    paid_row_counts: BTreeMap<AccountId, u64>,
     /// By payer and index of a withheld transfer, the total that is reserved up to and including it.
     reserved_totals: BTreeMap<(AccountId, usize), Amount>,
     /// Since when every attempt has been refused.
@@ -75,31 +85,33 @@ enum PayerOrder {
 /// are in their original order, and none that funded them is missing, all are paid,
 /// unless a restored debit has left them to fund each other.
 ///
-/// `former_external_ids` has the external ids that accounts had before the loss, as far as known.
+/// `row_plans` is by index. A transfer without one is sent as an ordinary transfer.
 pub async fn resend_transfers(
     client: &Client,
     transfers: &[DetailedTransfer],
-    former_external_ids: &BTreeMap<AccountId, String>,
+    row_plans: &BTreeMap<usize, RowPlan<'_>>,
 ) -> Result<Vec<ResendOutcome>, ClientError> {
     let outcomes = vec![ResendOutcome::Withheld(RejectReason::InsufficientFunds); transfers.len()];
     let mut resender = Resender {
         client,
         transfers,
-        former_external_ids,
+        row_plans,
         outcomes,
         originals: BTreeMap::new(),
         missing_legs: BTreeMap::new(),
         queues: BTreeMap::new(),
-        paid_row_counts: BTreeMap::new(),
         reserved_totals: BTreeMap::new(),
         stalled_since: None,
     };
     for (index, DetailedTransfer { transfer, .. }) in transfers.iter().enumerate() {
-        resender.queues.entry(transfer.from).or_default().push_back(index);
+        match row_plans.get(&index) {
+            Some(&RowPlan::Report(outcome)) => resender.outcomes[index] = outcome,
+            _ => resender.queues.entry(transfer.from).or_default().push_back(index),
+        }
     }
     resender.replay_settled().await?;
+    resender.withhold_unidentified();
     resender.withhold_invalid().await?;
-    resender.withhold_repeated_rows().await?;
     resender.find_originals().await?;
     resender.reserve_withheld_funds();
     resender.pay_funded().await?;
@@ -216,6 +228,15 @@ impl Resender<'_> {
         Ok(())
     }
 
+    fn withhold_unidentified(&mut self) {
+        let row_plans = self.row_plans;
+        let is_unidentified = |index| matches!(row_plans.get(&index), Some(RowPlan::Replay));
+        for &index in self.queues.values().flatten().filter(|&&index| is_unidentified(index)) {
+            self.outcomes[index] = ResendOutcome::Unidentified;
+        }
+        self.retain_queued(|index| !is_unidentified(index));
+    }
+
     async fn withhold_invalid(&mut self) -> Result<(), ClientError> {
         let queued = Vec::from_iter(self.queues.values().flatten().copied());
         let payees = queued.iter().flat_map(|&index| self.get_payees(index));
@@ -284,8 +305,8 @@ impl Resender<'_> {
     fn reserve_withheld_funds(&mut self) {
         use RejectReason::{PayeeAlreadyPaid, UnknownAccount, UnknownOriginal};
         for (index, outcome) in self.outcomes.iter().enumerate() {
-            if let ResendOutcome::Withheld(PayeeAlreadyPaid | UnknownAccount | UnknownOriginal) =
-                outcome
+            if let ResendOutcome::Withheld(PayeeAlreadyPaid | UnknownAccount | UnknownOriginal)
+            | ResendOutcome::Unidentified = outcome
             {
                 let payer = self.transfers[index].transfer.from;
                 let total =
@@ -404,6 +425,38 @@ impl Resender<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Sends the rows of each batch in a request of their own, beside the other transfers. The
+    /// attempts are funded together, so their order does not matter.
+    async fn submit_attempts(
+        &self,
+        attempts: &[Attempt],
+    ) -> Result<Vec<(usize, TransferResult)>, ClientError> {
+        let mut groups = BTreeMap::new();
+        for &(index, max_fee) in attempts {
+            let mut detailed = self.transfers[index].clone();
+            detailed.transfer.max_fee = max_fee;
+            let batch_client = match self.row_plans.get(&index) {
+                Some(&RowPlan::Pay(batch_client)) => Some(batch_client),
+                _ => None,
+            };
+            let key = batch_client.map(|it| (detailed.transfer.from, it.get_batch_name()));
+            let (_, group) = groups.entry(key).or_insert((batch_client, (Vec::new(), Vec::new())));
+            group.extend([(index, detailed)]);
+        }
+        let client = self.client;
+        let calls = groups.into_values().map(|(batch_client, (indexes, transfers))| async move {
+            let results = match batch_client {
+                Some(batch_client) => {
+                    let rows = transfers.iter().map(|row| row.transfer).collect();
+                    batch_client.resend_rows(rows).await?.results
+                }
+                None => client.transfer_detailed(transfers, Wait::Credited).await?,
+            };
+            Ok(Vec::from_iter(indexes.into_iter().zip(results)))
+        });
+        stream::iter(calls).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_concat().await
     }
 
     /// Returns the `attempts` that got `retry_later` to the front of their queues, where they keep

@@ -1,5 +1,6 @@
 //! The guards of `bursa payroll` against paying twice or paying the wrong person, on real nodes.
 
+mod lost_rows;
 mod lost_transfers;
 mod retried_rows;
 mod support;
@@ -11,7 +12,7 @@ use bursa_client::create_transfer_id;
 use bursa_payroll::{FileOptions, Overrides, PaymentOptions, Payroll, read_rows};
 use bursa_protocol::{
     AccountId, Amount, LedgerOperation, NodeId, Operation, PAYROLL_CHUNK_BYTES_MAX, PayrollAction,
-    PayrollRequest, RejectReason, ReplicaStatus, Role, Transfer, TransferId, TransferResult, Wait,
+    PayrollRequest, ReplicaStatus, Role, Transfer, TransferId, Wait,
 };
 use bursa_server::{Tuning, find_free_base_port, get_node_directory, write_tuning};
 use ring::digest::{SHA256, digest};
@@ -122,6 +123,15 @@ fn a_batch_that_was_completed_over_a_day_ago_is_not_this_months_payout() {
     assert!(find_problems(25, JANUARY, none).contains("this run pays nobody"));
     assert!(find_problems(25, &extended, none).contains("pass --reopen"));
     assert_eq!(find_problems(25, &extended, Overrides { reopens_batch: true, ..none }), "");
+
+    // The batch is incomplete again, and only its own file resumes it after a day.
+    let mut payroll = retried_rows::load_payroll(&cluster, "salaries", &extended);
+    assert_eq!(cluster.block_on(payroll.open_batch(none)).unwrap().len(), 0);
+    assert_eq!(find_problems(25, &extended, none), "");
+    for rows in [format!("{JANUARY}E-5,4,1\n"), format!("{JANUARY}E-4,4,2\n")] {
+        assert_eq!(find_problems(23, &rows, none), "");
+        assert!(find_problems(25, &rows, none).contains("pass --reopen"));
+    }
 }
 
 #[test]
@@ -277,6 +287,16 @@ fn an_external_id_that_may_be_a_rewritten_one_is_neither_paid_nor_created() {
 
 /// Returns a cluster whose shard 0 was recovered from a replica that missed `send_requests`.
 fn recover_after(balance: u64, send_requests: impl FnOnce(&TestCluster)) -> TestCluster {
+    let cluster = recover_without_release(balance, send_requests);
+    release_payroll(&cluster);
+    cluster
+}
+
+fn release_payroll(cluster: &TestCluster) {
+    cluster.run_json("cluster release-payroll --timeout 60s", 0);
+}
+
+fn recover_without_release(balance: u64, send_requests: impl FnOnce(&TestCluster)) -> TestCluster {
     // With 6 nodes, the two shards share no node. The odd accounts are on shard 1.
     let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
@@ -352,280 +372,6 @@ fn two_unfinished_batches_both_finish_after_a_recovery() {
     assert_eq!(get_balances(&cluster), [61_000, 0, 52_000]);
 }
 
-/// Pays `rows`, and writes them to the file `path` for `resend`, with a reference each.
-fn pay_and_list_rows(cluster: &TestCluster, name: &str, rows: &str, path: &str) {
-    let output = run_payroll(cluster, "run --retry-rejected --json", name, rows).assert_code(0);
-    let report: serde_json::Value = serde_json::from_str(&output.stdout).unwrap();
-    let results = report["results"].as_array().unwrap().iter().zip(rows.lines());
-    let lines =
-        results.map(|(result, row)| format!("{},0,{row}\n", result["id"].as_str().unwrap()));
-    cluster
-        .directory
-        .write_file(path, format!("id,from,reference,to,amount\n{}", String::from_iter(lines)));
-}
-
-#[test]
-fn resend_withholds_a_retried_row_that_a_rerun_has_paid() {
-    let cluster = recover_after(1, |cluster| {
-        run_payroll(cluster, "run --allow-partial", "jan", JANUARY).assert_code(1);
-        cluster.run_json("mint --to 0 --amount 10000", 0);
-        pay_and_list_rows(cluster, "jan", JANUARY, "jan.csv");
-        pay_and_list_rows(cluster, "bonus", "a,4,5\n", "bonus.csv");
-    });
-    cluster.run_json("mint --to 0 --amount 10000", 0);
-    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
-    let output = cluster.run_command("resend jan.csv bonus.csv");
-    output.assert_code(1).assert_contains("payee_already_paid");
-
-    // A concurrent resend has read the history before the rerun's debit.
-    let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
-    let rows = [Transfer { id, from: 0, to: 2, amount: 20_000, max_fee: 0 }.into()];
-    let outcomes = cluster.block_on(cluster.client.resend_payroll_rows(0, &rows, 2)).unwrap();
-    let reason = RejectReason::BatchNotOpen;
-    assert_eq!(outcomes.results, [TransferResult::Rejected { reason, replayed: false }]);
-    assert_eq!(get_balances(&cluster), [10_000, 20_000, 30_000, 500]);
-}
-
-/// Returns a funded cluster that has lost the rejection of `rows`, and their payment under their
-/// second ids, which `jan.csv` lists. Only the debits to odd accounts are restored.
-fn lose_retried_rows(rows: &str) -> TestCluster {
-    let cluster = recover_after(1, |cluster| {
-        run_payroll(cluster, "run --allow-partial", "jan", rows).assert_code(1);
-        cluster.run_json("mint --to 0 --amount 10000", 0);
-        pay_and_list_rows(cluster, "jan", rows, "jan.csv");
-    });
-    cluster.run_json("mint --to 0 --amount 10000", 0);
-    cluster
-}
-
-#[test]
-fn resend_withholds_a_retried_row_that_a_rerun_has_paid_before_a_second_rewind() {
-    let mut cluster = lose_retried_rows("a,2,200\n");
-    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
-    rewind_shard(&mut cluster, |_| {});
-    cluster.run_command("resend jan.csv").assert_code(1).assert_contains("payee_already_paid");
-    assert_eq!(get_balances(&cluster), [0, 20_000]);
-}
-
-#[test]
-fn resend_withholds_a_retried_row_whose_rerun_a_second_recovery_has_restored() {
-    let mut cluster = recover_after(10_000, |_| {});
-    let id = derive_row_id("jan", "a", 1);
-    cluster.directory.write_file("jan.csv", format!("id,from,to,amount\n{id},0,1,200\n"));
-    rewind_shard(&mut cluster, |it| _ = run_payroll(it, "run", "jan", "a,1,200\n").assert_code(0));
-    cluster.run_command("resend jan.csv").assert_code(1).assert_contains("payee_already_paid");
-    assert_eq!(get_balances(&cluster), [20_000]);
-}
-
-#[test]
-fn resend_withholds_retried_rows_after_a_recovery_from_a_replica_that_missed_a_restore() {
-    let original = TestCluster::launch(TestDirectory::init_cluster(6, "--shards 2 --accounts 6"));
-    let (store, directory) = (TestDirectory::create(), TestDirectory::create());
-    let url = format!("file://{}", store.get_path().display());
-    original.run_json(&format!("backup create {url}"), 0);
-    let survivor = original.client.get_map().get_replica_nodes(0)[2];
-    drop(original);
-    let port = find_free_base_port(6).unwrap();
-    directory.run_command(&format!("restore {url} --nodes 6 --base-port {port}")).assert_code(0);
-    // A node without its directory is not started.
-    let node_directory = get_node_directory(&directory.get_data_directory(), survivor);
-    let moved_directory = directory.get_path().join("survivor");
-    std::fs::rename(&node_directory, &moved_directory).unwrap();
-    let mut cluster = TestCluster::launch(directory);
-    assert_eq!(cluster.client.get_map().get_replica_nodes(0)[2], survivor);
-    cluster.run_json("mint --to 0 --amount 10000 --timeout 60s", 0);
-    pay_and_list_rows(&cluster, "jan", "a,1,100\nb,2,200\n", "rerun.csv");
-    std::fs::rename(&moved_directory, &node_directory).unwrap();
-    recover_from_last_replica(&mut cluster);
-
-    // The recovery has restored the rerun's debit to account 1, and lost that to account 2.
-    cluster.run_json("mint --to 0 --amount 10000", 0);
-    let [first_id, second_id] = ["a", "b"].map(|reference| derive_row_id("jan", reference, 1));
-    let sent = format!("id,from,to,amount\n{first_id},0,1,100\n{second_id},0,2,200\n");
-    cluster.directory.write_file("jan.csv", sent);
-    let output = cluster.run_command("resend jan.csv rerun.csv");
-    output.assert_code(1).assert_contains("payee_already_paid");
-    run_payroll(&cluster, "run", "jan", "a,1,100\nb,2,200\n").assert_code(0);
-    assert_eq!(get_balances(&cluster), [10_000, 20_000]);
-}
-
-#[test]
-fn resend_withholds_a_retried_row_after_a_recovery_from_a_replica_that_missed_another() {
-    let flags = "--shards 2 --accounts 6 --initial-balance 100000 --block-interval-ms 100";
-    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
-    cluster.run_command("status --wait 60s").assert_code(0);
-    let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
-    nodes.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
-    cluster.nodes.wipe_node(nodes[0]).unwrap();
-    nodes[..2].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
-    wait_until("the first survivor campaigns", || {
-        get_replica(&cluster, nodes[1]).is_some_and(|replica| replica.role == Role::Candidate)
-    });
-    let command = "cluster recover-shard 0 --accept-data-loss --timeout 60s";
-    cluster.run_json(&cluster.append_lost_nodes(command), 0);
-    run_payroll(&cluster, "run", "jan", "a,1,200\n").assert_code(0);
-    recover_from_last_replica(&mut cluster);
-    let id = derive_row_id("jan", "a", 1);
-    cluster.directory.write_file("jan.csv", format!("id,from,to,amount\n{id},0,1,200\n"));
-    cluster.run_command("resend jan.csv").assert_code(1).assert_contains("payee_already_paid");
-    assert_eq!(get_balances(&cluster), [120_000]);
-}
-
-#[test]
-fn resend_withholds_a_retried_row_whose_rerun_is_listed_too() {
-    let cluster = lose_retried_rows("a,2,200\n");
-    pay_and_list_rows(&cluster, "jan", "a,2,200\n", "rerun.csv");
-    let output = cluster.run_command("resend jan.csv rerun.csv");
-    output.assert_code(1).assert_contains("payee_already_paid");
-    assert_eq!(get_balances(&cluster), [0, 20_000]);
-}
-
-#[test]
-fn resend_withholds_a_retried_row_that_each_of_two_rewinds_has_lost() {
-    let mut cluster = lose_retried_rows("a,2,200\n");
-    rewind_shard(&mut cluster, |it| pay_and_list_rows(it, "jan", "a,2,200\n", "rerun.csv"));
-    let output = cluster.run_command("resend jan.csv rerun.csv");
-    output.assert_code(1).assert_contains("payee_already_paid");
-    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
-    assert_eq!(get_balances(&cluster), [0, 20_000]);
-}
-
-/// Writes `path` for `resend`, with the ids of row `a` of batch `jan` by generation and amount.
-fn list_row_ids(cluster: &TestCluster, path: &str, payments: &[(u32, u32)]) {
-    let lines = payments.iter().map(|&(generation, amount)| {
-        format!("{},0,2,{amount}\n", derive_row_id("jan", "a", generation))
-    });
-    cluster.directory.write_file(path, format!("id,from,to,amount\n{}", String::from_iter(lines)));
-}
-
-/// A restore of a backup from before another rewind can lose both payments, and shows one rewind.
-#[test]
-fn resend_withholds_two_listed_ids_of_one_row_after_one_known_rewind() {
-    let cluster = recover_after(10_000, |_| {});
-    for rerun_amount in [200, 250] {
-        list_row_ids(&cluster, "sent.csv", &[(1, 200), (0, rerun_amount)]);
-        cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
-    }
-    run_payroll(&cluster, "run", "jan", "a,2,250\n").assert_code(0);
-    assert_eq!(get_balances(&cluster), [0, 25_000]);
-}
-
-#[test]
-fn resend_withholds_a_row_whose_other_id_an_earlier_resend_has_paid() {
-    let cluster = recover_after(10_000, |_| {});
-    list_row_ids(&cluster, "jan.csv", &[(1, 200)]);
-    list_row_ids(&cluster, "rerun.csv", &[(0, 200)]);
-    cluster.run_command("resend jan.csv").assert_code(0);
-    cluster.run_command("resend rerun.csv").assert_code(1).assert_contains("payee_already_paid");
-    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
-    assert_eq!(get_balances(&cluster), [0, 20_000]);
-}
-
-/// Returns a cluster that paid row `a` of batch `jan` before its only known rewind.
-fn rewind_after_paid_row() -> TestCluster {
-    let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
-    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
-    cluster.run_json("mint --to 0 --amount 10000", 0);
-    run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
-    rewind_shard(&mut cluster, |_| {});
-    cluster
-}
-
-/// The listed id stands for one that was paid in a history of which the shard has no record.
-#[test]
-fn resend_withholds_a_row_whose_rerun_precedes_the_rewind() {
-    let cluster = rewind_after_paid_row();
-    list_row_ids(&cluster, "sent.csv", &[(1, 200)]);
-    cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
-    assert_eq!(get_balances(&cluster), [0, 20_000]);
-
-    let id = derive_row_id("bonus", "a", 0);
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,2,5\n"));
-    cluster.run_command("resend sent.csv").assert_code(0);
-}
-
-#[test]
-#[should_panic(expected = "the row is paid twice")]
-fn known_issue_resend_pays_a_row_of_another_history_whose_amount_was_corrected() {
-    let cluster = rewind_after_paid_row();
-    list_row_ids(&cluster, "sent.csv", &[(1, 250)]);
-    cluster.run_command("resend sent.csv");
-    assert_ne!(get_balances(&cluster), [0, 45_000], "the row is paid twice");
-}
-
-#[test]
-fn a_run_that_allows_repeated_payees_does_not_pay_a_row_that_was_resent_meanwhile() {
-    let cluster = lose_retried_rows("a,2,200\n");
-    let options = FileOptions::new(cluster.client.get_currency());
-    let rows = read_rows(&b"reference,account,amount\na,2,200\n"[..], &options).unwrap();
-    let payer = cluster.block_on(cluster.client.get_account(0)).unwrap().unwrap();
-    let loading = Payroll::load(cluster.client.clone(), payer, "jan", rows, SystemTime::now());
-    let mut payroll = cluster.block_on(loading).unwrap();
-    let overrides = Overrides { allows_repeated_payee: true, ..Default::default() };
-    assert_eq!(cluster.block_on(payroll.open_batch(overrides)).unwrap().len(), 0);
-    cluster.run_command("resend jan.csv").assert_code(0);
-    let options =
-        PaymentOptions { max_fee: 0, stall_timeout: TIMEOUT, allows_repeated_payee: true };
-    cluster.block_on(payroll.pay_rows(options, &false.into(), |_| {})).unwrap();
-    let output = run_payroll(&cluster, "run --allow-repeated-payee", "jan", "a,2,200\n");
-    output.assert_code(0).assert_contains("0 paid now, 1 already paid");
-    assert_eq!(get_balances(&cluster), [0, 20_000]);
-}
-
-#[test]
-fn a_row_that_was_resent_with_a_reference_is_guarded_after_a_second_recovery() {
-    let mut cluster = recover_after(10_000, |_| {});
-    let id = derive_row_id("jan", "a", 1);
-    cluster
-        .directory
-        .write_file("jan.csv", format!("id,from,reference,to,amount\n{id},0,a,1,200\n"));
-    rewind_shard(&mut cluster, |cluster| _ = cluster.run_command("resend jan.csv").assert_code(0));
-    run_payroll(&cluster, "run", "salaries", "a,1,200\n").assert_code(1);
-    run_payroll(&cluster, "run", "jan", "a,1,200\n").assert_code(0);
-    assert_eq!(get_balances(&cluster), [20_000]);
-}
-
-#[test]
-fn resend_pays_ordinary_transfers_and_mints_with_version_8_ids() {
-    let cluster = recover_after(1, |_| {});
-    let rows = ["issuer,0,50", "0,2,30", "0,4,10", "2,4,25", "2,1,5", "4,3,20"];
-    let create_line = |(index, row)| {
-        format!("{},{row}\n", uuid::Builder::from_custom_bytes([index; 16]).into_uuid())
-    };
-    let lines = String::from_iter((0..).zip(rows).map(create_line));
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{lines}"));
-    for summary in ["Paid 6 transfers", "6 were paid already"] {
-        cluster.run_command("resend sent.csv").assert_code(0).assert_contains(summary);
-    }
-    assert_eq!(get_balances(&cluster), [500, 0, 2000, 1500]);
-}
-
-#[test]
-fn resent_rows_are_guarded_until_their_own_batch_claims_them() {
-    let (salaries, bonuses) = ("a,2,100\nb,4,200\n", "a,2,1\nb,4,2\n");
-    let cluster = recover_after(10_000, |cluster| {
-        pay_and_list_rows(cluster, "jan", salaries, "jan.csv");
-        pay_and_list_rows(cluster, "bonus", bonuses, "bonus.csv");
-    });
-    run_payroll(&cluster, "run", "expenses", "a,5,1\n").assert_code(0);
-    cluster.run_command("resend jan.csv bonus.csv").assert_code(1);
-    assert_eq!(get_balances(&cluster), [0; 4]);
-    cluster.run_command("resend jan.csv").assert_code(0);
-    // The command withholds a second row to a payee, but two concurrent ones can pay it.
-    let rows = [("a", 2, 100), ("b", 4, 200)].map(|(reference, to, amount)| {
-        let id = derive_row_id("bonus", reference, 0);
-        Transfer { id, from: 0, to, amount, max_fee: 0 }.into()
-    });
-    cluster.block_on(cluster.client.resend_payroll_rows(0, &rows, 1)).unwrap();
-    assert_eq!(get_balances(&cluster), [0, 10_100, 0, 20_200]);
-    run_payroll(&cluster, "run", "salaries", salaries).assert_code(1);
-    run_payroll(&cluster, "run", "bonus", bonuses).assert_code(0);
-    run_payroll(&cluster, "run", "jan", "a,2,100\nB,4,200\n").assert_code(1);
-    run_payroll(&cluster, "run", "jan", salaries).assert_code(0);
-    assert_eq!(get_balances(&cluster), [0, 10_100, 0, 20_200]);
-    run_payroll(&cluster, "run", "travel", "a,2,7\nb,4,8\n").assert_code(0);
-}
-
 #[test]
 fn a_refused_run_leaves_its_restored_rows_guarded() {
     let cluster = recover_after(10_000, |cluster| {
@@ -673,62 +419,6 @@ fn a_second_file_releases_its_restored_payment_to_a_claimed_payee() {
     assert_eq!(get_balances(&cluster), [21_700]);
 }
 
-/// Returns a cluster that has lost the rejection of the second of `rows`, and has resent the
-/// transfer that replaced that row.
-fn lose_rejection_of_replaced_row(rows: &str) -> TestCluster {
-    let cluster = recover_after(100, |cluster| {
-        run_payroll(cluster, "run", "jan", rows.split_inclusive('\n').next().unwrap())
-            .assert_code(0);
-        run_payroll(cluster, "run --allow-partial", "jan", rows).assert_code(1);
-    });
-    let id = create_transfer_id();
-    let sent = format!("id,from,to,amount\n{id},issuer,0,1000\n{id},0,2,200\n");
-    cluster.directory.write_file("sent.csv", sent);
-    cluster.run_command("resend sent.csv").assert_code(0);
-    cluster
-}
-
-/// Follows "Lost rejections" in docs/payroll.md.
-#[test]
-fn a_cancel_replaces_the_lost_rejection_of_a_row() {
-    let rows = "a,1,100\nb,2,200\n";
-    let cluster = lose_rejection_of_replaced_row(rows);
-    let status = cluster.run_json("payroll status pay.csv --from 0 --batch jan", 1);
-    assert_eq!(status["results"][1]["status"], "pending");
-    cluster.run_json(&format!("cancel 0 {}", status["results"][1]["id"].as_str().unwrap()), 0);
-    run_payroll(&cluster, "run", "jan", rows).assert_code(1).assert_contains("cancel");
-    assert_eq!(get_balances(&cluster), [10_000, 20_000]);
-}
-
-#[test]
-fn a_rerun_refuses_a_replaced_row_whose_rejection_was_lost() {
-    let rows = "a,1,100\nb,2,200\n";
-    let cluster = lose_rejection_of_replaced_row(rows);
-    let advice = format!("bursa cancel 0 {}", derive_row_id("jan", "b", 0));
-    for action in ["check", "run", "run --allow-partial"] {
-        run_payroll(&cluster, action, "jan", rows).assert_code(1).assert_contains(&advice);
-    }
-    // The batch predates the recovery, so the amounts need not match.
-    run_payroll(&cluster, "run", "jan", "a,1,100\nb,2,210\n").assert_code(1);
-    // For a batch that may be new, they must.
-    run_payroll(&cluster, "run", "other", "b,2,200\n").assert_code(1).assert_contains("cancel");
-    assert_eq!(get_balances(&cluster), [10_000, 20_000]);
-    run_payroll(&cluster, "run", "bonus", "b,2,5\n").assert_code(0);
-    run_payroll(&cluster, "run --allow-repeated-payee", "jan", rows).assert_code(0);
-    assert_eq!(get_balances(&cluster), [10_000, 40_500]);
-}
-
-#[test]
-#[should_panic(expected = "the cancelled row is paid")]
-fn known_issue_a_rerun_pays_a_row_whose_cancel_was_lost_without_a_replacement() {
-    let cluster = recover_after(10_000, |cluster| {
-        cluster.run_json(&format!("cancel 0 {}", derive_row_id("jan", "b", 0)), 0);
-        run_payroll(cluster, "run", "jan", "a,1,100\nb,2,200\n").assert_code(1);
-    });
-    run_payroll(&cluster, "run", "jan", "a,1,100\nb,2,200\n");
-    assert_ne!(get_balances(&cluster), [10_000, 20_000], "the cancelled row is paid");
-}
-
 #[test]
 fn a_run_that_exceeds_the_memory_limit_exits_as_bad_input() {
     let cluster = TestCluster::start("--shards 1 --accounts 2");
@@ -743,7 +433,8 @@ fn a_run_that_exceeds_the_memory_limit_exits_as_bad_input() {
 
     // A concurrent run can take the memory between two chunks, which must give the same exit code.
     let action = PayrollAction::StoreChunk { digest: [0; 32], index: 0, rows: vec![0].into() };
-    let request = PayrollRequest { payer: 0, batch_name: "jan".into(), action };
+    let request =
+        PayrollRequest { payer: 0, batch_name: "jan".into(), action, expected_recovery: None };
     assert!(!Operation::Ledger(LedgerOperation::Payroll(request.into())).is_write());
 }
 
@@ -788,30 +479,6 @@ fn a_restored_ordinary_transfer_with_a_version_8_id_is_no_payroll_debit() {
     run_payroll(&cluster, "run", "jan", "E-3,3,1000\n").assert_code(1);
     run_payroll(&cluster, "run", "jan", "E-1,1,1000\n").assert_code(0);
     assert_eq!(get_balances(&cluster), [101_250, 0, 500]);
-}
-
-#[test]
-#[should_panic(expected = "the resent transfer blocks the payroll")]
-fn known_issue_resend_takes_an_ordinary_transfer_with_a_version_8_id_for_a_payroll_row() {
-    let cluster = recover_after(10_000, |_| {});
-    let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,2,12.50\n"));
-    cluster.run_command("resend sent.csv").assert_code(0);
-    let output = run_payroll(&cluster, "run", "jan", "E-2,2,1000\n");
-    assert_eq!(output.code, 0, "the resent transfer blocks the payroll");
-}
-
-#[test]
-#[should_panic(expected = "an ordinary transfer is withheld as a payroll row")]
-fn known_issue_resend_withholds_an_ordinary_transfer_with_a_version_8_id() {
-    let cluster = recover_after(10_000, |_| {});
-    run_payroll(&cluster, "run", "jan", "E-2,2,1000\n").assert_code(0);
-    let id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,2,12.50\n"));
-    let output = cluster.run_command("resend sent.csv");
-    let is_withheld = output.stdout.contains("payee_already_paid");
-    assert!(!is_withheld, "an ordinary transfer is withheld as a payroll row");
-    output.assert_code(0);
 }
 
 #[test]

@@ -141,18 +141,20 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
         transfers: create_transfers(from, to),
         wait: Wait::Saved,
         allows_repeated_payee: false,
-        expected_restored_count: 0,
+        pays_pending: false,
     };
-    let create_resend = |from, to| Resend {
-        transfers: create_transfers(from, to),
-        details: vec![TransferDetails::default()],
-        wait: Wait::Saved,
-        expected_paid_count: 0,
-    };
+    let create_resend =
+        |from, to| Resend { transfers: create_transfers(from, to), wait: Wait::Saved };
     let create_operation = |payer, action| {
-        LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name: "a".into(), action }))
+        LedgerOperation::Payroll(Box::new(PayrollRequest {
+            payer,
+            batch_name: "a".into(),
+            action,
+            expected_recovery: None,
+        }))
     };
     let mut cases = vec![
+        (create_operation(get_fee_account(0), Release), ADMIN),
         (create_operation(OWN, create_payment(OTHER, 3)), WRITE_ALL),
         (create_operation(OWN, create_resend(OTHER, 3)), WRITE_ALL),
         (create_operation(OWN, create_payment(OWN, ISSUER_ACCOUNT)), ADMIN),
@@ -165,7 +167,7 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
     ] {
         let actions = [
             (List { limit: 1 }, read),
-            (Check(opening.clone()), read),
+            (Check { opening: opening.clone(), is_retry: false }, read),
             (FindClaims { includes_restored_debits: true, payees: vec![3] }, read),
             (FindRestoredDebits { debits: Vec::new() }, read),
             (ClaimRestoredDebits { debits: Vec::new() }, write),
@@ -175,6 +177,7 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
             (
                 Open {
                     opening: opening.clone(),
+                    is_retry: false,
                     chunk_count: 1,
                     batch_version: 0,
                     compared_revision: 0,
@@ -548,6 +551,7 @@ fn a_token_for_an_empty_account_takes_little_memory_and_stops_no_other_payer() {
             allows_similar_name: true,
             allows_same_content: true,
         },
+        is_retry: false,
         chunk_count: 0,
         batch_version: 0,
         compared_revision: 0,
@@ -575,7 +579,8 @@ fn a_token_for_an_empty_account_takes_little_memory_and_stops_no_other_payer() {
     let client = connect_client(&cluster, token);
     for (payer, (create_request, count)) in (1..).zip(floods) {
         let send_request = |(batch_name, action)| {
-            let request = Box::new(PayrollRequest { payer, batch_name, action });
+            let request =
+                Box::new(PayrollRequest { payer, batch_name, action, expected_recovery: None });
             client.execute(0, Operation::Ledger(LedgerOperation::Payroll(request)))
         };
         cluster.block_on(send_request(create_batch(0))).unwrap();

@@ -1,10 +1,10 @@
 //! Recording and reading payroll batches. The `bursa-payroll` crate builds a payout from these.
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, DebitKey, DetailedTransfer, EncodedRows,
-    Event, LedgerOperation, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening,
-    PayrollPage, PayrollRequest, PayrollResponse, PayrollReview, RequestError, Response, RowChunk,
-    StatementCursor, Transfer, Wait,
+    AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, DebitKey, EncodedRows, Event,
+    LedgerOperation, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening,
+    PayrollPage, PayrollRequest, PayrollResponse, PayrollReview, RecoveryId, RequestError,
+    Response, RowChunk, ShardId, StatementCursor, Transfer, Wait, get_fee_account,
 };
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,28 +23,28 @@ pub struct PayrollClient {
     client: Client,
     payer: AccountId,
     batch_name: String,
+    expected_recovery: Option<RecoveryId>,
 }
 
 impl Client {
     pub fn create_payroll_client(&self, payer: AccountId, batch_name: &str) -> PayrollClient {
-        PayrollClient { client: self.clone(), payer, batch_name: batch_name.into() }
+        PayrollClient {
+            client: self.clone(),
+            payer,
+            batch_name: batch_name.into(),
+            expected_recovery: None,
+        }
     }
 
-    /// Pays lost payroll rows of `payer` with `Wait::Credited`. See [`PayrollAction::Resend`].
-    pub async fn resend_payroll_rows(
-        &self,
-        payer: AccountId,
-        rows: &[DetailedTransfer],
-        expected_paid_count: u64,
-    ) -> Result<TransferOutcomes, ClientError> {
-        let payroll_client = self.create_payroll_client(payer, "");
-        let create_operation = |transfers, indexes: &[u32], wait| {
-            let details = indexes.iter().map(|&it| rows[it as usize].details.clone()).collect();
-            let action = PayrollAction::Resend { transfers, details, wait, expected_paid_count };
-            payroll_client.create_operation(action)
-        };
-        let transfers = rows.iter().map(|row| row.transfer).collect();
-        self.collect_outcomes(transfers, Wait::Credited, &create_operation).await
+    /// Lets `shard` pay pending payroll rows again after a recovery or a restore. Returns false if
+    /// it needed no release.
+    pub async fn release_payroll(&self, shard: ShardId) -> Result<bool, ClientError> {
+        let mut payroll_client = self.create_payroll_client(get_fee_account(shard), "");
+        let needs_release = payroll_client.start_session().await?.needs_release;
+        if needs_release {
+            payroll_client.execute(PayrollAction::Release).await?;
+        }
+        Ok(needs_release)
     }
 
     /// Returns a cursor after the events of `payer`'s shard that precede `unix_ms`. Its balance is not set.
@@ -128,6 +128,14 @@ impl PayrollClient {
         &self.batch_name
     }
 
+    /// Like [`Self::get_batch`], and must precede the reads that later writes rely on. Those fail
+    /// if the shard is recovered after this call.
+    pub async fn start_session(&mut self) -> Result<PayrollPage, ClientError> {
+        let page = self.get_batch().await?;
+        self.expected_recovery = page.last_recovery;
+        Ok(page)
+    }
+
     /// Returns a page that holds this batch if it is recorded, and no other.
     pub async fn get_batch(&self) -> Result<PayrollPage, ClientError> {
         let mut page = self.get_page(1).await?;
@@ -136,8 +144,12 @@ impl PayrollClient {
     }
 
     /// Compares `opening` with the payer's other batches. Changes nothing.
-    pub async fn check_batch(&self, opening: PayrollOpening) -> Result<PayrollReview, ClientError> {
-        let response = self.execute(PayrollAction::Check(opening)).await?;
+    pub async fn check_batch(
+        &self,
+        opening: PayrollOpening,
+        is_retry: bool,
+    ) -> Result<PayrollReview, ClientError> {
+        let response = self.execute(PayrollAction::Check { opening, is_retry }).await?;
         match_response!(response, Response::Payroll(PayrollResponse::Review(review)) => *review)
     }
 
@@ -145,11 +157,18 @@ impl PayrollClient {
     pub async fn open_batch(
         &self,
         opening: PayrollOpening,
+        is_retry: bool,
         chunk_count: u32,
         compared_revision: u64,
         batch_version: u64,
     ) -> Result<Option<PayrollReview>, ClientError> {
-        let action = PayrollAction::Open { opening, chunk_count, compared_revision, batch_version };
+        let action = PayrollAction::Open {
+            opening,
+            is_retry,
+            chunk_count,
+            compared_revision,
+            batch_version,
+        };
         match self.execute(action).await? {
             Response::Payroll(PayrollResponse::Review(review)) => Ok(Some(*review)),
             response => match_response!(response, Response::Payroll(PayrollResponse::Done) => None),
@@ -251,15 +270,26 @@ impl PayrollClient {
         &self,
         transfers: Vec<Transfer>,
         allows_repeated_payee: bool,
-        expected_restored_count: u64,
+        pays_pending: bool,
     ) -> Result<TransferOutcomes, ClientError> {
         let create_operation = |transfers, _: &[u32], wait| {
             self.create_operation(PayrollAction::Pay {
                 transfers,
                 wait,
                 allows_repeated_payee,
-                expected_restored_count,
+                pays_pending,
             })
+        };
+        self.client.collect_outcomes(transfers, Wait::Credited, &create_operation).await
+    }
+
+    /// Pays lost rows with `Wait::Credited`. See [`PayrollAction::Resend`].
+    pub async fn resend_rows(
+        &self,
+        transfers: Vec<Transfer>,
+    ) -> Result<TransferOutcomes, ClientError> {
+        let create_operation = |transfers, _: &[u32], wait| {
+            self.create_operation(PayrollAction::Resend { transfers, wait })
         };
         self.client.collect_outcomes(transfers, Wait::Credited, &create_operation).await
     }
@@ -281,8 +311,12 @@ impl PayrollClient {
     }
 
     fn create_operation(&self, action: PayrollAction) -> LedgerOperation {
-        let request =
-            PayrollRequest { payer: self.payer, batch_name: self.batch_name.clone(), action };
+        let request = PayrollRequest {
+            payer: self.payer,
+            batch_name: self.batch_name.clone(),
+            action,
+            expected_recovery: self.expected_recovery,
+        };
         LedgerOperation::Payroll(Box::new(request))
     }
 }

@@ -55,12 +55,12 @@ pub struct PayrollBatches {
     /// Their rows' earlier ids may have lost their rejections.
     #[serde(skip)]
     batchless_debits: UnrecordedDebits,
-    /// By payer, how many debits were ever restored or resent.
-    #[serde(skip)]
-    restored_counts: BTreeMap<AccountId, u64>,
     /// Where each rewind began, and when the shard reopened after it.
     #[serde(skip)]
     rewinds: Vec<(HistoryPoint, u64)>,
+    /// The shard's `recovery_count` when an admin last released payroll. From format 7 on.
+    #[serde(skip)]
+    released_recovery_count: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -115,6 +115,10 @@ pub enum BatchUpdate {
     ClaimRestoredDebits {
         debits: Vec<DebitKey>,
     },
+    /// Applies to the whole shard.
+    Release {
+        recovery_count: u32,
+    },
 }
 
 /// The debits of one batch in one entry.
@@ -129,7 +133,7 @@ pub struct BatchDebits {
 impl PayrollBatches {
     pub fn encode(&self, output: &mut Vec<u8>) {
         encode_value(&(self, &self.timeline, &self.batchless_debits), output);
-        encode_value(&(&self.restored_counts, &self.rewinds), output);
+        encode_value(&(self.released_recovery_count, &self.rewinds), output);
         self.restored_debits.values().for_each(|restored| encode_value(&restored.debits, output));
     }
 
@@ -147,7 +151,12 @@ impl PayrollBatches {
         };
         if version >= 5 {
             (batches.timeline, batches.batchless_debits) = take_value(input)?;
-            (batches.restored_counts, batches.rewinds) = take_value(input)?;
+            match version {
+                // By payer, a count of restored debits that is no longer used.
+                ..=6 => _ = take_value::<BTreeMap<AccountId, u64>>(input)?,
+                _ => batches.released_recovery_count = take_value(input)?,
+            }
+            batches.rewinds = take_value(input)?;
         } else {
             for (&payer, debits) in &batches.restored_debits {
                 batches.batchless_debits.add_debit(payer, debits.last_unix_ms);
@@ -234,17 +243,16 @@ impl PayrollBatches {
         amount: Amount,
         unix_ms: u64,
     ) {
-        let restored = self.count_restored_debit(payer, unix_ms);
+        let restored = self.track_restored_debit(payer, unix_ms);
         restored.debits.insert(key, RestoredDebit { amount, unix_ms });
     }
 
     /// Adds a restored debit without its id, for an entry of a format before 4.
     pub fn add_unidentified_debit(&mut self, payer: AccountId, payee: AccountId, unix_ms: u64) {
-        self.count_restored_debit(payer, unix_ms).add_unidentified_debit(payee);
+        self.track_restored_debit(payer, unix_ms).add_unidentified_debit(payee);
     }
 
-    fn count_restored_debit(&mut self, payer: AccountId, unix_ms: u64) -> &mut RestoredDebits {
-        *self.restored_counts.entry(payer).or_default() += 1;
+    fn track_restored_debit(&mut self, payer: AccountId, unix_ms: u64) -> &mut RestoredDebits {
         self.unrecorded_debits.add_debit(payer, unix_ms);
         self.batchless_debits.add_debit(payer, unix_ms);
         let restored = self.restored_debits.entry(payer).or_insert(RestoredDebits::new(unix_ms));
@@ -252,8 +260,8 @@ impl PayrollBatches {
         restored
     }
 
-    pub fn get_restored_count(&self, payer: AccountId) -> u64 {
-        self.restored_counts.get(&payer).copied().unwrap_or(0)
+    pub const fn get_released_recovery_count(&self) -> u32 {
+        self.released_recovery_count
     }
 
     /// Adds a rewind for each of the `recovery_count` recoveries that has none. One that is
@@ -263,20 +271,9 @@ impl PayrollBatches {
         self.rewinds.resize(length, (point, reopened_unix_ms));
     }
 
-    /// Whether a rewind of a format before 5 may have reopened the shard within the claim retention
-    /// time. Those formats had no timeline either, so the reopening precedes its first sample.
-    pub fn may_have_recent_unlisted_rewind(&self, height: u64, block_interval_ms: u64) -> bool {
-        self.rewinds.is_empty() && !self.timeline.covers_retention_time(height, block_interval_ms)
-    }
-
     /// Returns when the shard reopened after its latest rewind.
     pub fn get_reopened_unix_ms(&self) -> Option<u64> {
         self.rewinds.last().map(|&(_, reopened_unix_ms)| reopened_unix_ms)
-    }
-
-    /// Returns the rewinds, oldest first.
-    pub fn get_rewinds(&self) -> impl Iterator<Item = Rewind> {
-        self.rewinds.iter().map(|&(point, reopened_unix_ms)| Rewind { point, reopened_unix_ms })
     }
 
     /// Returns by payer how many rows its batches pay in the entry with `updates`.
@@ -363,6 +360,10 @@ impl PayrollBatches {
                 }
                 Ok(())
             }
+            BatchUpdate::Release { recovery_count } => {
+                self.released_recovery_count = *recovery_count;
+                Ok(())
+            }
             _ => {
                 self.usage.remove_bytes(key.0, self.get_batch_bytes(key));
                 self.update_batch(key, update, unix_ms)?;
@@ -394,7 +395,8 @@ impl PayrollBatches {
             | BatchUpdate::StoreChunk { .. }
             | BatchUpdate::AcceptRows { .. }
             | BatchUpdate::AddRestoredDebits { .. }
-            | BatchUpdate::AddResentDebits { .. } => {}
+            | BatchUpdate::AddResentDebits { .. }
+            | BatchUpdate::Release { .. } => {}
             BatchUpdate::ClaimRestoredDebits { debits } => {
                 let Some(restored) = self.restored_debits.get_mut(&key.0) else { return Ok(()) };
                 for debit_key in debits {
@@ -486,6 +488,14 @@ impl BatchRecord {
 
     pub fn get_name(&self) -> BatchName<'_> {
         BatchName { name: &self.batch.name, normalized_name: &self.normalized_name }
+    }
+
+    pub fn get_digests(&self) -> &[ContentDigest] {
+        &self.digests
+    }
+
+    pub const fn get_active_unix_ms(&self) -> u64 {
+        self.active_unix_ms
     }
 
     /// Changes whenever the batch gets another file, or is completed.

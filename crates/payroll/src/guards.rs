@@ -5,8 +5,7 @@
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    AccountId, Amount, PAYMENT_DIGEST_BYTES, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch,
-    PayrollOpening, PayrollReview,
+    AccountId, Amount, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
@@ -26,8 +25,10 @@ pub struct Overrides {
     pub allows_similar_name: bool,
     pub allows_same_content: bool,
     pub allows_repeated_payee: bool,
-    /// Adds rows to a batch that was completed over a day ago.
+    /// Gives another file to a batch that has been inactive for over a day.
     pub reopens_batch: bool,
+    /// Pays pending rows although no admin has released payroll since a recovery or a restore.
+    pub pays_pending: bool,
 }
 
 impl Payroll {
@@ -45,15 +46,11 @@ impl Payroll {
         if self.get_pending_entries().next().is_none() {
             return Ok(problems);
         }
-        let review = self.batch_client.check_batch(self.create_opening(overrides)).await?;
+        problems.extend(self.check_release().filter(|_| !overrides.pays_pending));
+        let opening = self.create_opening(overrides);
+        let review = self.batch_client.check_batch(opening, self.has_retried_rows()).await?;
         self.has_stored_rows = review.has_rows;
         problems.extend(self.find_conflicts(&review).await?);
-        // The rows that an interrupted retry did not send still show as rejected, so a later batch
-        // may have replaced them.
-        if !review.needs_comparison && !overrides.allows_same_content && self.has_retried_rows() {
-            let chunks = self.batch_client.read_chunks(review.revision).await?;
-            problems.extend(self.compare_batches(&chunks, &[])?);
-        }
         if review.similar_batch.is_none() && !overrides.allows_similar_name {
             problems.extend(self.probe_similar_names().await?);
         }
@@ -62,7 +59,6 @@ impl Payroll {
             let mut repeats = self.find_repeated_payees();
             repeats.extend(self.find_claimed_payees().await?);
             repeats.extend(self.find_unrecorded_payees().await?);
-            repeats.extend(self.find_replaced_rows().await?);
             repeats.sort_by_key(|problem| problem.line);
             repeats.dedup_by_key(|problem| problem.line);
             problems.extend(repeats);
@@ -78,18 +74,15 @@ impl Payroll {
         let has_failed_rows = self.entries.iter().any(has_failed);
         let opening = self.create_opening(overrides);
         // A file that pays nothing replaces the recorded one only if it finishes or extends it.
-        let is_recorded = |batch: &PayrollBatch| {
-            opening.paid.count < batch.paid.count + u64::from(batch.is_complete || has_failed_rows)
-        };
-        if !opening.has_pending_rows {
-            // A concurrent retry may have paid rows between the reads of the record and the rows.
-            let may_be_retried = has_failed_rows && !self.is_open;
-            if self.batch.iter().any(is_recorded)
-                || may_be_retried
-                    && self.batch_client.get_batch().await?.batches.iter().any(is_recorded)
-            {
-                return Ok(Vec::new());
+        let is_unchanged = |batch: &PayrollBatch| match batch.content == self.content {
+            true => batch.is_complete || has_failed_rows,
+            false => {
+                opening.paid.count
+                    < batch.paid.count + u64::from(batch.is_complete || has_failed_rows)
             }
+        };
+        if !opening.has_pending_rows && self.batch.iter().any(is_unchanged) {
+            return Ok(Vec::new());
         }
         let is_recent =
             opening.has_pending_rows || opening.paid.last_unix_ms >= self.recent_since_unix_ms;
@@ -98,8 +91,6 @@ impl Payroll {
             self.batch_client.store_chunks(self.content.digest, chunks).await?;
         }
         let chunk_count = chunks.len() as u32;
-        let loaded_version = self.batch_version;
-        let mut is_completed_concurrently = false;
         // The shard opens the batch only if no other was opened since the comparison, and its own
         // record is still the one that was read.
         while let Some(review) = self.send_opening(opening.clone(), chunk_count).await? {
@@ -108,17 +99,8 @@ impl Payroll {
             if !problems.is_empty() {
                 return Ok(problems);
             }
-            if has_failed_rows && self.batch_version != loaded_version {
-                let prefix = &self.content.digest[..PAYMENT_DIGEST_BYTES];
-                is_completed_concurrently = (self.batch_client.get_batch().await?.batches.iter())
-                    .any(|batch| batch.is_complete && batch.content.digest.starts_with(prefix));
-            }
         }
         self.is_open = true;
-        // The opening has undone a concurrent retry's completion, and this run has failed rows.
-        if is_completed_concurrently {
-            self.batch_client.complete_batch(self.content.digest).await?;
-        }
         let payments = self.entries.iter().filter_map(Entry::get_earlier_payment);
         self.restore_claims(payments, opening.paid.count).await?;
         Ok(Vec::new())
@@ -130,7 +112,8 @@ impl Payroll {
         chunk_count: u32,
     ) -> Result<Option<PayrollReview>, ClientError> {
         let revision = self.compared_revision.unwrap_or(u64::MAX);
-        self.batch_client.open_batch(opening, chunk_count, revision, self.batch_version).await
+        let (is_retry, version) = (self.has_retried_rows(), self.batch_version);
+        self.batch_client.open_batch(opening, is_retry, chunk_count, revision, version).await
     }
 
     /// Gives the open batch the payees of `payments`, unless it has all its claims.
@@ -175,14 +158,15 @@ impl Payroll {
     }
 
     fn check_batch_age(&self) -> Option<Problem> {
-        let PayrollBatch { name, paid, .. } =
-            self.batch.as_ref().filter(|batch| batch.is_complete)?;
-        let is_changed = !self.entries.iter().all(Entry::is_paid);
-        (is_changed && self.is_over_a_day_ago(paid.last_unix_ms)).then(|| {
+        let PayrollBatch { name, is_complete, .. } = self.batch.as_ref()?;
+        let is_changed =
+            (*is_complete || !self.is_recorded_file) && !self.entries.iter().all(Entry::is_paid);
+        (is_changed && self.is_over_a_day_ago(self.active_unix_ms)).then(|| {
             Problem::for_file(format!(
-                "batch {name:?} was completed on {} with another file; for a new payout, choose \
-                 a new --batch name, or to add rows to that batch, pass --reopen",
-                format_date(paid.last_unix_ms)
+                "batch {name:?} was {} on {} with another file; for a new payout, choose a new \
+                 --batch name, or to add or change rows of that batch, pass --reopen",
+                if *is_complete { "completed" } else { "last active" },
+                format_date(self.active_unix_ms)
             ))
         })
     }

@@ -29,6 +29,8 @@ pub struct PaymentOptions {
     /// A destination that settles no row for this long is left for a later run.
     pub stall_timeout: Duration,
     pub allows_repeated_payee: bool,
+    /// See [`crate::Overrides::pays_pending`].
+    pub pays_pending: bool,
 }
 
 /// The rows that still have to be sent to one shard. Each has an `account`.
@@ -38,7 +40,6 @@ struct Sender<'a, F> {
     client: &'a PayrollClient,
     is_stopping: &'a AtomicBool,
     payer: AccountId,
-    restored_count: u64,
     options: PaymentOptions,
     window_max: usize,
     on_progress: F,
@@ -67,7 +68,6 @@ impl Payroll {
             client: &self.batch_client,
             is_stopping,
             payer: self.payer.id,
-            restored_count: self.restored_count,
             options,
             window_max,
             on_progress,
@@ -125,9 +125,9 @@ impl<F: Fn(usize)> Sender<'_, F> {
             amount: entry.row.amount,
             max_fee: self.options.max_fee,
         });
-        let allows_repeated_payee = self.options.allows_repeated_payee;
+        let PaymentOptions { allows_repeated_payee, pays_pending, .. } = self.options;
         let payment =
-            self.client.pay_rows(transfers.collect(), allows_repeated_payee, self.restored_count);
+            self.client.pay_rows(transfers.collect(), allows_repeated_payee, pays_pending);
         let TransferOutcomes { results, retry_after_ms: shed_delay_ms } = payment.await?;
 
         let (mut settled_count, mut retry_delay_ms) = (0, 0);

@@ -6,8 +6,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, EncodedRows, PAYMENT_DIGEST_BYTES, PayrollBatch,
-    PayrollContent, PayrollPayments, Rewind, TransferId, TransferResult, TransferStatus,
+    Account, AccountId, AccountStatus, Amount, ContentDigest, EncodedRows, PAYMENT_DIGEST_BYTES,
+    PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments, TransferId,
+    TransferResult, TransferStatus,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,6 +18,7 @@ use ring::digest::{Context, SHA256};
 use crate::lookalikes::{find_padded_accounts, is_exact_reading};
 use crate::payees::{UnavailableShards, find_unpayable_accounts, resolve_external_ids};
 use crate::reference::derive_transfer_id;
+use crate::row_ids::find_paid_ids;
 use crate::rows::{Payment, encode_chunks};
 use crate::{Payee, PayrollFile, Problem, Row, SkippedRow};
 
@@ -24,12 +26,7 @@ use crate::{Payee, PayrollFile, Problem, Row, SkippedRow};
 pub(crate) const LOOKUP_ROW_COUNT: usize = 1 << 17;
 
 /// One lookup at a time would leave both sides idle for most of each round trip.
-const CONCURRENT_LOOKUP_COUNT: usize = 4;
-
-/// The unpaid rows share this many lookups of later ids, within the limits for one row.
-const PROBED_ID_COUNT: usize = 1 << 20;
-const PROBE_DEPTH_MIN: usize = 16;
-const PROBE_DEPTH_MAX: usize = 4096;
+pub(crate) const CONCURRENT_LOOKUP_COUNT: usize = 4;
 
 /// Stands for the payee of a row that has no account.
 const UNRESOLVED: AccountId = AccountId::MAX;
@@ -56,12 +53,12 @@ pub struct Payroll {
     pub(crate) unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored debits of the payer that no batch has claimed yet.
     pub(crate) has_restored_debits: bool,
-    /// The payer's count of restored debits, from before the rows were looked up.
-    pub(crate) restored_count: u64,
-    /// The rewinds of the payer's shard, oldest first.
-    pub(crate) rewinds: Vec<Rewind>,
-    /// A rewind that ended from this time on may have lost any batch.
-    pub(crate) guarded_since_unix_ms: u64,
+    /// Whether the payer's shard refuses pending rows since a recovery or a restore.
+    pub(crate) needs_release: bool,
+    /// Whether `batch` was opened with this file, by any version.
+    pub(crate) is_recorded_file: bool,
+    /// When `batch` last paid a row, or was opened to pay one.
+    pub(crate) active_unix_ms: u64,
     /// The version of `batch`.
     pub(crate) batch_version: u64,
     /// A batch that was active from this time on counts as recent.
@@ -72,6 +69,8 @@ pub struct Payroll {
     pub(crate) local_unix_ms: u64,
     /// Whether this process has opened the batch.
     pub(crate) is_open: bool,
+    /// Whether [`Self::reset_rejected_rows`] was called.
+    retries_rejected_rows: bool,
     unavailable_shards: UnavailableShards,
     /// See [`PayrollFile::exact_cells`].
     pub(crate) exact_cells: Vec<(u64, CompactString)>,
@@ -115,8 +114,8 @@ impl Payroll {
         PayrollFile { mut rows, skipped_rows, skipped_payees, exact_cells }: PayrollFile,
         now: SystemTime,
     ) -> Result<Self, ClientError> {
-        let batch_client = client.create_payroll_client(payer.id, batch_name);
-        let mut page = batch_client.get_batch().await?;
+        let mut batch_client = client.create_payroll_client(payer.id, batch_name);
+        let mut page = batch_client.start_session().await?;
         let create_entry = |row: Row| Entry {
             account: row.payee.get_account(),
             id: derive_transfer_id(batch_name, &row.get_key(), 0),
@@ -140,7 +139,10 @@ impl Payroll {
         let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
         let local_unix_ms = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let (content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
+        let (mut content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
+        let format_2_digest = content.digest;
+        // Each row still has its first id, which stands for its reference.
+        content.digest = add_row_digest(content.digest, &entries);
         let mut payroll = Self {
             content,
             chunks,
@@ -150,14 +152,15 @@ impl Payroll {
             batch: page.batches.pop(),
             first_recorded_unix_ms: page.first_recorded_unix_ms,
             has_restored_debits: page.has_restored_debits,
-            restored_count: page.restored_count,
-            rewinds: page.rewinds,
-            guarded_since_unix_ms: page.guarded_since_unix_ms,
+            needs_release: page.needs_release,
+            is_recorded_file: false,
+            active_unix_ms: page.batch_active_unix_ms,
             batch_version: page.batch_version,
             recent_since_unix_ms: page.recent_since_unix_ms,
             unix_ms: page.unix_ms.max(local_unix_ms),
             local_unix_ms,
             is_open: false,
+            retries_rejected_rows: false,
             unavailable_shards: UnavailableShards::new(),
             exact_cells,
             padded_lookalikes,
@@ -173,7 +176,12 @@ impl Payroll {
         if page.may_have_batchless_debits {
             payroll.probe_later_ids().await?;
         }
-        payroll.update_id_digest();
+        // Version 0.3.0 hashed the ids that a retry had given the rows.
+        let is_recorded = |digest| page.batch_digests.contains(&digest);
+        payroll.is_recorded_file = is_recorded(content.digest)
+            || is_recorded(format_2_digest)
+            || payroll.batch.is_some()
+                && is_recorded(add_row_digest(content.digest, &payroll.entries));
         Ok(payroll)
     }
 
@@ -210,35 +218,20 @@ impl Payroll {
         chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, &load_chunk).await
     }
 
-    /// Looks for a debit under the later ids of each unpaid row. A recovery restores a debit
-    /// without the rejections before it, so the chain of ids may have a gap.
+    /// Looks for a debit under the later ids of each unpaid row.
     async fn probe_later_ids(&mut self) -> Result<(), ClientError> {
-        let batch_name = self.batch_client.get_batch_name();
-        let (client, payer) = (&self.client, self.payer.id);
         let entries = self.entries.iter_mut();
         let mut unpaid = Vec::from_iter(entries.filter(|entry| entry.paid_unix_ms.is_none()));
-        let depth = (PROBED_ID_COUNT / unpaid.len().max(1)).clamp(PROBE_DEPTH_MIN, PROBE_DEPTH_MAX);
-        let probe_chunk = async |entries: &mut [&mut Entry]| {
-            let get_generations = |entry: &Entry| (entry.generation + 1..).take(depth);
-            let ids = entries.par_iter().flat_map_iter(|entry| {
-                let key = entry.row.get_key();
-                get_generations(entry).map(move |it| derive_transfer_id(batch_name, &key, it))
-            });
-            let statuses = client.get_transfers(payer, ids.collect()).await?;
-            for (entry, statuses) in entries.iter_mut().zip(statuses.chunks(depth)) {
-                for (generation, status) in get_generations(entry).zip(statuses) {
-                    if let Some(status) = status
-                        && !matches!(status.result, TransferResult::Rejected { .. })
-                    {
-                        (entry.id, entry.generation) = (status.event.record.id, generation);
-                        entry.apply_status(status);
-                    }
-                }
-            }
-            Ok(())
-        };
-        let chunks = stream::iter(unpaid.chunks_mut(LOOKUP_ROW_COUNT / depth)).map(Ok);
-        chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, &probe_chunk).await
+        let get_search = |entry: &&mut Entry| (entry.row.get_key(), entry.generation + 1);
+        let batch = (self.payer.id, self.batch_client.get_batch_name());
+        for (index, generation, status) in
+            find_paid_ids(&self.client, batch, &unpaid, get_search).await?
+        {
+            let entry = &mut unpaid[index];
+            (entry.id, entry.generation) = (status.event.record.id, generation);
+            entry.apply_status(&status);
+        }
+        Ok(())
     }
 
     pub fn get_entries(&self) -> &[Entry] {
@@ -264,35 +257,23 @@ impl Payroll {
         payments
     }
 
-    /// Gives each row whose rejection is committed a new id, which makes it pending again.
+    /// Gives each row whose rejection is committed its next id, if it has one left. That makes it
+    /// pending again.
     pub fn reset_rejected_rows(&mut self) {
         let batch_name = self.batch_client.get_batch_name();
-        for entry in self.entries.iter_mut().filter(|entry| entry.has_committed_rejection()) {
+        self.retries_rejected_rows = true;
+        let is_retried =
+            |entry: &&mut Entry| entry.has_committed_rejection() && entry.has_next_id();
+        for entry in self.entries.iter_mut().filter(is_retried) {
             entry.generation += 1;
             entry.id = derive_transfer_id(batch_name, &entry.row.get_key(), entry.generation);
             entry.state = RowState::Pending;
         }
-        self.update_id_digest();
     }
 
     /// Whether [`Self::reset_rejected_rows`] has made a row pending.
     pub(crate) fn has_retried_rows(&self) -> bool {
         self.get_pending_entries().any(|(_, entry)| entry.generation > 0)
-    }
-
-    /// A recorded digest exempts a run from the comparison with other batches. An id that is
-    /// pending now was pending, and so compared, whenever a digest that covers it was recorded.
-    fn update_id_digest(&mut self) {
-        let hash_entry = |entry: &Entry| {
-            let payment = [entry.account.unwrap_or(UNRESOLVED), entry.row.amount];
-            let mut context = Context::new(&SHA256);
-            context.update(entry.id.as_bytes());
-            context.update(payment.map(u64::to_le_bytes).as_flattened());
-            u128::from_le_bytes(*context.finish().as_ref().first_chunk().expect("32 bytes"))
-        };
-        // A sum does not depend on the order of the rows.
-        let sum = self.entries.par_iter().map(hash_entry).reduce(|| 0, u128::wrapping_add);
-        self.content.digest[PAYMENT_DIGEST_BYTES..].copy_from_slice(&sum.to_le_bytes());
     }
 
     /// Returns the shards from which [`Self::find_problems`] could not read the payees' statuses.
@@ -352,6 +333,10 @@ impl Payroll {
         let Row { reference, payee, .. } = &entry.row;
         let external_id = payee.get_external_id().unwrap_or_default();
         match (entry.state, entry.account) {
+            _ if self.retries_rejected_rows && entry.has_committed_rejection() => Some(format!(
+                "reference {reference:?} was rejected under all its {PAYROLL_ROW_ID_COUNT_MAX} \
+                 ids; to retry the row, give it a new reference"
+            )),
             (RowState::Sent(_), _) => None,
             (RowState::Conflict { account, amount }, _) => Some(format!(
                 "reference {reference:?} was already paid with other values: {} to account {account}",
@@ -407,6 +392,10 @@ impl Entry {
         matches!(self.state, RowState::Sent(TransferResult::Rejected { reason, .. }) if reason.is_recorded())
     }
 
+    const fn has_next_id(&self) -> bool {
+        self.generation + 1 < PAYROLL_ROW_ID_COUNT_MAX
+    }
+
     fn apply_status(&mut self, TransferStatus { event, result }: &TransferStatus) {
         let (account, amount) = (event.record.to, event.record.amount);
         let is_paid = !matches!(result, TransferResult::Rejected { .. });
@@ -434,6 +423,21 @@ pub(crate) fn compute_content(mut payments: Vec<Payment>) -> (PayrollContent, Ve
     };
     payments.truncate(payments.partition_point(|&(payee, _)| payee < UNRESOLVED));
     (content, encode_chunks(&payments))
+}
+
+/// Replaces the second half of `digest` with a hash of each row's id, payee and amount.
+fn add_row_digest(mut digest: ContentDigest, entries: &[Entry]) -> ContentDigest {
+    let hash_entry = |entry: &Entry| {
+        let payment = [entry.account.unwrap_or(UNRESOLVED), entry.row.amount];
+        let mut context = Context::new(&SHA256);
+        context.update(entry.id.as_bytes());
+        context.update(payment.map(u64::to_le_bytes).as_flattened());
+        u128::from_le_bytes(*context.finish().as_ref().first_chunk().expect("32 bytes"))
+    };
+    // A sum does not depend on the order of the rows.
+    let sum = entries.par_iter().map(hash_entry).reduce(|| 0, u128::wrapping_add);
+    digest[PAYMENT_DIGEST_BYTES..].copy_from_slice(&sum.to_le_bytes());
+    digest
 }
 
 /// Gives a row without an account the one that its padded or escaped cell names. Returns a second

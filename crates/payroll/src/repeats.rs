@@ -38,7 +38,7 @@ impl Payroll {
     }
 
     /// Reports each batch that the pending rows repeat.
-    pub(crate) fn compare_batches(
+    fn compare_batches(
         &self,
         chunks: &[RowChunk],
         unrecorded_batches: &[UnrecordedBatch],

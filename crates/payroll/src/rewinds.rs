@@ -2,13 +2,9 @@
 //! without their batches, and loses rejections.
 
 use bursa_client::ClientError;
-use bursa_protocol::{
-    AccountId, Amount, DebitKey, DetailedRecord, Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollOpening,
-    PayrollPayments, Rewind, StatementCursor,
-};
-use foldhash::{HashMap, HashSet};
+use bursa_protocol::{AccountId, Amount, DebitKey, PayrollOpening, PayrollPayments};
+use foldhash::HashSet;
 
-use crate::guards::REPEATED_PAYEE_ADVICE;
 use crate::payroll::compute_content;
 use crate::{Entry, Overrides, Payroll, Problem};
 
@@ -83,85 +79,17 @@ impl Payroll {
         Ok(if paid.count > file_payments.count { paid } else { file_payments })
     }
 
-    /// Finds the pending rows whose rejection a rewind may have lost, and that another transfer
-    /// seems to have replaced.
-    ///
-    /// A batch that has no trace from before the rewind may well be a new one. So only an ordinary
-    /// transfer of the row's amount counts against it, and only within the claim retention time.
-    pub(crate) async fn find_replaced_rows(&self) -> Result<Vec<Problem>, ClientError> {
-        let paid = self.get_earlier_payments();
-        let first_unix_ms = (self.batch.iter().map(|batch| batch.recorded_unix_ms))
-            .chain((paid.count > 0).then_some(paid.first_unix_ms))
-            .min();
-        let is_interruption = |rewind: &&Rewind| {
-            first_unix_ms.is_some_and(|first| first <= self.get_reopening_bound(rewind))
-        };
-        let is_recent = |rewind: &&Rewind| rewind.reopened_unix_ms >= self.guarded_since_unix_ms;
-        let Some(rewind) = self.rewinds.iter().find(|it| is_interruption(it) || is_recent(it))
-        else {
-            return Ok(Vec::new());
-        };
-        // The first rewind that the batch predates. It can be later than `rewind`.
-        let interruption = self.rewinds.iter().find(is_interruption);
-        let mut pending = HashMap::<_, Vec<_>>::default();
-        for (account, entry) in self.get_pending_entries() {
-            pending.entry(account).or_default().push(entry);
-        }
-        let own_ids = HashSet::from_iter(self.entries.iter().map(|entry| entry.id));
-        let mut problems = Vec::new();
-        let check_debit = |event: Event| {
-            let is_ordinary = !DetailedRecord::from(&event).is_payroll_debit();
-            let is_after_interruption =
-                interruption.is_some_and(|it| event.index >= it.point.event_count);
-            let Some(entries) = pending.get_mut(&event.record.to) else { return };
-            let is_replaced = |entry: &mut &Entry| {
-                let has_same_amount = entry.row.amount == event.record.amount;
-                !own_ids.contains(&event.record.id)
-                    && match is_after_interruption {
-                        true => is_ordinary || has_same_amount,
-                        false => is_ordinary && has_same_amount,
-                    }
-            };
-            let replaced = entries.extract_if(.., is_replaced);
-            problems.extend(replaced.map(|entry| self.describe_replacement(entry, &event)));
-        };
-        let cursor = self.seek_rewind(rewind).await?;
-        self.client.visit_debits(self.payer.id, cursor, u64::MAX, check_debit).await?;
-        Ok(problems)
-    }
-
-    /// Returns an upper bound on the time of the payer's debits that `rewind` has restored.
-    fn get_reopening_bound(&self, rewind: &Rewind) -> u64 {
-        // Version 0.2.0 stored no `reopened_unix_ms`, so the shard reports the time of the cut. It
-        // stored no rows either, so `unrecorded_until_unix_ms` covers the debits that it restored.
-        let is_reopening_unknown = rewind.reopened_unix_ms == rewind.point.last_entry.unix_ms;
-        let unrecorded_unix_ms = self.unrecorded_until_unix_ms.filter(|_| is_reopening_unknown);
-        rewind.reopened_unix_ms.max(unrecorded_unix_ms.unwrap_or(0))
-    }
-
-    /// Returns a cursor before the debits that were restored, resent or made after `rewind`.
-    async fn seek_rewind(&self, rewind: &Rewind) -> Result<StatementCursor, ClientError> {
-        match rewind.point.event_count {
-            // The point is unknown, but a restored debit has the time of its recovery.
-            0 => {
-                let unix_ms = rewind.reopened_unix_ms.saturating_sub(PAYROLL_REPEAT_INTERVAL_MS);
-                self.client.seek_statement(self.payer.id, unix_ms).await
-            }
-            event_index => Ok(StatementCursor { event_index, balance: 0 }),
-        }
-    }
-
-    fn describe_replacement(&self, entry: &Entry, Event { record, .. }: &Event) -> Problem {
-        let message = format!(
-            "a recovery or a restore may have lost the rejection of this row, and transfer {} has \
-             since paid {} to {}; if that replaced the row, run `bursa cancel {} {}`, or \
-             {REPEATED_PAYEE_ADVICE}",
-            record.id,
-            self.client.get_currency().format_amount(record.amount),
-            entry.describe_payee(record.to),
-            self.payer.id,
-            entry.id
-        );
-        Problem::for_line(entry.row.line, message)
+    /// The ledger cannot tell a row that was never sent from one whose rejection is lost.
+    pub(crate) fn check_release(&self) -> Option<Problem> {
+        let payer = self.payer.id;
+        self.needs_release.then(|| {
+            Problem::for_file(format!(
+                "a recovery or a restore of shard {} may have lost the rejection of any pending \
+                 row; cancel each row that must stay unpaid with `bursa cancel {payer} ID \
+                 --as-payer` (`payroll status --results FILE` lists the ids), and then pass \
+                 --pay-pending, or have an admin run `bursa cluster release-payroll`",
+                self.client.get_shard(payer)
+            ))
+        })
     }
 }

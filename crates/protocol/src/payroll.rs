@@ -6,9 +6,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::batch_name::BatchName;
 use crate::bounded::decode_batch;
-use crate::{AccountId, HistoryPoint, Transfer, TransferDetails, TransferId, Wait};
+use crate::{AccountId, RecoveryId, Transfer, TransferId, Wait};
 
 pub const PAYROLL_NAME_BYTES_MAX: usize = 1024;
+
+/// The most ids that a row gets. Versions before 0.4.0 had no limit.
+pub const PAYROLL_ROW_ID_COUNT_MAX: u32 = 16;
 
 /// The most batches in one page.
 pub const PAYROLL_PAGE_LENGTH_MAX: u32 = 256;
@@ -27,7 +30,7 @@ pub const PAYROLL_REPEAT_INTERVAL_MS: u64 = 24 * 3600 * 1000;
 pub const PAYROLL_CLAIM_RETENTION_MS: u64 = 7 * PAYROLL_REPEAT_INTERVAL_MS;
 
 /// The first [`PAYMENT_DIGEST_BYTES`] are those of the SHA-256 of a file's payees and amounts, in
-/// sorted order. The others also cover the rows' ids, unless an earlier version has computed them.
+/// sorted order. The others also cover the rows' references. A retry does not change them.
 pub type ContentDigest = [u8; 32];
 
 pub const PAYMENT_DIGEST_BYTES: usize = 16;
@@ -42,6 +45,9 @@ pub struct PayrollRequest {
     pub payer: AccountId,
     pub batch_name: String,
     pub action: PayrollAction,
+    /// The [`PayrollPage::last_recovery`] from before the client's other reads. A later recovery
+    /// may have lost what they showed, so a write then fails, and a row gets `BatchNotOpen`.
+    pub expected_recovery: Option<RecoveryId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,11 +55,14 @@ pub enum PayrollAction {
     /// Reads the payer's batches by name, from `batch_name` on. Answered with `Page`.
     List { limit: u32 },
     /// Changes nothing. Answered with `Review`.
-    Check(PayrollOpening),
+    Check { opening: PayrollOpening, is_retry: bool },
     /// Records the batch or its new content, and adds the stored chunks of that content to the
     /// batch's rows. Answered with `Done`, or with the `Review` that forbids it.
     Open {
         opening: PayrollOpening,
+        /// Whether a pending row was rejected under an earlier id. Another batch may have paid it
+        /// since, so the opening needs a comparison even if its file is recorded.
+        is_retry: bool,
         /// The number of stored chunks, or zero to add no rows.
         chunk_count: u32,
         /// The [`PayrollReview::revision`] up to which the client has compared the rows.
@@ -82,12 +91,10 @@ pub enum PayrollAction {
         transfers: Vec<Transfer>,
         wait: Wait,
         allows_repeated_payee: bool,
-        /// The [`PayrollPage::restored_count`] from before the rows were looked up. If it has
-        /// changed, a row may be paid under another id, and is refused with `BatchNotOpen`.
-        expected_restored_count: u64,
+        /// Pays although [`PayrollPage::needs_release`]. Otherwise a row then gets `BatchNotOpen`.
+        pays_pending: bool,
     },
-    /// Marks the batch as fully paid, if its content has `digest`. If it has paid exactly its
-    /// `row_count`, the first [`PAYMENT_DIGEST_BYTES`] suffice. Answered with `Done`.
+    /// Marks the batch as fully paid, if its content has `digest`. Answered with `Done`.
     Complete { digest: ContentDigest },
     /// Stores a chunk of the file with `digest`, which has no effect until `Open`. Answered with
     /// `Done`.
@@ -95,18 +102,12 @@ pub enum PayrollAction {
     /// Reads the rows of the payer's other batches that were active within the last day, and were
     /// opened after `compared_revision`. Answered with `Chunks`, in key order from `first_key` on.
     ReadChunks { compared_revision: u64, first_key: ChunkKey },
-    /// Pays lost rows of unknown batches, so `batch_name` is unused. Each debit then counts as a
-    /// restored one, until its batch claims it.
+    /// Pays lost rows of the batch, which need not be recorded, unless it has claimed their payees.
+    /// Each debit then counts as a restored one, until the batch claims it.
     Resend {
         #[serde(deserialize_with = "decode_batch")]
         transfers: Vec<Transfer>,
-        /// One per transfer, with at most a reference.
-        #[serde(deserialize_with = "decode_batch")]
-        details: Vec<TransferDetails>,
         wait: Wait,
-        /// The paid rows of all the payer's batches when the client read the history. If the count
-        /// has changed, a transfer is refused with `BatchNotOpen`.
-        expected_paid_count: u64,
     },
     /// Fails unless the payer's memory limit has room for the file with `digest`, whose chunks have
     /// `row_bytes` in total, and for the batch's record. Changes nothing. Answered with `Done`.
@@ -123,6 +124,9 @@ pub enum PayrollAction {
         #[serde(deserialize_with = "decode_batch")]
         debits: Vec<DebitKey>,
     },
+    /// Clears [`PayrollPage::needs_release`] for all payers of the shard. `payer` must be its fee
+    /// account, so that only an admin may send it. Answered with `Done`.
+    Release,
 }
 
 /// Identifies a debit among those of its payer.
@@ -131,14 +135,6 @@ pub struct DebitKey {
     pub payee: AccountId,
     #[serde(with = "uuid::serde::compact")]
     pub id: TransferId,
-}
-
-/// A recovery or a restore of a shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Rewind {
-    /// The end of the intact history, which is its start if that is unknown.
-    pub point: HistoryPoint,
-    pub reopened_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -209,7 +205,7 @@ pub enum PayrollResponse {
     RestoredDebits(Vec<DebitKey>),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PayrollPage {
     pub batches: Vec<PayrollBatch>,
     /// When the payer's first batch was recorded.
@@ -218,13 +214,11 @@ pub struct PayrollPage {
     pub unrecorded_until_unix_ms: Option<u64>,
     /// Whether a recovery has restored payroll debits of the payer that no batch has claimed yet.
     pub has_restored_debits: bool,
-    /// How many payroll debits of the payer were ever restored or resent.
-    pub restored_count: u64,
-    /// All rewinds of the shard, oldest first.
-    pub rewinds: Vec<Rewind>,
-    /// The start of the claim retention time, by the same rule as `recent_since_unix_ms`. Zero
-    /// while a rewind whose `reopened_unix_ms` was not stored may be within that time.
-    pub guarded_since_unix_ms: u64,
+    /// The shard's latest recovery or restore.
+    pub last_recovery: Option<RecoveryId>,
+    /// Whether no admin has released payroll since `last_recovery`, which may have lost the
+    /// rejection of any pending row.
+    pub needs_release: bool,
     /// Whether a row of the payer may be paid under a later id while an earlier one has no record,
     /// because the shard lost that rejection.
     pub may_have_batchless_debits: bool,
@@ -235,6 +229,10 @@ pub struct PayrollPage {
     pub recent_since_unix_ms: u64,
     /// The version of the requested batch's record, or zero if it has none.
     pub batch_version: u64,
+    /// The digests of the latest files that the requested batch was opened with.
+    pub batch_digests: Vec<ContentDigest>,
+    /// When the requested batch last paid a row, or was opened to pay one.
+    pub batch_active_unix_ms: u64,
 }
 
 /// How an opening relates to the payer's other batches. It omits what the opening overrides.
@@ -246,8 +244,7 @@ pub struct PayrollReview {
     pub identical_batch: Option<PayrollBatch>,
     /// Whether the client must compare the pending rows with those of the other batches.
     pub needs_comparison: bool,
-    /// Increases whenever a batch of the payer is opened with rows. If the opening resumes a batch,
-    /// this is below the value of every other batch that was opened with a later file.
+    /// Increases whenever a batch of the payer is opened with rows.
     pub revision: u64,
     /// Whether the batch already has the rows of this content.
     pub has_rows: bool,
@@ -267,7 +264,7 @@ impl PayrollRequest {
         !matches!(
             self.action,
             List { .. }
-                | Check(_)
+                | Check { .. }
                 | FindClaims { .. }
                 | ReadChunks { .. }
                 | CheckMemory { .. }
@@ -283,7 +280,8 @@ impl PayrollRequest {
             FindClaims { payees, .. } | RestoreClaims { payees, .. } => payees.len(),
             Pay { transfers, .. } | Resend { transfers, .. } => transfers.len(),
             FindRestoredDebits { debits } | ClaimRestoredDebits { debits } => debits.len(),
-            Check(_)
+            Check { .. }
+            | Release
             | Open { .. }
             | Complete { .. }
             | StoreChunk { .. }

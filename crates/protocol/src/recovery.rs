@@ -100,7 +100,7 @@ pub struct RecoverySummary {
 }
 
 /// Identifies a completed recovery of a shard, and so the history that follows it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RecoveryId {
     pub recovery_count: u32,
     /// Distinguishes two recoveries from one state, which have the same `recovery_count`. Zero for

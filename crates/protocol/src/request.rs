@@ -368,14 +368,7 @@ impl LedgerOperation {
 
     /// Keeps the details at the ascending `indexes`, after the other transfers were removed.
     pub fn retain_details(&mut self, indexes: &[u32]) {
-        let details = match self {
-            Self::DetailedTransfer { details, .. } => details,
-            Self::Payroll(request) => match &mut request.action {
-                PayrollAction::Resend { details, .. } => details,
-                _ => return,
-            },
-            _ => return,
-        };
+        let Self::DetailedTransfer { details, .. } = self else { return };
         let take_details = |&index: &u32| details.get_mut(index as usize).map(std::mem::take);
         *details = indexes.iter().filter_map(take_details).collect();
     }

@@ -3,6 +3,7 @@
 mod archive;
 mod key;
 mod membership;
+mod payroll;
 mod recovery;
 mod recovery_report;
 mod retained;
@@ -67,6 +68,8 @@ enum Action {
     Retained(retained::Arguments),
     /// Show what the latest recovery or restore of a shard could and could not restore
     RecoveryReport(recovery_report::ReportArguments),
+    /// Let payroll pay pending rows again after a recovery or a restore. Repeat the lost cancels first
+    ReleasePayroll(payroll::Arguments),
     /// Wait until receipts flow between two shards again
     ResumePair(recovery::ResumeArguments),
 }
@@ -120,6 +123,7 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         Action::RecoveryReport(arguments) => {
             return recovery_report::print_report(context, arguments).await;
         }
+        Action::ReleasePayroll(arguments) => payroll::release_payroll(context, arguments).await,
         Action::ResumePair(arguments) => recovery::resume_pairs(context, arguments).await,
     };
     result.map(|()| Exit::Done)

@@ -149,12 +149,15 @@ fn resend_reads_an_export_and_raw_references_but_no_statement() {
     let cluster = start_cluster("");
     let [exported, raw] = [(); 2].map(|()| create_transfer_id());
     let closure =
-        ["account_closing", "account_closed"].map(|kind| format!("{kind},{raw},9,8,0,\n"));
-    let rows = format!("{}transfer,{exported},0,1,1,'=x\n", closure.concat());
-    cluster.directory.write_file("export.csv", format!("kind,id,from,to,amount,reference\n{rows}"));
+        ["account_closing", "account_closed"].map(|kind| format!("0,1,{kind},{raw},9,8,0,\n"));
+    let rows = format!("{}0,1,transfer,{exported},0,1,1,'=x\n", closure.concat());
     cluster
         .directory
-        .write_file("sent.csv", format!("id,from,to,amount,reference\n{raw},0,1,1,'=x\n"));
+        .write_file("export.csv", format!("shard,event,kind,id,from,to,amount,reference\n{rows}"));
+    cluster.directory.write_file(
+        "sent.csv",
+        format!("kind,id,from,to,amount,reference\ntransfer,{raw},0,1,1,'=x\n"),
+    );
     cluster.run_json("resend export.csv sent.csv", 0);
     let lines = cluster.run_json("statement 1", 0)["lines"].take();
     assert_eq!([&lines[0]["reference"], &lines[1]["reference"]], ["=x", "'=x"]);

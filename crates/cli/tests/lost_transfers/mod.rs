@@ -2,6 +2,7 @@
 
 use bursa_protocol::get_external_id_shard;
 
+use super::lost_rows::*;
 use super::*;
 
 /// Returns external ids whose accounts are on shard 0.
@@ -34,8 +35,7 @@ fn drop_external_id(external_id: &str) -> (TestCluster, AccountId) {
 }
 
 fn list_retried_row(cluster: &TestCluster, payee: AccountId) {
-    let id = derive_row_id("jan", "a", 1);
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,{payee},200\n"));
+    list_rows(cluster, "sent.csv", &[(&format!("a,{payee},200"), 1)]);
 }
 
 #[test]
@@ -47,7 +47,7 @@ fn resend_withholds_a_row_that_a_rerun_has_paid_to_the_payees_new_account() {
     let balance = cluster.get_balance(0);
     pay_and_list_rows(&cluster, "jan", &format!("a,{account},200\n"), "rerun.csv");
     for command in ["resend sent.csv --accounts accounts.csv", "resend sent.csv"] {
-        cluster.run_command(command).assert_code(1).assert_contains("payee_already_paid");
+        cluster.run_command(command).assert_code(1).assert_contains("id_conflict");
     }
     assert_eq!(cluster.get_balance(0), balance - 20_000);
 }
@@ -62,30 +62,40 @@ fn resend_pays_the_former_account_of_a_payee_once() {
     cluster.run_command("resend sent.csv --accounts accounts.csv").assert_code(0);
 
     // A second rewind may have lost a rerun's payment to the new account.
-    let id = derive_row_id("jan", "a", 0);
-    cluster.directory.write_file("rerun.csv", format!("id,from,to,amount\n{id},0,{account},200\n"));
+    list_rows(&cluster, "rerun.csv", &[(&format!("a,{account},200"), 0)]);
     for command in ["resend rerun.csv --accounts accounts.csv", "resend rerun.csv"] {
-        cluster.run_command(command).assert_code(1).assert_contains("payee_already_paid");
+        cluster.run_command(command).assert_code(1).assert_contains("id_conflict");
     }
     assert_eq!([former_account, account].map(|id| cluster.get_balance(id)), [20_100, 0]);
 }
 
 #[test]
-#[should_panic(expected = "the refund is withheld")]
-fn known_issue_resend_withholds_the_refund_of_a_row_that_a_rerun_has_paid() {
+fn resend_redirects_the_refund_of_a_row_to_the_id_that_a_rerun_has_paid() {
     let (cluster, refund_id) = (lose_retried_rows("a,2,200\n"), create_transfer_id());
     run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
-    let resend_refund = |generation| {
-        let original = derive_row_id("jan", "a", generation);
-        let text = format!("id,from,to,amount,refund_of\n{refund_id},2,0,50,{original}\n");
-        cluster.directory.write_file("refund.csv", text);
-        cluster.run_command("resend refund.csv")
-    };
-    let output = resend_refund(1);
-    // The documented remedy.
-    resend_refund(0).assert_code(0);
+    let original = derive_row_id("jan", "a", 1);
+    let text = format!("id,from,to,amount,refund_of\n{refund_id},2,0,50,{original}\n");
+    cluster.directory.write_file("refund.csv", text);
+    for paid_count in [1, 0] {
+        assert_resent(&cluster, "jan.csv refund.csv", paid_count);
+    }
+    let status = cluster.block_on(cluster.client.get_transfer(2, refund_id)).unwrap().unwrap();
+    assert_eq!(status.event.details.refund_of, Some(derive_row_id("jan", "a", 0)));
     assert_eq!(get_balances(&cluster), [0, 15_000]);
-    assert!(!output.stdout.contains("unknown_original"), "the refund is withheld");
+}
+
+#[test]
+fn resend_replays_a_refund_that_names_the_lost_id_of_a_row() {
+    let refund_id = create_transfer_id();
+    let mut cluster = recover_after(10_000, |_| {});
+    list_rows(&cluster, "jan.csv", &[("a,1,200", 1)]);
+    list_rows(&cluster, "rerun.csv", &[("a,1,200", 0)]);
+    let original = derive_row_id("jan", "a", 1);
+    let text = format!("id,from,to,amount,refund_of\n{refund_id},1,0,50,{original}\n");
+    cluster.directory.write_file("refund.csv", text);
+    rewind_shard(&mut cluster, |it| assert_resent(it, "jan.csv refund.csv", 2));
+    assert_resent(&cluster, "rerun.csv jan.csv refund.csv", 0);
+    assert_eq!(get_balances(&cluster), [15_000]);
 }
 
 #[test]
@@ -118,19 +128,13 @@ fn resend_withholds_the_rows_of_two_accounts_that_have_lost_one_external_id() {
     let (mut cluster, first_account) = drop_external_id(&external_id);
     let mut second_account = 0;
     rewind_shard(&mut cluster, |it| second_account = create_paid_account(it, &external_id));
-    let [first_id, second_id] = [1, 0].map(|generation| derive_row_id("jan", "a", generation));
-    let rows = format!("{first_id},0,{first_account},200\n{second_id},0,{second_account},200\n");
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
+    let rows = [first_account, second_account].map(|account| format!("a,{account},200"));
+    list_rows(&cluster, "sent.csv", &[(&rows[0], 1), (&rows[1], 0)]);
     let balance = cluster.get_balance(0);
     for command in ["resend sent.csv --accounts accounts.csv", "resend sent.csv"] {
-        cluster.run_command(command).assert_code(1).assert_contains("payee_already_paid");
+        cluster.run_command(command).assert_code(1).assert_contains("id_conflict");
     }
     assert_eq!(cluster.get_balance(0), balance);
-
-    // Accounts that had different external ids are not related.
-    let text = format!("external_id,account\n{external_id},{first_account}\nb,{second_account}\n");
-    cluster.directory.write_file("accounts.csv", text);
-    cluster.run_command("resend sent.csv --accounts accounts.csv").assert_code(0);
 }
 
 #[test]
@@ -139,25 +143,25 @@ fn resend_pays_two_accounts_that_have_lost_their_external_ids_in_one_recovery() 
     let cluster = recover_after(10_000, |cluster| {
         accounts = list_external_ids().map(|id| create_paid_account(cluster, &id));
     });
-    let rows =
-        accounts.map(|it| format!("{},0,{it},200\n", derive_row_id("jan", &it.to_string(), 0)));
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{}", rows.concat()));
+    let rows = accounts.map(|account| format!("{account},{account},200"));
+    list_rows(&cluster, "sent.csv", &[(&rows[0], 0), (&rows[1], 0)]);
     cluster.run_command("resend sent.csv").assert_code(0);
     assert_eq!(accounts.map(|id| cluster.get_balance(id)), [20_100; 2]);
 }
 
 /// Lists a row of batch `feb` that pays account 2, a purchase that it funds, and a later debit.
-fn list_salary_and_later_debit(cluster: &TestCluster, salary: u32) {
+/// `identity` has the row's cells `batch` and `row_reference`.
+fn list_salary_and_later_debit(cluster: &TestCluster, salary: u32, identity: &str) {
     let (row, purchase, debit) =
         (derive_row_id("feb", "a", 0), create_transfer_id(), create_transfer_id());
-    let rows = format!("{row},0,2,{salary}\n{purchase},2,0,50\n{debit},0,1,50\n");
-    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
+    let rows = format!("{row},0,2,{salary},{identity}\n{purchase},2,0,50,,\n{debit},0,1,50,,\n");
+    cluster.directory.write_file("sent.csv", format!("{ROW_HEADER}\n{rows}"));
 }
 
 #[test]
 fn resend_pays_the_lost_row_of_a_regular_payee_after_a_first_rewind() {
     let cluster = rewind_after_paid_row();
-    list_salary_and_later_debit(&cluster, 9800);
+    list_salary_and_later_debit(&cluster, 9800, "feb,a");
     cluster.run_command("resend sent.csv").assert_code(0);
     assert_eq!(get_balances(&cluster), [5_000, 995_000]);
 }
@@ -166,8 +170,8 @@ fn resend_pays_the_lost_row_of_a_regular_payee_after_a_first_rewind() {
 fn resend_reserves_the_funds_of_a_withheld_row_from_later_transfers() {
     let cluster = recover_after(10_000, |_| {});
     run_payroll(&cluster, "run", "bonus", "a,2,10\n").assert_code(0);
-    list_salary_and_later_debit(&cluster, 9990);
-    cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
+    list_salary_and_later_debit(&cluster, 9990, ",");
+    cluster.run_command("resend sent.csv").assert_code(1).assert_contains("possible_payroll_row");
     assert_eq!(get_balances(&cluster), [0, 1_000]);
 
     run_payroll(&cluster, "run", "feb", "a,2,9990\n").assert_code(0);
@@ -182,9 +186,8 @@ fn resend_transfers(cluster: &TestCluster, rows: &str) -> CommandOutput {
 }
 
 #[test]
-#[should_panic(expected = "the reservation blocks the funding transfer")]
-fn known_issue_resend_reserves_the_funds_of_the_transfer_that_funds_the_withheld_rows() {
-    let [rebate, purchase, debit, mint, burn] = [(); 5].map(|()| create_transfer_id());
+fn resend_pays_rows_after_the_later_transfer_that_funds_them() {
+    let [rebate, purchase, debit] = [(); 3].map(|()| create_transfer_id());
     let transfers = format!("{rebate},0,4,100\n{purchase},4,0,1000\n{debit},0,1,1000\n");
     let run_files = |cluster: &TestCluster| {
         run_payroll(cluster, "run", "salary", "a,2,800\n").assert_code(0);
@@ -197,24 +200,20 @@ fn known_issue_resend_reserves_the_funds_of_the_transfer_that_funds_the_withheld
         resend_transfers(cluster, &transfers).assert_code(0);
     });
     cluster.run_json("mint --to 4 --amount 900", 0);
-    let [salary, bonus] = ["salary", "bonus"].map(|name| derive_row_id(name, "a", 0));
-    let rows = format!("{salary},0,2,800\n{bonus},0,2,700\n{transfers}");
-    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
-    let payer_balance = cluster.get_balance(0);
-
-    // The documented remedy.
-    let rows = format!("{mint},issuer,0,1000\n{rows}{burn},0,issuer,1000\n");
-    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
-    run_files(&cluster);
-    resend_transfers(&cluster, &rows).assert_code(0);
+    let rows = format_row("salary", "a,2,800", 0) + &format_row("bonus", "a,2,700", 0);
+    resend_rows(&cluster, &(rows + &transfers.replace('\n', ",,\n")));
     assert_eq!([0, 1, 2, 4].map(|id| cluster.get_balance(id)), [0, 100_000, 150_000, 0]);
     cluster.assert_audit(250_000);
-    assert_ne!(payer_balance, 60_000, "the reservation blocks the funding transfer");
+}
+
+/// Asserts that `resend` pays `rows`, which have the columns of `ROW_HEADER`.
+fn resend_rows(cluster: &TestCluster, rows: &str) {
+    cluster.directory.write_file("sent.csv", format!("{ROW_HEADER}\n{rows}"));
+    cluster.run_command("resend sent.csv").assert_code(0);
 }
 
 #[test]
-#[should_panic(expected = "the file of the withheld rows is unfunded")]
-fn known_issue_a_withheld_file_that_was_paid_in_stages_is_unfunded() {
+fn resend_pays_a_file_that_was_paid_in_stages() {
     let (bonuses, first_stage, salaries) =
         ("a,2,10\nb,4,10\n", "a,2,1000\n", "a,2,1000\nb,4,1000\n");
     let purchase = format!("{},2,0,200\n", create_transfer_id());
@@ -226,27 +225,17 @@ fn known_issue_a_withheld_file_that_was_paid_in_stages_is_unfunded() {
         run_payroll(cluster, "run --retry-rejected", "salary", salaries).assert_code(0);
     });
     let rows = [
-        format!("{},0,2,10\n", derive_row_id("bonus", "a", 0)),
-        format!("{},0,4,10\n", derive_row_id("bonus", "b", 0)),
-        format!("{},0,2,1000\n", derive_row_id("salary", "a", 0)),
-        purchase.clone(),
-        format!("{},0,4,1000\n", derive_row_id("salary", "b", 1)),
+        format_row("bonus", "a,2,10", 0),
+        format_row("bonus", "b,4,10", 0),
+        format_row("salary", "a,2,1000", 0),
+        purchase.replace('\n', ",,\n"),
+        format_row("salary", "b,4,1000", 1),
     ];
-    resend_transfers(&cluster, &rows.concat()).assert_code(1).assert_contains("payee_already_paid");
-    run_payroll(&cluster, "run", "bonus", bonuses).assert_code(0);
-    resend_transfers(&cluster, &rows[2..].concat()).assert_code(1);
-    let output = run_payroll(&cluster, "run", "salary", salaries);
-
-    // The documented remedy.
-    run_payroll(&cluster, "run", "salary", first_stage).assert_code(0);
-    resend_transfers(&cluster, &rows[3..].concat()).assert_code(1);
-    run_payroll(&cluster, "run", "salary", salaries).assert_code(0);
-    resend_transfers(&cluster, &purchase).assert_code(0);
+    resend_rows(&cluster, &rows.concat());
+    for (name, rows) in [("bonus", bonuses), ("salary", salaries)] {
+        run_payroll(&cluster, "run", name, rows).assert_code(0).assert_contains("0 paid now");
+    }
     assert_eq!([0, 2, 4].map(|id| cluster.get_balance(id)), [8_000, 81_000, 101_000]);
-    assert!(
-        !(output.stdout + &output.stderr).contains("insufficient funds"),
-        "the file of the withheld rows is unfunded"
-    );
 }
 
 /// Without the reservation, the supplier would take funds that only the salary can bring back.
@@ -257,11 +246,11 @@ fn resend_reserves_a_balance_that_does_not_yet_cover_the_withheld_row() {
     let [income, purchase, supplier] = [(); 3].map(|()| create_transfer_id());
     let salary = derive_row_id("feb", "a", 0);
     let rows = format!("{salary},0,2,1500\n{purchase},2,0,500\n{supplier},0,1,500\n");
-    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
+    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("possible_payroll_row");
 
     // The operator adds the missing funding transfer.
     let rows = format!("{income},issuer,0,510\n{rows}");
-    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("payee_already_paid");
+    resend_transfers(&cluster, &rows).assert_code(1).assert_contains("possible_payroll_row");
     run_payroll(&cluster, "run", "feb", "a,2,1500\n").assert_code(0);
     resend_transfers(&cluster, &rows).assert_code(0);
     assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [0, 50_000, 101_000]);

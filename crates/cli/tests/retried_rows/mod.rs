@@ -18,7 +18,7 @@ fn load_january(cluster: &TestCluster, name: &str) -> Payroll {
     load_payroll(cluster, name, JANUARY)
 }
 
-fn load_payroll(cluster: &TestCluster, name: &str, rows: &str) -> Payroll {
+pub fn load_payroll(cluster: &TestCluster, name: &str, rows: &str) -> Payroll {
     let text = format!("reference,account,amount\n{rows}");
     let rows =
         read_rows(text.as_bytes(), &FileOptions::new(cluster.client.get_currency())).unwrap();
@@ -99,21 +99,37 @@ fn new_references_for_rows_that_their_first_run_rejected_are_compared() {
 }
 
 #[test]
-fn an_interrupted_retry_is_resumed_without_its_override() {
+fn an_interrupted_retry_is_compared_with_earlier_batches_again() {
     let cluster = reject_january();
     run_payroll(&cluster, "run --allow-same-content", "bonus", JANUARY).assert_code(0);
-    // A file that is stored in the same millisecond as the retry's counts as a later one.
-    let payroll_client = cluster.client.create_payroll_client(0, "jan");
-    let get_unix_ms = || cluster.block_on(payroll_client.get_batch()).unwrap().unix_ms;
-    let start_unix_ms = get_unix_ms();
-    wait_until("the shard's clock advances", || get_unix_ms() > start_unix_ms);
     let mut payroll = load_january(&cluster, "jan");
     payroll.reset_rejected_rows();
     let overrides = Overrides { allows_same_content: true, ..Default::default() };
     assert_eq!(cluster.block_on(payroll.open_batch(overrides)).unwrap().len(), 0);
 
-    run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY).assert_code(0);
+    let output = run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY);
+    output.assert_code(1).assert_contains("same payees and amounts as batch \"bonus\"");
+    run_payroll(&cluster, "run --retry-rejected --allow-same-content", "jan", JANUARY)
+        .assert_code(0);
     assert_eq!(get_balances(&cluster), [20_000, 40_000, 60_000]);
+}
+
+#[test]
+fn a_row_gets_at_most_16_ids() {
+    let cluster = start_cluster("");
+    let cancel_id = |reference, generation| {
+        let id = derive_row_id("jan", reference, generation);
+        cluster.block_on(cluster.client.cancel_as_payer(0, id)).unwrap();
+    };
+    (0..16).for_each(|generation| cancel_id("a", generation));
+    (0..15).for_each(|generation| cancel_id("b", generation));
+    let rows = "a,1,1\nb,2,2\n";
+    let output = run_payroll(&cluster, "run --retry-rejected", "jan", rows);
+    output.assert_code(1).assert_contains("line 2").assert_contains("give it a new reference");
+    run_payroll(&cluster, "run --retry-rejected --allow-partial", "jan", rows).assert_code(1);
+    assert_eq!(get_balances(&cluster), [0, 200]);
+    run_payroll(&cluster, "run", "jan", "a2,1,1\nb,2,2\n").assert_code(0);
+    assert_eq!(get_balances(&cluster), [100, 200]);
 }
 
 #[test]
@@ -134,8 +150,7 @@ fn an_interrupted_retry_is_compared_with_later_batches() {
 }
 
 #[test]
-#[should_panic(expected = "copies of the unchanged file")]
-fn known_issue_a_retry_stores_the_unchanged_file_again() {
+fn a_retry_does_not_store_the_unchanged_file_again() {
     let cluster = reject_january();
     let batch_client = cluster.client.create_payroll_client(0, "other");
     let count_chunks = || cluster.block_on(batch_client.read_chunks(0)).unwrap().len();
@@ -170,9 +185,7 @@ fn a_retry_completes_its_batch_after_a_rerun_with_a_pending_row_has_opened_it() 
     assert_eq!(cluster.block_on(retry.open_batch(Overrides::default())).unwrap().len(), 0);
     run_payroll(&cluster, "run", "jan", &rows).assert_code(1).assert_contains("1 paid now");
 
-    let options =
-        PaymentOptions { max_fee: 0, stall_timeout: TIMEOUT, allows_repeated_payee: false };
-    cluster.block_on(retry.pay_rows(options, &false.into(), |_| {})).unwrap();
+    pay_open_batch(&cluster, &mut retry, false);
     cluster.block_on(retry.complete_batch()).unwrap();
     assert_eq!(cluster.run_json("payroll show --from 0 --batch jan", 0)["status"], "complete");
 }
@@ -188,4 +201,57 @@ fn a_rerun_that_opens_after_a_concurrent_retry_keeps_the_batch_complete_only_for
         let batch = cluster.run_json("payroll show --from 0 --batch jan", 0);
         assert_eq!(batch["status"], expected_status);
     }
+}
+
+pub fn pay_open_batch(cluster: &TestCluster, payroll: &mut Payroll, allows_repeated_payee: bool) {
+    let options = PaymentOptions {
+        max_fee: 0,
+        stall_timeout: TIMEOUT,
+        allows_repeated_payee,
+        pays_pending: false,
+    };
+    cluster.block_on(payroll.pay_rows(options, &false.into(), |_| {})).unwrap();
+}
+
+fn get_status(cluster: &TestCluster) -> serde_json::Value {
+    cluster.run_json("payroll show --from 0 --batch jan", 0)["status"].take()
+}
+
+#[test]
+fn a_rerun_during_a_retry_leaves_a_batch_with_other_paid_rows_complete() {
+    let cluster = reject_january();
+    run_payroll(&cluster, "run", "jan", "E-5,5,7\n").assert_code(0);
+    let rows = format!("{JANUARY}E-4,4,5\n");
+    let mut retry = load_payroll(&cluster, "jan", &rows);
+    retry.reset_rejected_rows();
+    assert_eq!(cluster.block_on(retry.open_batch(Overrides::default())).unwrap().len(), 0);
+    run_payroll(&cluster, "run", "jan", &rows).assert_code(1).assert_contains("1 paid now");
+    pay_open_batch(&cluster, &mut retry, false);
+    cluster.block_on(retry.complete_batch()).unwrap();
+    assert_eq!(get_status(&cluster), "complete");
+}
+
+#[test]
+fn a_run_does_not_complete_a_concurrent_file_with_other_references() {
+    let cluster = start_cluster("");
+    let [mut first, mut second] =
+        [JANUARY, JANUARY_RETYPED].map(|it| load_payroll(&cluster, "jan", it));
+    for payroll in [&mut first, &mut second] {
+        assert_eq!(cluster.block_on(payroll.open_batch(Overrides::default())).unwrap().len(), 0);
+    }
+    pay_open_batch(&cluster, &mut first, false);
+    cluster.block_on(first.complete_batch()).unwrap();
+    assert_eq!(get_status(&cluster), "incomplete");
+}
+
+#[test]
+fn a_rerun_completes_a_second_file_that_was_interrupted_after_its_last_payment() {
+    let cluster = start_cluster("");
+    run_payroll(&cluster, "run", "jan", "E-5,5,7\n").assert_code(0);
+    let mut payroll = load_january(&cluster, "jan");
+    assert_eq!(cluster.block_on(payroll.open_batch(Overrides::default())).unwrap().len(), 0);
+    pay_open_batch(&cluster, &mut payroll, false);
+    assert_eq!(get_status(&cluster), "incomplete");
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    assert_eq!(get_status(&cluster), "complete");
 }

@@ -1,14 +1,14 @@
 //! The payees that the payroll debits of the entry being built claim.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bursa_protocol::{
-    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, Record, RejectReason, Transfer,
-    TransferDetails, Wait,
+    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, Record, RecoveryId, RejectReason,
+    Transfer, Wait,
 };
 
+use super::payroll::needs_release;
 use crate::entry::AccountUpdate;
 use crate::ledger::Ledger;
 use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryUsage};
@@ -25,15 +25,14 @@ const RESENT_DEBIT_BYTES_MAX: usize = 36;
 pub struct BatchTag {
     pub key: BatchKey,
     pub allows_repeated_payee: bool,
-    precondition: Precondition,
+    expected_recovery: Option<RecoveryId>,
+    origin: Origin,
 }
 
-/// A run and a resend may have different ids for one row, so each needs the other's count of the
-/// payer's debits to be the one that it has read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Precondition {
-    Pay { restored_count: u64 },
-    Resend { paid_count: u64 },
+enum Origin {
+    Run { pays_pending: bool },
+    Resend,
 }
 
 /// An overlay on the applied claims. An entry that changes them is a barrier, so none is in flight.
@@ -42,8 +41,6 @@ pub struct EntryClaims {
     debits: BTreeMap<BatchKey, BatchDebits>,
     /// By payer, the key and the amount of each resent row.
     resent_debits: BTreeMap<AccountId, Vec<(DebitKey, Amount)>>,
-    /// Caches each payer's applied count of paid rows, which takes a scan of its batches.
-    paid_counts: RefCell<BTreeMap<AccountId, u64>>,
     /// The memory that the entry's other payroll updates may take.
     pub reserved: MemoryUsage,
     /// An upper bound on the size of the updates for `debits`.
@@ -53,26 +50,18 @@ pub struct EntryClaims {
 impl BatchTag {
     /// # Panics
     /// Unless the action is `Pay` or `Resend`.
-    pub fn split_payment(
-        request: PayrollRequest,
-    ) -> (Vec<Transfer>, Vec<TransferDetails>, Wait, Arc<Self>) {
-        let create_tag = |allows_repeated_payee, precondition| {
-            let key = (request.payer, request.batch_name);
-            Arc::new(Self { key, allows_repeated_payee, precondition })
+    pub fn split_payment(request: PayrollRequest) -> (Vec<Transfer>, Wait, Arc<Self>) {
+        let PayrollRequest { payer, batch_name, action, expected_recovery } = request;
+        let create_tag = |allows_repeated_payee, origin| {
+            let key = (payer, batch_name);
+            Arc::new(Self { key, allows_repeated_payee, expected_recovery, origin })
         };
-        match request.action {
-            PayrollAction::Pay {
-                transfers,
-                wait,
-                allows_repeated_payee,
-                expected_restored_count,
-            } => {
-                let precondition = Precondition::Pay { restored_count: expected_restored_count };
-                (transfers, Vec::new(), wait, create_tag(allows_repeated_payee, precondition))
+        match action {
+            PayrollAction::Pay { transfers, wait, allows_repeated_payee, pays_pending } => {
+                (transfers, wait, create_tag(allows_repeated_payee, Origin::Run { pays_pending }))
             }
-            PayrollAction::Resend { transfers, details, wait, expected_paid_count } => {
-                let precondition = Precondition::Resend { paid_count: expected_paid_count };
-                (transfers, details, wait, create_tag(true, precondition))
+            PayrollAction::Resend { transfers, wait } => {
+                (transfers, wait, create_tag(true, Origin::Resend))
             }
             action => panic!("{action:?} pays no rows"),
         }
@@ -87,25 +76,23 @@ impl EntryClaims {
         tag: &BatchTag,
         payee: AccountId,
     ) -> Result<bool, RejectReason> {
-        let payer = tag.key.0;
-        match tag.precondition {
-            Precondition::Pay { restored_count }
-                if restored_count == ledger.payroll.get_restored_count(payer)
-                    && !self.resent_debits.contains_key(&payer) => {}
-            Precondition::Resend { paid_count }
-                if self.has_paid_count(ledger, payer, paid_count) =>
-            {
-                return Ok(false);
-            }
-            _ => return Err(RejectReason::BatchNotOpen),
+        if tag.expected_recovery != ledger.get_last_recovery() {
+            return Err(RejectReason::BatchNotOpen);
         }
-        let claims = ledger.payroll.get_claims(&tag.key).ok_or(RejectReason::BatchNotOpen)?;
-        let is_claimed = claims.contains(payee)
+        let (payer, claims) = (tag.key.0, ledger.payroll.get_claims(&tag.key));
+        let is_claimed = claims.is_some_and(|claims| claims.contains(payee))
             || self.debits.get(&tag.key).is_some_and(|debits| debits.claimed.0.contains(payee));
+        let Origin::Run { pays_pending } = tag.origin else {
+            return if is_claimed { Err(RejectReason::PayeeAlreadyPaid) } else { Ok(false) };
+        };
         let has_all_claims = || {
             ledger.payroll.get_record(&tag.key).is_some_and(|record| record.batch.has_all_claims)
         };
-        if ledger.payroll.get_usage().is_exhausted(payer) {
+        if claims.is_none()
+            || !pays_pending && needs_release(ledger)
+            || self.resent_debits.contains_key(&payer)
+            || ledger.payroll.get_usage().is_exhausted(payer)
+        {
             Err(RejectReason::BatchNotOpen)
         } else if tag.allows_repeated_payee {
             Ok(!is_claimed)
@@ -118,20 +105,9 @@ impl EntryClaims {
         }
     }
 
-    fn has_paid_count(&self, ledger: &Ledger, payer: AccountId, expected_count: u64) -> bool {
-        let count_paid_rows = || {
-            let counts = ledger.payroll.get_records(payer, "").map(|it| it.batch.paid.count);
-            counts.fold(0, u64::wrapping_add)
-        };
-        let next_debits = self.debits.range((payer, String::new())..).next();
-        next_debits.is_none_or(|(key, _)| key.0 != payer)
-            && *self.paid_counts.borrow_mut().entry(payer).or_insert_with(count_paid_rows)
-                == expected_count
-    }
-
     /// `is_first` is from [`Self::check_payee`].
     pub fn add_debit(&mut self, tag: &BatchTag, record: &Record, is_first: bool) {
-        if let Precondition::Resend { .. } = tag.precondition {
+        if tag.origin == Origin::Resend {
             let debits = self.resent_debits.entry(tag.key.0).or_default();
             self.encoded_bytes += if debits.is_empty() { UPDATE_BYTES_MAX } else { 0 };
             self.encoded_bytes += RESENT_DEBIT_BYTES_MAX;

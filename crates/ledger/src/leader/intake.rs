@@ -80,8 +80,7 @@ impl Intake {
                     PayrollAction::Pay { .. } | PayrollAction::Resend { .. }
                 ) =>
             {
-                let (transfers, own_details, wait, tag) = BatchTag::split_payment(*payroll);
-                details = own_details;
+                let (transfers, wait, tag) = BatchTag::split_payment(*payroll);
                 (transfers, wait, Some(tag))
             }
             operation => {

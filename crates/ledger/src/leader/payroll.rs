@@ -22,14 +22,13 @@ const NAME_BYTES_PER_WEIGHT: usize = 32;
 pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
     let check_name =
         |field, name: &str, min| check_range(field, name.len(), min..=PAYROLL_NAME_BYTES_MAX);
-    let needs_name =
-        !matches!(request.action, PayrollAction::List { .. } | PayrollAction::Resend { .. });
+    let needs_name = !matches!(request.action, PayrollAction::List { .. } | PayrollAction::Release);
     check_name("the byte length of the batch name", &request.batch_name, needs_name.into())?;
     let weight = match &request.action {
         PayrollAction::List { limit } => {
             check_range("limit", *limit as usize, 1..=PAYROLL_PAGE_LENGTH_MAX as usize)
         }
-        PayrollAction::Check(opening) | PayrollAction::Open { opening, .. } => {
+        PayrollAction::Check { opening, .. } | PayrollAction::Open { opening, .. } => {
             check_name("the byte length of normalized_name", &opening.normalized_name, 0)
                 .map(|_| 256)
         }
@@ -49,11 +48,8 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
         {
             Err(format!("every transfer must be from the batch's payer, {}", request.payer))
         }
-        PayrollAction::Resend { transfers, details, .. }
-            if details.len() != transfers.len()
-                || details.iter().any(|it| it.refund_of.is_some() || !it.legs.is_empty()) =>
-        {
-            Err("details must have one element per transfer, without refund_of or legs".into())
+        PayrollAction::Release if !is_system_account(request.payer) => {
+            Err(format!("payer is {}, but must be the shard's fee account", request.payer))
         }
         _ => check_range("the batch length", request.get_length(), 0..=BATCH_LENGTH_MAX),
     }?;
@@ -68,6 +64,12 @@ pub fn plan_request(
     reserved: &mut MemoryUsage,
     request: PayrollRequest,
 ) -> Result<PayrollResponse, String> {
+    if request.is_write() && request.expected_recovery != ledger.get_last_recovery() {
+        return Err(format!(
+            "shard {} was recovered or restored during the command; repeat it",
+            ledger.shard
+        ));
+    }
     let (batches, key) = (&ledger.payroll, (request.payer, request.batch_name));
     let is_open = batches.get_claims(&key).is_some();
     let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
@@ -84,18 +86,20 @@ pub fn plan_request(
         PayrollAction::List { limit } => {
             let records = batches.get_records(key.0, &key.1).take(limit as usize);
             let times = batches.get_records(key.0, "").map(|record| record.batch.recorded_unix_ms);
+            let record = batches.get_record(&key);
             return Ok(PayrollResponse::Page(PayrollPage {
                 batches: records.map(|record| record.batch.clone()).collect(),
                 first_recorded_unix_ms: times.min(),
                 unrecorded_until_unix_ms: batches.get_unrecorded_until(key.0),
                 has_restored_debits: batches.has_restored_debits(key.0),
-                restored_count: batches.get_restored_count(key.0),
-                rewinds: list_rewinds(ledger),
-                guarded_since_unix_ms: get_guarded_since(ledger, header),
+                last_recovery: ledger.get_last_recovery(),
+                needs_release: needs_release(ledger),
                 may_have_batchless_debits: batches.may_have_batchless_debits(key.0),
                 unix_ms: header.unix_ms,
                 recent_since_unix_ms: cutoff_unix_ms,
-                batch_version: batches.get_record(&key).map_or(0, BatchRecord::get_version),
+                batch_version: record.map_or(0, BatchRecord::get_version),
+                batch_digests: record.map_or(Vec::new(), |record| record.get_digests().into()),
+                batch_active_unix_ms: record.map_or(0, BatchRecord::get_active_unix_ms),
             }));
         }
         PayrollAction::FindClaims { includes_restored_debits, mut payees } => {
@@ -119,8 +123,8 @@ pub fn plan_request(
                 batches.get_rows().read_chunks(key.0, compared_revision, first_key, is_selected);
             return Ok(PayrollResponse::Chunks { chunks, next_key });
         }
-        PayrollAction::Check(opening) => {
-            let review = review_opening(ledger, header, &key, &opening);
+        PayrollAction::Check { opening, is_retry } => {
+            let review = review_opening(ledger, header, &key, &opening, is_retry);
             return Ok(PayrollResponse::Review(review.into()));
         }
         PayrollAction::CheckMemory { digest, chunk_count, row_bytes } => {
@@ -139,8 +143,14 @@ pub fn plan_request(
             }
             vec![BatchUpdate::StoreChunk { digest, index, rows }]
         }
-        PayrollAction::Open { opening, chunk_count, compared_revision, batch_version } => {
-            let review = review_opening(ledger, header, &key, &opening);
+        PayrollAction::Open {
+            opening,
+            is_retry,
+            chunk_count,
+            compared_revision,
+            batch_version,
+        } => {
+            let review = review_opening(ledger, header, &key, &opening, is_retry);
             if review.replaced_version.is_some_and(|version| version != batch_version)
                 || review.similar_batch.is_some()
                 || review.identical_batch.is_some()
@@ -189,15 +199,9 @@ pub fn plan_request(
         PayrollAction::ClaimRestoredDebits { debits } => {
             vec![BatchUpdate::ClaimRestoredDebits { debits }]
         }
-        // A concurrent run may have opened the batch with the same payments under other ids.
-        // If the batch has paid more rows than the file has, those ids may be a second payout.
-        PayrollAction::Complete { digest } => {
-            let paid_count = batches.get_record(&key).map(|record| record.batch.paid.count);
-            let current = find_current_content(ledger, header, &key)
-                .filter(|content| Some(content.row_count) == paid_count)
-                .map(|content| content.digest)
-                .filter(|current| current.starts_with(&digest[..PAYMENT_DIGEST_BYTES]));
-            vec![BatchUpdate::Complete { digest: current.unwrap_or(digest) }]
+        PayrollAction::Complete { digest } => vec![BatchUpdate::Complete { digest }],
+        PayrollAction::Release => {
+            vec![BatchUpdate::Release { recovery_count: get_recovery_count(ledger) }]
         }
     };
     let create_update = |update| AccountUpdate::PayrollBatch(key.clone(), Box::new(update));
@@ -217,44 +221,18 @@ pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
     }
 }
 
-/// Formats before 5 did not list their rewinds, and have only the point of the latest.
-fn list_rewinds(ledger: &Ledger) -> Vec<Rewind> {
-    let rewinds = Vec::from_iter(ledger.payroll.get_rewinds());
-    let create_rewind =
-        |point: HistoryPoint| Rewind { point, reopened_unix_ms: point.last_entry.unix_ms };
-    match rewinds.is_empty() {
-        true => Vec::from_iter(ledger.get_rewind_point().map(create_rewind)),
-        false => rewinds,
-    }
+/// A recovery loses rejections, so any pending row may be one that was withdrawn or replaced.
+pub fn needs_release(ledger: &Ledger) -> bool {
+    get_recovery_count(ledger) != ledger.payroll.get_released_recovery_count()
 }
 
-/// Returns the earliest `reopened_unix_ms` of a rewind that still guards new batches.
-fn get_guarded_since(ledger: &Ledger, header: &Header) -> u64 {
-    let (height, interval_ms) = (ledger.get_height(), ledger.config.block_interval_ms.into());
-    let is_unbounded = ledger.has_recovered()
-        && ledger.payroll.may_have_recent_unlisted_rewind(height, interval_ms);
-    if is_unbounded { 0 } else { get_cutoffs(ledger, header).claims_unix_ms }
+fn get_recovery_count(ledger: &Ledger) -> u32 {
+    ledger.get_last_recovery().map_or(0, |recovery| recovery.recovery_count)
 }
 
 fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {
     let now = Stamp { height: ledger.get_height(), unix_ms: header.unix_ms };
     ledger.payroll.get_cutoffs(now, ledger.config.block_interval_ms.into())
-}
-
-/// Returns the content of the batch's last opening, including those in `header`.
-fn find_current_content(
-    ledger: &Ledger,
-    header: &Header,
-    key: &BatchKey,
-) -> Option<PayrollContent> {
-    let planned = header.account_updates.iter().rev().find_map(|update| match update {
-        AccountUpdate::PayrollBatch(other_key, update) if other_key == key => match &**update {
-            BatchUpdate::Open(opening) => Some(opening.content),
-            _ => None,
-        },
-        _ => None,
-    });
-    planned.or_else(|| Some(ledger.payroll.get_record(key)?.batch.content))
 }
 
 /// Compares `opening` with the payer's other batches, including those that `header` opens.
@@ -263,6 +241,7 @@ fn review_opening(
     header: &Header,
     key: &BatchKey,
     opening: &PayrollOpening,
+    is_retry: bool,
 ) -> PayrollReview {
     let (&(payer, ref name), unix_ms, rows) = (key, header.unix_ms, ledger.payroll.get_rows());
     let (mut opened, mut revision) = (Vec::new(), rows.get_revision(payer));
@@ -295,14 +274,14 @@ fn review_opening(
     // What was accepted when the batch was opened does not stop it from being resumed.
     let checks_name =
         !opening.allows_similar_name && own_records.is_empty() && opening.paid.count == 0;
-    let compared_revision = rows.find_compared_revision(key, opening.content.digest);
-    let has_rows = compared_revision.is_some();
+    let has_rows = rows.has_file(key, opening.content.digest);
     // An earlier file without rows may have expired before another one made the batch recent.
     let is_resumed = own_records.iter().any(|record| {
         record.has_recent_content(opening, cutoff_unix_ms)
             && (record.batch.content == opening.content || has_rows)
     });
-    let needs_comparison = !opening.allows_same_content && opening.has_pending_rows && !is_resumed;
+    let needs_comparison =
+        !opening.allows_same_content && opening.has_pending_rows && (is_retry || !is_resumed);
     let is_identical = |other: &BatchRecord| {
         let lacks_rows = |&digest| !rows.has_file(&(payer, other.batch.name.clone()), digest);
         other.is_recent(cutoff_unix_ms) && other.find_same_payments(opening).any(lacks_rows)
@@ -315,7 +294,7 @@ fn review_opening(
         similar_batch: similar.map(|record| record.batch.clone()),
         identical_batch: identical.map(|record| record.batch.clone()),
         needs_comparison,
-        revision: compared_revision.filter(|_| is_resumed).unwrap_or(revision),
+        revision,
         has_rows,
         replaced_version: replaced.map(|record| record.get_version()),
     }

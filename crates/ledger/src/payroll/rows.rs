@@ -48,20 +48,6 @@ impl StoredRows {
         self.files.get(&(key.clone(), digest)).is_some_and(|file| file.revision > 0)
     }
 
-    /// Returns a revision below that of every batch that got a file after this one, or was opened
-    /// after this one's batch. Returns `None` unless the file is accepted.
-    pub fn find_compared_revision(&self, key: &BatchKey, digest: ContentDigest) -> Option<u64> {
-        let file = self.files.get(&(key.clone(), digest)).filter(|file| file.revision > 0)?;
-        let payer_files = (self.files.range(((key.0, String::new()), [0; 32])..))
-            .take_while(|((other_key, _), _)| other_key.0 == key.0);
-        // Any opening of the batch raises `file.revision`, but not `stored_unix_ms`. Equal times
-        // count as later, since the shard's clock stands still while it is ahead of its leader's.
-        let later_files = payer_files.filter(|((other_key, _), other)| {
-            other_key != key && other.revision > 0 && other.stored_unix_ms >= file.stored_unix_ms
-        });
-        Some(later_files.map(|(_, other)| other.revision - 1).fold(file.revision, u64::min))
-    }
-
     pub fn get_chunk_count(&self, key: &BatchKey, digest: ContentDigest) -> usize {
         self.files.get(&(key.clone(), digest)).map_or(0, |file| file.chunks.len())
     }

@@ -52,13 +52,6 @@ impl Timeline {
         }
     }
 
-    /// Whether the first sample is older than the claim retention time at `height`.
-    pub fn covers_retention_time(&self, height: u64, block_interval_ms: u64) -> bool {
-        self.samples.front().is_some_and(|first| {
-            get_age_ms(first, height, block_interval_ms) > PAYROLL_CLAIM_RETENTION_MS
-        })
-    }
-
     pub fn get_cutoffs(&self, now: Stamp, block_interval_ms: u64) -> Cutoffs {
         let get_age_ms = |sample: &Stamp| get_age_ms(sample, now.height, block_interval_ms);
         // Entry times never decrease, so whatever has an earlier time than a sample precedes it.

@@ -10,6 +10,7 @@ use crate::harness::*;
 
 const PAYER: AccountId = 0;
 const RESTORED_ID: TransferId = TransferId::from_u64_pair(0x8000, 1 << 63);
+const DONE: Response = Response::Payroll(PayrollResponse::Done);
 const SLOW_BLOCK_INTERVAL_MS: u32 = 60_000;
 
 /// The shard samples its elapsed time at this interval.
@@ -20,7 +21,25 @@ fn create_operation(name: &str, action: PayrollAction) -> LedgerOperation {
         payer: PAYER,
         batch_name: name.into(),
         action,
+        expected_recovery: None,
     }))
+}
+
+fn create_check(name: &str, content: u8, is_retry: bool) -> LedgerOperation {
+    create_operation(
+        name,
+        PayrollAction::Check { opening: create_opening(name, content), is_retry },
+    )
+}
+
+fn set_expected_recovery(
+    mut operation: LedgerOperation,
+    recovery: Option<RecoveryId>,
+) -> LedgerOperation {
+    if let LedgerOperation::Payroll(request) = &mut operation {
+        request.expected_recovery = recovery;
+    }
+    operation
 }
 
 fn create_opening(name: &str, content: u8) -> PayrollOpening {
@@ -38,20 +57,19 @@ fn create_payment(
     name: &str,
     rows: &[(u64, AccountId)],
     allows_repeated_payee: bool,
-    expected_restored_count: u64,
+    pays_pending: bool,
 ) -> LedgerOperation {
     let transfers = rows.iter().map(|&(id, to)| create_transfer(id, PAYER, to, 10)).collect();
     let wait = Wait::Saved;
     create_operation(
         name,
-        PayrollAction::Pay { transfers, wait, allows_repeated_payee, expected_restored_count },
+        PayrollAction::Pay { transfers, wait, allows_repeated_payee, pays_pending },
     )
 }
 
-fn create_resend(id: u64, to: AccountId, expected_paid_count: u64) -> LedgerOperation {
+fn create_resend(name: &str, id: u64, to: AccountId) -> LedgerOperation {
     let transfers = vec![create_transfer(id, PAYER, to, 10)];
-    let (details, wait) = (vec![TransferDetails::default()], Wait::Saved);
-    create_operation("", PayrollAction::Resend { transfers, details, wait, expected_paid_count })
+    create_operation(name, PayrollAction::Resend { transfers, wait: Wait::Saved })
 }
 
 /// Opens a batch without rows, as version 0.2.0 did.
@@ -67,7 +85,13 @@ fn create_versioned_open(
     let (chunk_count, compared_revision) = (0, 0);
     create_operation(
         name,
-        PayrollAction::Open { opening, chunk_count, compared_revision, batch_version },
+        PayrollAction::Open {
+            opening,
+            is_retry: false,
+            chunk_count,
+            compared_revision,
+            batch_version,
+        },
     )
 }
 
@@ -101,7 +125,29 @@ fn get_conflicts(response: Response) -> Vec<(Conflict, String)> {
 impl Cluster {
     fn open_batch(&mut self, name: &str, opening: PayrollOpening) -> Vec<(Conflict, String)> {
         let version = self.get_page(name).batch_version;
-        get_conflicts(self.execute(0, create_versioned_open(name, opening, version)))
+        get_conflicts(self.execute_write(create_versioned_open(name, opening, version)))
+    }
+
+    /// Sends `operation` as a client that knows of the shard's latest recovery.
+    fn execute_write(&mut self, operation: LedgerOperation) -> Response {
+        let recovery = self.get_page("").last_recovery;
+        self.execute(0, set_expected_recovery(operation, recovery))
+    }
+
+    fn send_rows(
+        &mut self,
+        operation: LedgerOperation,
+        recovery: Option<RecoveryId>,
+    ) -> Vec<&'static str> {
+        let request = self.submit(0, set_expected_recovery(operation, recovery));
+        get_outcomes(&self.wait_for_results(request))
+    }
+
+    fn review_file(&mut self, name: &str, content: u8, is_retry: bool) -> PayrollReview {
+        match self.execute(0, create_check(name, content, is_retry)) {
+            Response::Payroll(PayrollResponse::Review(review)) => *review,
+            response => panic!("{response:?}"),
+        }
     }
 
     fn run_for_ms(&mut self, duration_ms: u64) {
@@ -125,7 +171,13 @@ impl Cluster {
         }
         create_operation(
             name,
-            PayrollAction::Open { opening, chunk_count, compared_revision, batch_version: 0 },
+            PayrollAction::Open {
+                opening,
+                is_retry: false,
+                chunk_count,
+                compared_revision,
+                batch_version: 0,
+            },
         )
     }
 
@@ -145,9 +197,8 @@ impl Cluster {
     }
 
     fn pay_rows(&mut self, name: &str, rows: &[(u64, AccountId)]) -> Vec<&'static str> {
-        let restored_count = self.get_page(name).restored_count;
-        let request = self.submit(0, create_payment(name, rows, false, restored_count));
-        get_outcomes(&self.wait_for_results(request))
+        let recovery = self.get_page(name).last_recovery;
+        self.send_rows(create_payment(name, rows, false, false), recovery)
     }
 
     fn list_batches(&mut self) -> Vec<PayrollBatch> {
@@ -188,7 +239,7 @@ fn a_payee_is_claimed_by_a_debit_and_only_within_its_batch() {
     assert_eq!(cluster.pay_rows("a", &[(6, 4), (7, 1)]), ["credited", "payee_already_paid"]);
 
     // The refusal of id 4 left no record, so the override can pay it.
-    let request = cluster.submit(0, create_payment("a", &[(4, 2)], true, 0));
+    let request = cluster.submit(0, create_payment("a", &[(4, 2)], true, false));
     assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
     assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
     assert_eq!(cluster.pay_rows("b", &[(8, 2)]), ["credited"]);
@@ -272,11 +323,7 @@ fn an_expired_file_is_compared_again_although_its_batch_is_recent() {
     for (content, needs_comparison) in [(2, false), (3, true)] {
         let opening = PayrollOpening { allows_same_content: true, ..create_opening("a", content) };
         assert_eq!(cluster.open_batch("a", opening), []);
-        let check = create_operation("a", PayrollAction::Check(create_opening("a", 1)));
-        let Response::Payroll(PayrollResponse::Review(review)) = cluster.execute(0, check) else {
-            panic!("the response to a check must be a review")
-        };
-        assert_eq!(review.needs_comparison, needs_comparison);
+        assert_eq!(cluster.review_file("a", 1, false).needs_comparison, needs_comparison);
         cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
         cluster.run_blocks(65);
     }
@@ -329,7 +376,7 @@ fn concurrent_runs_pay_each_payee_once_under_failover() {
                 4..16 => cluster.start_leader(shard),
                 _ => {
                     let rows = payees.map(|to| (100 * run + to, to));
-                    cluster.submit(0, create_payment("a", &rows, false, 0));
+                    cluster.submit(0, create_payment("a", &rows, false, false));
                 }
             }
             cluster.run_tick();
@@ -364,7 +411,7 @@ fn recover_payment(loses_record: bool) -> Cluster {
         transfers,
         wait: Wait::Credited,
         allows_repeated_payee: false,
-        expected_restored_count: 0,
+        pays_pending: false,
     };
     let request = cluster.submit(0, create_operation("a", payment));
     assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
@@ -373,7 +420,68 @@ fn recover_payment(loses_record: bool) -> Cluster {
     cluster.recover_shard(0);
     cluster.run_blocks(8);
     cluster.assert_reconciled();
+    assert_eq!(cluster.execute_write(create_release(get_fee_account(0))), DONE);
     cluster
+}
+
+fn create_release(payer: AccountId) -> LedgerOperation {
+    let (batch_name, action) = (String::new(), PayrollAction::Release);
+    LedgerOperation::Payroll(
+        PayrollRequest { payer, batch_name, action, expected_recovery: None }.into(),
+    )
+}
+
+fn recover_in_place(cluster: &mut Cluster) -> Option<RecoveryId> {
+    cluster.recover_shard(0);
+    cluster.run_blocks(8);
+    cluster.get_page("").last_recovery
+}
+
+#[test]
+fn each_recovery_stops_pending_rows_until_a_release() {
+    let mut cluster = create_slow_cluster(create_config(2, 100));
+    assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+    assert_eq!(cluster.pay_rows("a", &[(1, 1)]), ["saved"]);
+    for (first_id, payees) in [(10, [2, 4]), (20, [6, 8])] {
+        let recovery = recover_in_place(&mut cluster);
+        // No clock ends it.
+        cluster.clock_offset_ms += 2 * PAYROLL_CLAIM_RETENTION_MS;
+        cluster.run_for_ms(2 * PAYROLL_REPEAT_INTERVAL_MS);
+        let rows = [(first_id, payees[0]), (first_id + 1, payees[1])];
+        assert_eq!(cluster.pay_rows("a", &[(1, 1), rows[0]]), ["credited", "batch_not_open"]);
+        let payment = create_payment("a", &[rows[0], (first_id + 2, 1)], false, true);
+        assert_eq!(cluster.send_rows(payment, recovery), ["credited", "payee_already_paid"]);
+        assert_eq!(cluster.pay_rows("a", &rows[1..]), ["batch_not_open"]);
+
+        assert!(matches!(cluster.execute_write(create_release(PAYER)), Response::Failed(_)));
+        assert_eq!(cluster.execute_write(create_release(get_fee_account(0))), DONE);
+        let mut snapshot = Vec::new();
+        cluster.get_ledger(0).encode_snapshot(&mut snapshot);
+        cluster.shards[0].ledger = Ledger::decode_snapshot(cluster.config, 0, &snapshot).unwrap();
+        cluster.start_leader(0);
+        assert_eq!(cluster.pay_rows("a", &rows[1..]), ["credited"]);
+    }
+}
+
+#[test]
+fn a_write_that_was_prepared_before_a_recovery_has_no_effect() {
+    let mut cluster = Cluster::new(2, 100);
+    assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
+    let mut earlier_recovery = None;
+    for _ in 0..2 {
+        let recovery = recover_in_place(&mut cluster);
+        for rows in [create_payment("a", &[(1, 2)], true, true), create_resend("a", 1, 2)] {
+            assert_eq!(cluster.send_rows(rows, earlier_recovery), ["batch_not_open"]);
+        }
+        let completion = create_operation("a", PayrollAction::Complete { digest: [1; 32] });
+        for write in [completion, create_release(get_fee_account(0))] {
+            let response = cluster.execute(0, set_expected_recovery(write, earlier_recovery));
+            assert!(matches!(response, Response::Failed(RequestError::Invalid(_))), "{response:?}");
+        }
+        let page = cluster.get_page("a");
+        assert!(page.needs_release && !page.batches[0].is_complete, "{page:?}");
+        earlier_recovery = recovery;
+    }
 }
 
 /// Opens the batch `name` with one earlier payment to account 1, and restores that claim.
@@ -382,7 +490,7 @@ fn adopt_payment(cluster: &mut Cluster, name: &str, content: u8, unix_ms: u64) {
     opening.paid.add_payments(1, 10, unix_ms);
     assert_eq!(cluster.open_batch(name, opening), []);
     let action = PayrollAction::RestoreClaims { payees: vec![1], payment_count: Some(1) };
-    cluster.execute(0, create_operation(name, action));
+    cluster.execute_write(create_operation(name, action));
 }
 
 #[test]
@@ -399,8 +507,10 @@ fn a_restored_debit_counts_for_every_batch_until_its_own_claims_it() {
         cluster.start_leader(0);
         assert_eq!(cluster.open_batch("owner", create_opening("owner", 4)), []);
         let debits = vec![DebitKey { payee: 1, id: RESTORED_ID }];
-        cluster
-            .execute(0, create_operation("owner", PayrollAction::ClaimRestoredDebits { debits }));
+        cluster.execute_write(create_operation(
+            "owner",
+            PayrollAction::ClaimRestoredDebits { debits },
+        ));
         assert_eq!(cluster.pay_rows("owner", &[(4, 1)]), ["payee_already_paid"]);
         assert_eq!(cluster.pay_rows("b", &[(3, 1)]), ["saved"]);
     }
@@ -414,20 +524,6 @@ fn a_restored_debit_expires_like_a_claim() {
     assert_eq!(cluster.open_batch("b", create_opening("b", 2)), []);
     assert_eq!(cluster.pay_rows("b", &[(1, 1)]), ["saved"]);
     assert!(cluster.get_page("a").may_have_batchless_debits);
-}
-
-#[test]
-fn a_rewind_guards_new_batches_for_the_claim_retention_time_despite_a_clock_jump() {
-    for clock_jump_ms in [0, 2 * PAYROLL_CLAIM_RETENTION_MS] {
-        let mut cluster = recover_payment(true);
-        let is_guarded =
-            |page: PayrollPage| page.rewinds[0].reopened_unix_ms >= page.guarded_since_unix_ms;
-        cluster.clock_offset_ms += clock_jump_ms;
-        cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS);
-        assert!(is_guarded(cluster.get_page("")));
-        cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + 3 * EXPIRY_DELAY_MS);
-        assert!(!is_guarded(cluster.get_page("")));
-    }
 }
 
 #[test]
@@ -469,12 +565,8 @@ fn only_a_payroll_id_that_no_batch_paid_marks_its_payer() {
     let opening = cluster.store_rows("a", 1, 0);
     cluster.execute(0, opening);
     let (transfers, wait) = (vec![create_row(0)], Wait::Saved);
-    let payment = PayrollAction::Pay {
-        transfers,
-        wait,
-        allows_repeated_payee: false,
-        expected_restored_count: 0,
-    };
+    let payment =
+        PayrollAction::Pay { transfers, wait, allows_repeated_payee: false, pays_pending: false };
     cluster.execute(0, create_operation("a", payment));
     assert!(!cluster.get_page("a").may_have_batchless_debits);
     cluster.execute_transfers(&[create_row(1)], wait);
@@ -494,25 +586,24 @@ fn a_plain_payroll_id_in_the_entry_of_a_batch_payment_marks_its_payer() {
         transfers: vec![create_row(1)],
         wait: Wait::Saved,
         allows_repeated_payee: false,
-        expected_restored_count: 0,
+        pays_pending: false,
     };
     cluster.submit(0, create_operation("a", payment));
     cluster.execute_transfers(&[create_row(2)], Wait::Saved);
     assert!(cluster.get_page("a").may_have_batchless_debits);
 }
 
-/// The run and the resend have different ids for one row. The delays put them in one entry, in
-/// entries that are in flight together, and after each other.
+/// The run and the resend have different references for one payee. The delays put them in one entry,
+/// in entries that are in flight together, and after each other.
 #[test]
-fn a_concurrent_run_and_resend_pay_a_row_once() {
-    let flags = [[false, false], [false, true], [true, false], [true, true]];
-    for [allows_repeated_payee, is_resend_first] in flags {
+fn a_concurrent_run_and_resend_pay_a_payee_once() {
+    for is_resend_first in [false, true] {
         for (payee, delay_ticks) in (0..2 * TICKS_PER_BLOCK).flat_map(|it| [(1, it), (2, it)]) {
             let mut cluster = Cluster::new(2, 100);
             cluster.open_batch("a", create_opening("a", 1));
             cluster.run_blocks(2);
-            let payment = create_payment("a", &[(1, payee)], allows_repeated_payee, 0);
-            let mut operations = [payment, create_resend(2, payee, 0)];
+            let payment = create_payment("a", &[(1, payee)], false, false);
+            let mut operations = [payment, create_resend("a", 2, payee)];
             operations.rotate_left(is_resend_first.into());
             let requests = operations.map(|operation| {
                 let request = cluster.submit(0, operation);
@@ -521,9 +612,8 @@ fn a_concurrent_run_and_resend_pay_a_row_once() {
             });
             let outcomes = requests.map(|it| get_outcomes(&cluster.wait_for_results(it))[0]);
             cluster.run_blocks(4);
-            let case = (allows_repeated_payee, is_resend_first, payee, delay_ticks);
+            let case = (is_resend_first, payee, delay_ticks, outcomes);
             assert_eq!(cluster.get_balance(payee), BALANCE + 10, "{case:?}");
-            assert!(outcomes.contains(&"batch_not_open"), "{case:?}: {outcomes:?}");
         }
     }
 }
@@ -532,7 +622,7 @@ fn a_concurrent_run_and_resend_pay_a_row_once() {
 fn two_claims_in_one_entry_release_one_restored_debit() {
     let mut cluster = create_seal_only_cluster(2);
     for id in [1, 2] {
-        cluster.execute(0, create_resend(id, 1, 0));
+        cluster.execute(0, create_resend("a", id, 1));
     }
     assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
     let create_claim = |id| {
@@ -575,10 +665,8 @@ fn known_issue_an_interrupted_claim_of_a_second_file_blocks_new_rows() {
     }
 }
 
-/// The resumption of a retry is compared with the chunks after the revision of its review.
 #[test]
-#[should_panic(expected = "the resumption is not compared with the concurrent batch")]
-fn known_issue_another_opening_hides_a_batch_that_stored_its_file_before_a_retry() {
+fn each_opening_of_a_retry_is_compared_with_every_other_batch() {
     let mut cluster = Cluster::new(2, 100);
     let store_file = |cluster: &mut Cluster, name, content| {
         let (digest, index, rows) = ([content; 32], 0, vec![content].into());
@@ -586,97 +674,40 @@ fn known_issue_another_opening_hides_a_batch_that_stored_its_file_before_a_retry
             .execute(0, create_operation(name, PayrollAction::StoreChunk { digest, index, rows }));
         cluster.run_blocks(1);
     };
-    let open_file = |cluster: &mut Cluster, name, content| {
-        let opening = PayrollOpening { allows_same_content: true, ..create_opening(name, content) };
-        let batch_version = cluster.get_page(name).batch_version;
-        let action =
-            PayrollAction::Open { opening, chunk_count: 1, compared_revision: 0, batch_version };
-        assert_eq!(get_conflicts(cluster.execute(0, create_operation(name, action))), []);
-    };
-    let is_compared = |cluster: &mut Cluster| {
-        let action = PayrollAction::Check(create_opening("retry", 2));
-        let response = cluster.execute(0, create_operation("retry", action));
-        let Response::Payroll(PayrollResponse::Review(review)) = response else {
-            panic!("{response:?}")
+    let open_file = |cluster: &mut Cluster, name, content, is_retry, compared_revision| {
+        let (opening, batch_version) =
+            (create_opening(name, content), cluster.get_page(name).batch_version);
+        let action = PayrollAction::Open {
+            opening,
+            is_retry,
+            chunk_count: 1,
+            compared_revision,
+            batch_version,
         };
-        let revision = if review.needs_comparison { 0 } else { review.revision };
-        cluster.read_chunks(revision).contains(&("concurrent".into(), 0))
+        cluster.execute(0, create_operation(name, action)) == DONE
     };
     store_file(&mut cluster, "concurrent", 1);
     store_file(&mut cluster, "retry", 2);
-    open_file(&mut cluster, "retry", 2);
-    open_file(&mut cluster, "concurrent", 1);
-    assert!(is_compared(&mut cluster), "the batch is hidden without another opening");
-
+    assert!(open_file(&mut cluster, "retry", 2, true, 0));
+    assert!(open_file(&mut cluster, "concurrent", 1, false, 1));
     store_file(&mut cluster, "retry", 3);
-    open_file(&mut cluster, "retry", 3);
-    assert!(is_compared(&mut cluster), "the resumption is not compared with the concurrent batch");
-}
+    assert!(open_file(&mut cluster, "retry", 3, false, 2));
 
-fn list_rewind_points(cluster: &mut Cluster) -> Vec<HistoryPoint> {
-    cluster.get_page("").rewinds.iter().map(|rewind| rewind.point).collect()
-}
-
-#[test]
-fn an_earlier_rewind_is_listed_after_the_claim_retention_time() {
-    let mut cluster = create_slow_cluster(create_config(2, 100));
-    assert_eq!(list_rewind_points(&mut cluster), []);
-    let points = [1, 2].map(|id| {
-        cluster.execute_transfers(&[create_transfer(id, PAYER, 2, 10)], Wait::Credited);
-        let point = HistoryPoint { last_entry: cluster.get_ledger(0).get_stamp(), event_count: id };
-        cluster.shards[0].ledger.mark_recovered(Some(point));
-        cluster.start_leader(0);
-        cluster.run_blocks(8);
-        point
-    });
-    cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS);
-    assert_eq!(list_rewind_points(&mut cluster), points);
-    cluster.run_for_ms(PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS);
-    assert_eq!(list_rewind_points(&mut cluster), points);
-}
-
-/// Makes shard 0 lack the list of its rewinds, as after an upgrade from a format before 5.
-fn remove_rewind_list(cluster: &mut Cluster) {
-    let rewinds = cluster.get_page("").rewinds.into_iter();
-    let (mut list, mut snapshot) = (Vec::new(), Vec::new());
-    wire::encode_value(
-        &Vec::from_iter(rewinds.map(|it| (it.point, it.reopened_unix_ms))),
-        &mut list,
-    );
-    cluster.get_ledger(0).encode_snapshot(&mut snapshot);
-    let start = snapshot.windows(list.len()).position(|bytes| bytes == list).unwrap();
-    snapshot.splice(start..start + list.len(), [0]);
-    cluster.shards[0].ledger = Ledger::decode_snapshot(cluster.config, 0, &snapshot).unwrap();
-    cluster.start_leader(0);
+    assert!(!cluster.review_file("retry", 2, false).needs_comparison);
+    let review = cluster.review_file("retry", 2, true);
+    assert_eq!((review.needs_comparison, review.revision), (true, 3));
+    assert!(!open_file(&mut cluster, "retry", 2, true, 2));
+    assert!(open_file(&mut cluster, "retry", 2, true, 3));
 }
 
 #[test]
-fn an_unlisted_rewind_guards_new_batches_for_the_claim_retention_time_after_the_upgrade() {
-    let mut cluster = create_slow_cluster(create_config(2, 100));
-    cluster.recover_shard(0);
-    cluster.run_blocks(8);
-    remove_rewind_list(&mut cluster);
-    for (duration_ms, is_guarded) in [
-        (0, true),
-        (PAYROLL_CLAIM_RETENTION_MS - PAYROLL_REPEAT_INTERVAL_MS, true),
-        (PAYROLL_REPEAT_INTERVAL_MS + EXPIRY_DELAY_MS, false),
-    ] {
-        cluster.run_for_ms(duration_ms);
-        let page = cluster.get_page("");
-        assert_eq!(page.rewinds[0].reopened_unix_ms, 0);
-        assert_eq!(page.guarded_since_unix_ms == 0, is_guarded, "duration_ms is {duration_ms}");
-    }
-}
-
-#[test]
-fn a_recovery_that_continues_an_unfinished_one_counts_as_two_rewinds() {
-    let mut cluster = create_slow_cluster(create_config(2, 100));
-    cluster.execute_transfers(&[create_transfer(1, PAYER, 2, 10)], Wait::Credited);
-    let point = HistoryPoint { last_entry: cluster.get_ledger(0).get_stamp(), event_count: 1 };
-    (0..2).for_each(|_| cluster.shards[0].ledger.mark_recovered(Some(point)));
-    cluster.start_leader(0);
-    cluster.run_blocks(8);
-    assert_eq!(list_rewind_points(&mut cluster), [point; 2]);
+fn a_recovery_that_continues_an_unfinished_one_needs_one_release() {
+    let mut cluster = Cluster::new(2, 100);
+    cluster.shards[0].ledger.mark_recovered(None);
+    recover_in_place(&mut cluster);
+    assert!(cluster.get_page("").needs_release);
+    assert_eq!(cluster.execute_write(create_release(get_fee_account(0))), DONE);
+    assert!(!cluster.get_page("").needs_release);
 }
 
 #[test]
@@ -705,12 +736,12 @@ fn a_delayed_opening_does_not_replace_a_later_file_or_completion() {
 fn complete_replaced_file(second_rows: &[(u64, AccountId)]) -> PayrollBatch {
     let mut cluster = Cluster::new(2, 100);
     assert_eq!(cluster.open_batch("a", create_opening("a", 1)), []);
-    cluster.execute(0, create_payment("a", &[(1, 2)], true, 0));
+    cluster.execute(0, create_payment("a", &[(1, 2)], true, false));
     let mut second_opening = create_opening("a", 1);
     second_opening.content.digest[PAYMENT_DIGEST_BYTES..].fill(2);
     assert_eq!(cluster.open_batch("a", second_opening), []);
     for &row in second_rows {
-        cluster.execute(0, create_payment("a", &[row], true, 0));
+        cluster.execute(0, create_payment("a", &[row], true, false));
     }
     cluster.execute(0, create_operation("a", PayrollAction::Complete { digest: [1; 32] }));
     let batch = cluster.list_batches().remove(0);
@@ -723,18 +754,9 @@ fn a_completion_does_not_apply_to_a_second_file_that_has_paid_rows_of_its_own() 
     assert!(!complete_replaced_file(&[(2, 2)]).is_complete, "the second file is complete");
 }
 
-/// The shard cannot tell this file from that of a rerun whose rows a retry has paid.
 #[test]
-#[should_panic(expected = "the unpaid second file is complete")]
-fn known_issue_a_completion_applies_to_a_second_file_that_has_paid_nothing() {
+fn a_completion_does_not_apply_to_a_second_file_that_has_paid_nothing() {
     assert!(!complete_replaced_file(&[]).is_complete, "the unpaid second file is complete");
-}
-
-/// The second file is a rerun's, and the row for account 4 belongs to neither file.
-#[test]
-#[should_panic(expected = "the paid batch is incomplete")]
-fn known_issue_a_rerun_during_a_retry_leaves_a_batch_with_other_paid_rows_incomplete() {
-    assert!(complete_replaced_file(&[(2, 4)]).is_complete, "the paid batch is incomplete");
 }
 
 #[test]
@@ -769,12 +791,22 @@ fn long_batch_names_cannot_make_an_entry_too_large_to_send() {
     let mut cluster = create_seal_only_cluster(BATCH_COUNT + 1);
     let create_request = |payer, action| {
         let batch_name = "x".repeat(PAYROLL_NAME_BYTES_MAX);
-        LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name, action }))
+        LedgerOperation::Payroll(Box::new(PayrollRequest {
+            payer,
+            batch_name,
+            action,
+            expected_recovery: None,
+        }))
     };
     for payer in 1..=BATCH_COUNT {
         let (opening, batch_version) = (create_opening("x", 1), 0);
-        let open =
-            PayrollAction::Open { opening, chunk_count: 0, compared_revision: 0, batch_version };
+        let open = PayrollAction::Open {
+            opening,
+            is_retry: false,
+            chunk_count: 0,
+            compared_revision: 0,
+            batch_version,
+        };
         let request = cluster.submit(0, create_request(payer, open));
         if payer % 200 == 0 {
             assert_eq!(cluster.wait_for_request(request), Response::Payroll(PayrollResponse::Done));
@@ -788,7 +820,7 @@ fn long_batch_names_cannot_make_an_entry_too_large_to_send() {
                 transfers,
                 wait,
                 allows_repeated_payee: false,
-                expected_restored_count: 0,
+                pays_pending: false,
             },
         )
     });

@@ -214,13 +214,10 @@ impl RequestCost {
             GetBlocks { .. } => Self::for_page(4096, 48),
             Audit { .. } | GetIdPaddings | GetRecoveryDetails => Self::for_status(),
             Payroll(request) => match request.action {
-                PayrollAction::Pay { .. } => Self::for_write(
+                PayrollAction::Pay { .. } | PayrollAction::Resend { .. } => Self::for_write(
                     request.get_length(),
                     UNDECIDED_TRANSFER_BYTES + UNCREDITED_TRANSFER_BYTES,
                 ),
-                PayrollAction::Resend { ref transfers, ref details, .. } => {
-                    Self::for_detailed_transfers(transfers.len(), details)
-                }
                 PayrollAction::List { limit } => {
                     Self::for_page(limit.min(PAYROLL_PAGE_LENGTH_MAX), 2 * PAYROLL_NAME_BYTES_MAX)
                 }

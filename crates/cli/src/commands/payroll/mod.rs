@@ -118,9 +118,12 @@ struct Source {
 
 #[derive(clap::Args)]
 struct CheckOptions {
-    /// Treat rejected rows as pending, under new ids
+    /// Treat rejected rows as pending, under new ids. Implies --pay-pending
     #[arg(long)]
     retry_rejected: bool,
+    /// Pay pending rows after a recovery or a restore, which may have lost their rejections
+    #[arg(long)]
+    pay_pending: bool,
     /// Accept a name that differs from an earlier batch's only in case, punctuation or zeros
     #[arg(long)]
     allow_similar_name: bool,
@@ -130,7 +133,7 @@ struct CheckOptions {
     /// Accept more than one payment to a payee in this batch
     #[arg(long)]
     allow_repeated_payee: bool,
-    /// Add rows to a batch that was completed over a day ago
+    /// Add or change rows of a batch that has been inactive for over a day
     #[arg(long)]
     reopen: bool,
 }
@@ -247,6 +250,7 @@ impl CheckOptions {
             allows_same_content: self.allow_same_content,
             allows_repeated_payee: self.allow_repeated_payee,
             reopens_batch: self.reopen,
+            pays_pending: self.pay_pending || self.retry_rejected,
         }
     }
 
@@ -311,6 +315,7 @@ async fn run_payroll(
         max_fee: context.parse_amount("--max-fee", &options.max_fee)?,
         stall_timeout: options.stall_timeout,
         allows_repeated_payee: checks.allow_repeated_payee,
+        pays_pending: checks.get_overrides().pays_pending,
     };
     let opening = open_batch(&context, &mut payroll, checks, options);
     let outcome = match interrupts.run_until_signal(opening).await {

@@ -4,21 +4,28 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
+use bursa_payroll::RowId;
 use bursa_payroll::spreadsheet::unescape_cell;
 use bursa_protocol::{
     AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, Leg, LegPosition, RecordKind,
-    Transfer, TransferId, is_system_account, parse_account,
+    Transfer, TransferId, is_payroll_id, is_system_account, parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::payroll_rows::{Declaration, Declarations};
 use crate::commands::restore::get_kind_name;
 use crate::context::Context;
 
 #[derive(Deserialize)]
 struct TransferRow {
-    /// Only an export of `restore` has it.
     kind: Option<String>,
+    /// Only an export of `restore` has `shard` and `event`, and from version 0.4.0 on `is_payroll`.
+    shard: Option<String>,
+    event: Option<String>,
+    is_payroll: Option<bool>,
+    batch: Option<String>,
+    row_reference: Option<String>,
     id: String,
     from: String,
     to: String,
@@ -34,6 +41,7 @@ pub struct ListedTransfers {
     pub complete: Vec<DetailedTransfer>,
     /// The payer and the id of each split of which the files lack a leg.
     pub incomplete_splits: Vec<(AccountId, TransferId)>,
+    pub declarations: Declarations,
 }
 
 /// The rows of one id: one per leg of a split, or else one.
@@ -45,7 +53,8 @@ struct AccountRow {
     account: String,
 }
 
-const OPTIONAL_COLUMNS: [&str; 5] = ["kind", "reference", "refund_of", "leg_index", "leg_count"];
+const OPTIONAL_COLUMNS: [&str; 7] =
+    ["kind", "reference", "refund_of", "leg_index", "leg_count", "batch", "row_reference"];
 
 /// The `statement.csv` of the HTTP API has these, besides all that `resend` requires.
 const STATEMENT_COLUMNS: [&str; 4] = ["kind", "height", "unix_ms", "balance"];
@@ -58,6 +67,7 @@ pub fn read_transfers(
     max_fee: Amount,
 ) -> anyhow::Result<ListedTransfers> {
     let (mut transfers, mut credits) = (Vec::new(), Vec::new());
+    let mut listed = ListedTransfers::default();
     for path in paths {
         visit_rows(
             path,
@@ -83,12 +93,22 @@ pub fn read_transfers(
                     "to is {:?}, but a leg cannot pay a system account",
                     row.to
                 );
-                list.push((Transfer { id, from, to, amount, max_fee }, parse_details(&row)?));
+                let mut details = parse_details(&row)?;
+                if let Some(declaration) = parse_declaration(&row, id, &details)? {
+                    // A list that is made from a results file has a reference that no row has.
+                    details.reference.take_if(|_| declaration != Declaration::Ordinary);
+                    let known =
+                        listed.declarations.entry((from, id)).or_insert(declaration.clone());
+                    ensure!(
+                        *known == declaration,
+                        "{id} is listed as a payroll row and as an ordinary transfer"
+                    );
+                }
+                list.push((Transfer { id, from, to, amount, max_fee }, details));
                 Ok(())
             },
         )?;
     }
-    let mut listed = ListedTransfers::default();
     for rows in group_rows(transfers.into_iter().chain(credits))? {
         let (Transfer { id, from, .. }, _) = rows[0];
         match join_rows(rows) {
@@ -99,14 +119,44 @@ pub fn read_transfers(
     Ok(listed)
 }
 
+impl TransferRow {
+    fn is_exported(&self) -> bool {
+        self.kind.is_some() && self.shard.is_some() && self.event.is_some()
+    }
+}
+
+/// Returns what `row` says about a payroll id. An export has `kind` for payroll rows too.
+fn parse_declaration(
+    row: &TransferRow,
+    id: TransferId,
+    details: &Details,
+) -> anyhow::Result<Option<Declaration>> {
+    let (Some(batch), Some(reference)) = (&row.batch, &row.row_reference) else {
+        ensure!(
+            !is_payroll_id(id) || row.batch.is_none() && row.row_reference.is_none(),
+            "a payroll row needs both batch and row_reference"
+        );
+        let is_ordinary =
+            if row.is_exported() { row.is_payroll == Some(false) } else { row.kind.is_some() };
+        return Ok((is_ordinary && is_payroll_id(id)).then_some(Declaration::Ordinary));
+    };
+    ensure!(
+        details.refund_of.is_none() && details.leg.is_none(),
+        "a payroll row cannot have refund_of or leg_index"
+    );
+    let row_id = RowId::parse(id, batch, reference).with_context(|| {
+        format!("id {id} does not belong to row_reference {reference:?} of batch {batch:?}")
+    })?;
+    Ok(Some(Declaration::Row(row_id)))
+}
+
 fn is_exported_kind(name: &str) -> bool {
     (0..).map_while(RecordKind::from_code).any(|kind| get_kind_name(kind) == name)
 }
 
 fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
     // Only an export is escaped for spreadsheets.
-    let parse_reference =
-        |cell| if row.kind.is_some() { unescape_cell(cell) } else { cell }.parse();
+    let parse_reference = |cell| if row.is_exported() { unescape_cell(cell) } else { cell }.parse();
     let reference = row.reference.as_deref().map(parse_reference).transpose()?;
     let leg = match (row.leg_index, row.leg_count) {
         (None, None) => None,

@@ -1,4 +1,5 @@
 mod files;
+mod payroll_rows;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -12,6 +13,7 @@ use bursa_protocol::{
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
+use self::payroll_rows::RowPlanner;
 use crate::context::{ClientOptions, Context};
 use crate::exit::Exit;
 use crate::table::format_table;
@@ -24,16 +26,34 @@ const CONCURRENT_LOOKUPS_MAX: usize = 256;
 /// Longer lists are only in the JSON.
 const PRINTED_ROWS_MAX: usize = 20;
 
-const PAYROLL_ADVICE: &str = "\nA payroll run may have paid the rows with payee_already_paid under \
-    other ids. Run their payroll files again. A run pays every pending row, so first cancel those \
-    that were rejected and must stay unpaid. If it reports a withheld row as rejected, run a file \
-    of only such rows with --retry-rejected. Remove the paid rows from FILE, since they reserve \
-    their payers' funds, and repeat this command.";
+const UNIDENTIFIED_REASON: &str = "possible_payroll_row";
+
+/// By the reason of a withheld transfer.
+const ADVICE: [(&str, &str); 3] = [
+    (
+        UNIDENTIFIED_REASON,
+        "It has a version 8 id, and a payroll run may pay that row under another one. Give a row \
+         the columns batch and row_reference, and any other transfer the kind \"transfer\". Then \
+         repeat this command.",
+    ),
+    (
+        RejectReason::PayeeAlreadyPaid.get_name(),
+        "The row's batch has paid that payee under another reference. If both payments are meant, \
+         run its file with --allow-repeated-payee. Otherwise remove the row from FILE. Then repeat \
+         this command.",
+    ),
+    (
+        RejectReason::IdConflict.get_name(),
+        "The row is paid, or also listed, with another payee or amount. Remove the wrong one from \
+         FILE, and pay any difference under a new id.",
+    ),
+];
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// CSV files with the columns id, from, to and amount (in major units), oldest row first.
-    /// The columns reference, refund_of, leg_index and leg_count are optional
+    /// The columns reference, refund_of, leg_index and leg_count are optional. A version 8 id
+    /// needs the kind "transfer", or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     /// A CSV file with the columns external_id and account. Each lost account is created again, and
@@ -74,7 +94,7 @@ struct RenumberedAccount {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let max_fee = context.parse_amount("--max-fee", &arguments.max_fee)?;
-    let files::ListedTransfers { complete: mut transfers, incomplete_splits } =
+    let files::ListedTransfers { complete: mut transfers, incomplete_splits, declarations } =
         files::read_transfers(&context, &arguments.files, max_fee)?;
     let external_ids = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
     let external_ids = external_ids.unwrap_or_default();
@@ -86,7 +106,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         payees.chain([&mut transfer.from, &mut transfer.to]).for_each(|it| *it = get_new_id(*it));
     }
 
-    let outcomes = resend_transfers(&context.client, &transfers, &external_ids).await?;
+    let declarations = declarations.into_iter();
+    let declarations = declarations.map(|((from, id), it)| ((get_new_id(from), id), it)).collect();
+    let planner = RowPlanner::prepare(&context.client, &mut transfers, &declarations).await?;
+    let outcomes = resend_transfers(&context.client, &transfers, &planner.get_plans()).await?;
     let mut report = Report { renumbered_accounts, ..Report::default() };
     let exits = transfers
         .iter()
@@ -159,6 +182,11 @@ impl Report {
                 *if replayed { &mut self.replayed_count } else { &mut self.paid_count } += 1;
                 return Exit::Done;
             }
+            ResendOutcome::Replayed => {
+                self.replayed_count += 1;
+                return Exit::Done;
+            }
+            ResendOutcome::Unidentified => ("withheld", Some(UNIDENTIFIED_REASON), Exit::Failed),
             ResendOutcome::Sent(result) => {
                 (result.get_status_name(), result.get_reason_name(), Exit::from_result(&result))
             }
@@ -179,9 +207,9 @@ impl Report {
                 let reason = it.reason.unwrap_or_default().into();
                 [it.id.to_string(), format_account(it.from), it.status.into(), reason]
             });
-            let payroll_reason = Some(RejectReason::PayeeAlreadyPaid.get_name());
-            let has_payroll_rows = unpaid.iter().any(|it| it.reason == payroll_reason);
-            let advice = if has_payroll_rows { PAYROLL_ADVICE } else { "" };
+            let is_reported = |reason| unpaid.iter().any(|it| (it.status, it.reason) == ("withheld", Some(reason)));
+            let advice = ADVICE.iter().filter(|(reason, _)| is_reported(reason));
+            let advice = String::from_iter(advice.map(|(reason, text)| format!("\n{reason}: {text}")));
             format!(
                 "{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.{advice}",
                 format_rows(["external_id", "former id", "new id"], accounts),

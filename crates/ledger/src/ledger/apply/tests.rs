@@ -232,7 +232,6 @@ fn only_an_entry_of_format_4_restores_a_payroll_debit_with_its_id() {
         bytes[0] = version;
         ledger.apply(&bytes, &mut |_, _| {}).unwrap();
         assert!(ledger.payroll.has_restored_debit(0, 1), "{:?}", entry.header);
-        assert_eq!(ledger.payroll.get_restored_count(0), 1);
         assert_eq!(ledger.payroll.is_restored_debit(0, &key), version == 4);
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    CloseRequest, ClusterMap, LedgerOperation, Operation, Transfer, expand_legs, format_account,
-    is_system_account,
+    CloseRequest, ClusterMap, LedgerOperation, Operation, PayrollAction, Transfer, expand_legs,
+    format_account, is_system_account,
 };
 
 pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) -> Option<String> {
@@ -25,6 +25,9 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
             Some(format!("close {state}account {account} and sweep it to account {sweep_to}"))
         }
         LedgerOperation::ResumePair { peer } => Some(format!("resume the pair with shard {peer}")),
+        LedgerOperation::Payroll(ref request) if request.action == PayrollAction::Release => {
+            Some("release payroll".into())
+        }
         LedgerOperation::Cancel { from, id } if is_system_account(from) => {
             Some(format!("cancel transfer {id} from {}", format_account(from)))
         }
