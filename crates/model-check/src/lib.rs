@@ -1,6 +1,7 @@
-//! An exhaustive check of the receipt and window protocol over the real `Ledger` and `Leader`.
+//! An exhaustive check of the receipt and window protocol over the real `Ledger` and `Leader`, and
+//! one of disk verification over an abstract Raft group.
 //!
-//! `docs/model-check.md` describes the model and its limits.
+//! `docs/model-check.md` describes the models and their limits.
 
 #![cfg(test)]
 
@@ -11,6 +12,7 @@ mod scenario;
 mod shape;
 mod shard;
 mod tests;
+mod verification;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

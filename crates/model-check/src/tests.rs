@@ -65,9 +65,12 @@ fn get_pairs(state: &State) -> impl Iterator<Item = PairStatus> {
 }
 
 /// Searches all states, unless it finds a violation.
+pub fn get_thread_count() -> usize {
+    std::thread::available_parallelism().unwrap().get().min(THREAD_COUNT_MAX)
+}
+
 fn search_states(scenario: Scenario, bug: Option<PlantedBug>) -> impl Checker<ReceiptModel> {
-    let thread_count = std::thread::available_parallelism().unwrap().get().min(THREAD_COUNT_MAX);
-    let checker = ReceiptModel::new(scenario, bug).checker().threads(thread_count);
+    let checker = ReceiptModel::new(scenario, bug).checker().threads(get_thread_count());
     checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
 
