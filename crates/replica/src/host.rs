@@ -80,6 +80,13 @@ impl Host {
                 self.run_job(class, move || Outcome::Shard { shard, outcome: work() })
             }
             Action::AdoptMap(map) => self.adopt_map(&map),
+            Action::StoreCommit(commit) => {
+                if let Some(store) = &self.context.options.runtime_store
+                    && let Err(error) = store.write_commit(shard, commit)
+                {
+                    tracing::warn!(shard, %error, "storing the commit index failed");
+                }
+            }
             Action::LearnLeader(hint) => self.learn_leader(shard, hint),
             Action::RecordTerm(term) => self.context.router.record_term(shard, term),
             Action::AnnounceLeader(hint) => {

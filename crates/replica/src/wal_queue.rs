@@ -16,6 +16,11 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// The WAL's end is synced this long after the last time, or after `END_LATENCY_FACTOR` appends' time
+/// if that is longer. Appends wait for it, so it takes at most a tenth of a slow disk's time.
+const END_INTERVAL_MIN: Duration = Duration::from_millis(200);
+const END_LATENCY_FACTOR: u32 = 10;
+
 /// Above this, followers drop appends, and their leaders resend them later.
 const PENDING_BYTES_MAX: usize = 64 << 20;
 
@@ -42,6 +47,11 @@ pub struct WalQueue {
     longest_append: LongestStall,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
+    /// Set while a job syncs only the end.
+    end_started_at: Option<Duration>,
+    last_end_time: Duration,
+    /// Syncs each append's end before it is acknowledged, where no verification would notice its loss.
+    pub records_each_end: bool,
 }
 
 /// What replicas may read of the queue.
@@ -106,6 +116,9 @@ impl WalQueue {
             last_latency: Duration::ZERO,
             longest_append: LongestStall::default(),
             retry_at: None,
+            end_started_at: None,
+            last_end_time: Duration::ZERO,
+            records_each_end: true,
         }
     }
 
@@ -153,18 +166,21 @@ impl WalQueue {
             last_latency: self.last_latency,
             longest_append: self.longest_append,
             is_out_of_space: self.retry_at.is_some(),
-            busy_since: self.busy_since,
+            busy_since: self.busy_since.or(self.end_started_at),
             pending_bytes: self.pending_bytes,
         }
     }
 
-    /// Starts an append if one is needed and none is running. The WAL is then released up to
+    /// Starts an append or a sync of the end, if one is due and no job is running. The WAL is then released up to
     /// `get_needed_position()`, which may rely on the pending records being durable.
     pub fn start_append(
         &mut self,
         now: Duration,
         get_needed_position: impl FnOnce() -> u64,
     ) -> Option<Job> {
+        if let Some(job) = self.start_end_job(now) {
+            return Some(job);
+        }
         if self.pending.is_empty() || self.retry_at.is_some_and(|time| now < time) {
             return None;
         }
@@ -172,11 +188,15 @@ impl WalQueue {
         let records = mem::take(&mut self.pending);
         let needed_position = get_needed_position().min(self.durable_position);
         let replaces_files = self.replacement_sequence.is_some();
+        let records_end = self.records_each_end;
         self.pending_bytes = 0;
         self.pending_sequence += 1;
         self.busy_since.get_or_insert(now);
         Some(Job::new(JobClass::Wal, move || {
             let maintain_files = |wal: &mut Wal| {
+                if records_end {
+                    wal.record_end()?;
+                }
                 if replaces_files {
                     wal.replace_open_files()?;
                 }
@@ -194,6 +214,17 @@ impl WalQueue {
         }))
     }
 
+    fn start_end_job(&mut self, now: Duration) -> Option<Job> {
+        let interval = END_INTERVAL_MIN.max(self.last_latency * END_LATENCY_FACTOR);
+        let is_due = now >= self.last_end_time + interval;
+        let mut wal = self.wal.take_if(|wal| is_due && !wal.is_end_recorded())?;
+        self.end_started_at = Some(now);
+        Some(Job::new(JobClass::Wal, move || {
+            let result = wal.record_end().map_err(|error| (error, Vec::new()));
+            Outcome::WalWritten { wal, result }
+        }))
+    }
+
     /// Returns the number of bytes written. An error is fatal, since after a failed sync nothing
     /// is known about the disk.
     pub fn complete_append(
@@ -204,6 +235,7 @@ impl WalQueue {
     ) -> Result<u64, StorageError> {
         let start = self.durable_position;
         match result {
+            Ok(()) if self.end_started_at.take().is_some() => self.last_end_time = now,
             Ok(()) => {
                 self.durable_sequence = self.pending_sequence - 1;
                 self.durable_position = wal.get_position();

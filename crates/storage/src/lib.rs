@@ -9,6 +9,7 @@ mod file;
 mod history;
 mod object_store;
 mod reserved_space;
+mod runtime_store;
 mod wal;
 
 pub use disk::{BLOCK_BYTES, CopyMode, Disk, DiskFile, DiskImage, MemoryDisk, OpenMode, OsDisk};
@@ -30,9 +31,9 @@ pub use object_store::{
     list_objects, put_object,
 };
 pub use reserved_space::{adjust_reserved_space, upgrade_reserved_space};
+pub use runtime_store::{MemoryRuntimeStore, RuntimeStore};
 pub use wal::{
-    Continuity, MemoryRuntimeStore, RuntimeStore, Wal, WalDamage, WalLayout, WalOptions, WalRecord,
-    WalRecovery, WalSummary,
+    Continuity, Wal, WalDamage, WalLayout, WalOptions, WalRecord, WalRecovery, WalSummary,
 };
 
 /// The version of a checksummed file without a digest.

@@ -21,6 +21,7 @@ use super::file_writer::NodeFileWriter;
 use super::load::load_replicas;
 use crate::bulk::BulkPacer;
 use crate::context::{NodeContext, SharedLimits};
+use crate::executor::StoredReplica;
 use crate::host::Host;
 use crate::node_file::NodeFile;
 use crate::outbox::Outbox;
@@ -169,7 +170,8 @@ impl Node {
             (false, _) => ReplicaValidity::Valid,
         };
         host.counters.damaged_files_found += u64::from(recovery.damage_end > 0);
-        let replicas = load_replicas(recovery, validity, &mut host)?;
+        let mut replicas = load_replicas(recovery, validity, &mut host)?;
+        restore_commits(&mut replicas, &host.context)?;
         // An erased node has only the map of its configuration, however often it restarts.
         host.is_map_unverified = stored_map_revision.is_none()
             && replicas
@@ -204,6 +206,26 @@ impl Node {
         node.file_writer.wait_for_wal(&node.host);
         Ok(node)
     }
+}
+
+/// A commit index reaches the WAL only with the next entry, and the runtime store before any answer.
+fn restore_commits(
+    replicas: &mut BTreeMap<ShardId, Option<StoredReplica>>,
+    context: &NodeContext,
+) -> io::Result<()> {
+    let is_continued = context.continuity == Continuity::Continued;
+    let Some(store) = context.options.runtime_store.as_ref().filter(|_| is_continued) else {
+        return Ok(());
+    };
+    for (&shard, replica) in replicas {
+        if let Some((StoredReplica { state, entries, .. }, commit)) =
+            replica.as_mut().zip(store.read_commit(shard)?)
+            && entries.iter().any(|stored| stored.entry.position == commit)
+        {
+            state.commit_index = state.commit_index.max(commit.index);
+        }
+    }
+    Ok(())
 }
 
 /// Returns whether any file comes from a copy.

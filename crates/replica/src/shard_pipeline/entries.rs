@@ -9,6 +9,7 @@ use bursa_protocol::{Response, Time, TransferResult};
 use super::reads::Read;
 use super::{PipelineContext, ShardPipeline};
 use crate::consensus_replica::CommitNotice;
+use crate::output::Action;
 use crate::state_machine::RecentIds;
 
 /// About what a transfer or a receipt takes in an entry.
@@ -62,6 +63,7 @@ impl ShardPipeline {
     /// Releases what waited for the entry that was just applied.
     pub fn complete_entry(&mut self, context: &mut PipelineContext) -> Option<CompletedEntry> {
         let applied_index = context.raft.get_applied_index();
+        context.output.push(Action::StoreCommit(context.raft.get_applied_position()));
         if let Some((_, Some(id))) = self.map_proposal.take_if(|(index, _)| *index == applied_index)
         {
             context.output.respond(id, Response::ClusterMap(context.get_map().clone()));

@@ -109,8 +109,13 @@ impl NodeDirectory {
     pub fn open_runtime_store(&self) -> anyhow::Result<Option<Arc<dyn RuntimeStore>>> {
         let variable = std::env::var_os(RUNTIME_DIRECTORY_VARIABLE).filter(|it| !it.is_empty());
         let directory = variable.map(PathBuf::from).or(self.settings.runtime_directory.clone());
-        let (cluster_id, node) = (self.initial_map.cluster_id, self.settings.node);
-        let file = RuntimeFile::open(directory.as_deref(), cluster_id, node, &self.path)?;
+        let owner = (self.initial_map.cluster_id, self.settings.node);
+        let file = RuntimeFile::open(
+            directory.as_deref(),
+            owner,
+            self.initial_map.ledger.shard_count,
+            &self.path,
+        )?;
         Ok(file.map(|file| Arc::new(file) as _))
     }
 

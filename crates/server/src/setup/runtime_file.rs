@@ -26,8 +26,8 @@ const DEFAULT_PARENTS: [&str; 2] = ["/run", "/dev/shm"];
 const EXTENSION: &str = "record";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The record's page, which one write replaces whole, is followed by the header.
-const HEADER_OFFSET: usize = BLOCK_BYTES;
+/// The boot id, the file's identity and the node's directory precede the store, padded with zeros.
+const HEADER_BYTES: usize = BLOCK_BYTES;
 
 /// A node's directory may be missing for a while during a restore.
 const ORPHAN_AGE_MIN: Duration = Duration::from_secs(3600);
@@ -43,8 +43,8 @@ impl RuntimeFile {
     /// `directory`, or if another process has the lock. The start then counts as a reboot.
     pub fn open(
         directory: Option<&Path>,
-        cluster_id: Uuid,
-        node: NodeId,
+        (cluster_id, node): (Uuid, NodeId),
+        shard_count: u32,
         node_directory: &Path,
     ) -> anyhow::Result<Option<Self>> {
         let node_directory = fs::canonicalize(node_directory)?;
@@ -62,7 +62,7 @@ impl RuntimeFile {
         remove_orphans(&directory, ORPHAN_AGE_MIN);
         let path_digest = crc32fast::hash(node_directory.as_os_str().as_bytes());
         let name = format!("{cluster_id}-{node}-{path_digest:08x}.{EXTENSION}");
-        match Self::open_locked(&directory, &name, boot_id.trim(), &node_directory) {
+        match Self::open_locked(&directory, &name, boot_id.trim(), &node_directory, shard_count) {
             Ok(file) => Ok(Some(file)),
             Err(error) if is_unavailable(&error) => {
                 tracing::warn!(%error, name, "the runtime record is locked or has no space, so this start counts as a reboot");
@@ -79,6 +79,7 @@ impl RuntimeFile {
         name: &str,
         boot_id: &str,
         node_directory: &Path,
+        shard_count: u32,
     ) -> io::Result<Self> {
         let path = directory.join(name);
         let mut options = File::options();
@@ -88,25 +89,29 @@ impl RuntimeFile {
         let identity = OsDisk::open(directory)?.get_file_identity(name)?;
         let mut header = format!("{boot_id} {identity}\n").into_bytes();
         header.extend(node_directory.as_os_str().as_bytes());
-        if fs::read(&path)?.get(HEADER_OFFSET..) != Some(&header) {
+        header.resize(HEADER_BYTES, 0);
+        let size_bytes = HEADER_BYTES + <dyn RuntimeStore>::get_size_bytes(shard_count);
+        let contents = fs::read(&path)?;
+        if contents.len() != size_bytes || !contents.starts_with(&header) {
+            header.resize(size_bytes, 0);
             file.set_len(0)?;
-            file.write_all_at(&[&[0; HEADER_OFFSET][..], &header].concat(), 0)?;
+            file.write_all_at(&header, 0)?;
         }
         Ok(Self { file, path })
     }
 }
 
 impl RuntimeStore for RuntimeFile {
-    fn read_record(&self) -> io::Result<Vec<u8>> {
-        let mut record = vec![0; HEADER_OFFSET];
-        self.file.read_exact_at(&mut record, 0)?;
-        Ok(record)
+    fn read_at(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        // A failed write has truncated the file.
+        buffer.fill(0);
+        self.file.read_at(buffer, (HEADER_BYTES + offset) as u64).map(drop)
     }
 
-    fn write_record(&self, record: &[u8]) -> io::Result<()> {
-        assert!(record.len() <= HEADER_OFFSET, "a record of {} bytes is too long", record.len());
+    fn write_at(&self, offset: usize, bytes: &[u8]) -> io::Result<()> {
         // Only a copy-on-write file system can lack space for this. An outdated record must not stay.
-        self.file.write_all_at(record, 0).or_else(|_| self.file.set_len(0)).map_err(|error| {
+        let result = self.file.write_all_at(bytes, (HEADER_BYTES + offset) as u64);
+        result.or_else(|_| self.file.set_len(0)).map_err(|error| {
             io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
         })
     }
@@ -177,8 +182,8 @@ fn remove_orphans(directory: &Path, age_min: Duration) {
             return Ok(());
         }
         let bytes = fs::read(path)?;
-        let mut lines =
-            bytes.get(HEADER_OFFSET..).unwrap_or_default().splitn(2, |&byte| byte == b'\n');
+        let header = bytes.split(|&byte| byte == 0).next().unwrap_or_default();
+        let mut lines = header.splitn(2, |&byte| byte == b'\n');
         let Some(node_directory) = lines.nth(1) else { return Ok(()) };
         if !fs::exists(OsStr::from_bytes(node_directory))? {
             let file = File::open(path)?;
@@ -204,6 +209,14 @@ mod tests {
 
     const RECORD: &[u8] = b"record";
 
+    impl RuntimeFile {
+        fn holds_record(&self) -> bool {
+            let mut bytes = [0; RECORD.len()];
+            self.read_at(0, &mut bytes).unwrap();
+            bytes == RECORD
+        }
+    }
+
     struct Machine {
         runtime_directory: TempDir,
         node_directory: TempDir,
@@ -214,17 +227,18 @@ mod tests {
         fn new() -> Self {
             let machine =
                 Self { runtime_directory: tempdir().unwrap(), node_directory: tempdir().unwrap() };
-            machine.open_file(0).unwrap().write_record(RECORD).unwrap();
+            machine.open_file(0).unwrap().write_at(0, RECORD).unwrap();
             machine
         }
 
         fn open_file(&self, node: NodeId) -> Option<RuntimeFile> {
             let directory = Some(self.runtime_directory.path());
-            RuntimeFile::open(directory, Uuid::nil(), node, self.node_directory.path()).unwrap()
+            RuntimeFile::open(directory, (Uuid::nil(), node), 2, self.node_directory.path())
+                .unwrap()
         }
 
         fn has_record(&self) -> bool {
-            self.open_file(0).unwrap().read_record().unwrap().starts_with(RECORD)
+            self.open_file(0).unwrap().holds_record()
         }
     }
 
@@ -232,7 +246,7 @@ mod tests {
     fn a_record_outlives_its_process_and_belongs_to_one_node_at_one_path() {
         let machine = Machine::new();
         assert!(machine.has_record());
-        assert!(!machine.open_file(1).unwrap().read_record().unwrap().starts_with(RECORD));
+        assert!(!machine.open_file(1).unwrap().holds_record());
         assert!(!Machine { node_directory: tempdir().unwrap(), ..machine }.has_record());
     }
 
@@ -253,8 +267,8 @@ mod tests {
             (path.parent().unwrap(), path.file_name().unwrap().to_str().unwrap());
         let node_directory = fs::canonicalize(machine.node_directory.path()).unwrap();
         let file =
-            RuntimeFile::open_locked(directory, name, "another boot", &node_directory).unwrap();
-        assert!(!file.read_record().unwrap().starts_with(RECORD));
+            RuntimeFile::open_locked(directory, name, "another boot", &node_directory, 2).unwrap();
+        assert!(!file.holds_record());
     }
 
     #[test]
@@ -308,7 +322,8 @@ mod tests {
         let (node_directory, writable) = (tempdir().unwrap(), tempdir().unwrap());
         fs::set_permissions(&writable, Permissions::from_mode(0o1777)).unwrap();
         let get_error = |directory: &Path| {
-            let result = RuntimeFile::open(Some(directory), Uuid::nil(), 0, node_directory.path());
+            let result =
+                RuntimeFile::open(Some(directory), (Uuid::nil(), 0), 2, node_directory.path());
             format!("{:#}", result.unwrap_err())
         };
         assert!(get_error(Path::new("runtime")).ends_with("the path must be absolute"));

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::WalRecord;
 use crate::BLOCK_BYTES;
@@ -31,8 +31,11 @@ struct DirectoryEntry {
     body_length: U32,
 }
 
+/// The last directory entry has this group and no record, and holds the salt. Formats before 7 lack it.
+const SALT_GROUP: u32 = u32::MAX;
+
 /// Returns the header and the directory for an append of `records` at `position`.
-pub fn encode_prefix(position: u64, records: &[WalRecord]) -> Vec<u8> {
+pub fn encode_prefix(position: u64, salt: u32, records: &[WalRecord]) -> Vec<u8> {
     let encode_length =
         |length: usize| U32::new(length.try_into().expect("a WAL length exceeds 32 bits"));
     let directory: Vec<DirectoryEntry> = records
@@ -43,10 +46,15 @@ pub fn encode_prefix(position: u64, records: &[WalRecord]) -> Vec<u8> {
             header_length: encode_length(record.header.len()),
             body_length: encode_length(record.body.len()),
         })
+        .chain([DirectoryEntry {
+            group: SALT_GROUP.into(),
+            checksum: salt.into(),
+            ..DirectoryEntry::new_zeroed()
+        }])
         .collect();
     let header = Checksummed::new(AppendHeader {
         position: position.into(),
-        record_count: encode_length(records.len()),
+        record_count: encode_length(directory.len()),
         directory_checksum: compute_checksum(&[directory.as_bytes()]).into(),
     });
     [header.as_bytes(), directory.as_bytes()].concat()
@@ -57,6 +65,8 @@ pub struct Append {
     pub range: Range<u64>,
     /// A checksum of its records.
     pub fingerprint: Wrapping<u32>,
+    /// A secret of the log, which tells an append from a client's bytes that imitate one.
+    pub salt: Option<u32>,
     pub records: Vec<WalRecord>,
     /// The group of each record that is truncated or fails its checksum.
     pub damaged_groups: Vec<u32>,
@@ -146,7 +156,12 @@ pub fn get_fingerprint(bytes: &[u8]) -> Wrapping<u32> {
 pub fn decode_append(bytes: &[u8], position: u64) -> Option<Append> {
     decode_position(bytes).filter(|&decoded| decoded == position)?;
     let prefix = Prefix::decode(bytes)?;
+    let (salt, entries) = match prefix.directory.split_last() {
+        Some((last, entries)) if last.group == SALT_GROUP => (Some(last.checksum.get()), entries),
+        _ => (None, &prefix.directory[..]),
+    };
     let mut append = Append {
+        salt,
         range: position..position.checked_add(prefix.get_append_length() as u64)?,
         fingerprint: Wrapping(prefix.header.directory_checksum.get()),
         records: Vec::with_capacity(prefix.directory.len()),
@@ -154,7 +169,7 @@ pub fn decode_append(bytes: &[u8], position: u64) -> Option<Append> {
         has_corrected_bit: prefix.has_corrected_bit,
     };
     let mut offset = prefix.get_length();
-    for entry in &prefix.directory {
+    for entry in entries {
         match bytes.get(offset..).and_then(|bytes| entry.decode_record(bytes)) {
             Some((record, has_corrected_bit)) => {
                 append.records.push(record);

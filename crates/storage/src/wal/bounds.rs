@@ -48,9 +48,10 @@ pub struct BoundsFile {
 pub struct Bounds {
     /// The position of the first append that is still needed, or zero if both slots are lost.
     pub start: u64,
-    /// Everything before this position was synced. Absent if both slots are lost.
+    pub has_start: bool,
+    /// Everything before this position was synced, and perhaps more. Absent if both slots are lost.
     pub end: Option<u64>,
-    /// An end slot is lost, so it may have recorded one more append, at `end`.
+    /// An end slot is lost, so it may have recorded appends after `end`.
     pub has_lost_slot: bool,
     /// The device failed to read a part of the file.
     pub is_unreadable: bool,
@@ -92,6 +93,7 @@ impl Bounds {
         let [starts, ends] = [START_SLOTS, END_SLOTS]
             .map(|slots| slots.map(|slot| get_position(&bounds.slots, slot)));
         bounds.start = starts[0].max(starts[1]).unwrap_or(0);
+        bounds.has_start = starts != [None; 2];
         bounds.end = ends[0].max(ends[1]);
         bounds.has_lost_slot = ends.contains(&None);
 
@@ -110,8 +112,7 @@ impl Bounds {
 
     /// Whether the file can be updated in place, which needs an intact slot of each kind.
     fn is_usable(&self) -> bool {
-        let has_start = START_SLOTS.iter().any(|&slot| get_position(&self.slots, slot).is_some());
-        has_start && self.end.is_some() && !self.is_unreadable
+        self.has_start && self.end.is_some() && !self.is_unreadable
     }
 }
 
@@ -207,8 +208,8 @@ impl BoundsFile {
 
     /// Records that everything before `end` is synced, which must be true already.
     ///
-    /// The other slot keeps the start of the last append. If this write is torn, recovery
-    /// therefore finds a complete append where it expects one.
+    /// The other slot keeps an earlier end. If this write is torn, recovery therefore finds a
+    /// complete append after that one.
     pub fn set_end(&mut self, end: u64, summary: &WalSummary) -> io::Result<()> {
         if END_SLOTS.iter().any(|&slot| self.slots[slot] == [Some(end); 2]) {
             return Ok(());
@@ -238,6 +239,11 @@ impl BoundsFile {
         self.discontinuity = Some(discontinuity);
         let bytes = encode_start_slot(self.get_start(), self.discontinuity);
         START_SLOTS.into_iter().try_for_each(|slot| self.write_block(slot, &bytes))
+    }
+
+    pub fn get_end(&self) -> u64 {
+        let end = END_SLOTS.iter().filter_map(|&slot| get_position(&self.slots, slot)).max();
+        end.expect("recovery wrote an end slot")
     }
 
     fn get_start(&self) -> u64 {

@@ -3,15 +3,14 @@
 //! No file can prove that, since an image restores it too. So each append is followed by a runtime
 //! record in the machine's memory, which outlives the process. See journal/continuity.md.
 
-use std::fmt::Debug;
 use std::io;
-use std::sync::{Arc, Mutex, MutexGuard};
 
-use zerocopy::little_endian::U64;
+use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
-use super::markers::Extent;
+use super::summary::WalSummary;
 use crate::checksum::Checksummed;
+use crate::{BLOCK_BYTES, RuntimeStore};
 
 /// What a start knows about the WAL. Ordered from best to worst.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,57 +24,44 @@ pub enum Continuity {
     Stale,
 }
 
-/// Memory that outlives a process, and that neither a reboot keeps nor a disk image restores.
-pub trait RuntimeStore: Send + Sync + Debug {
-    /// Returns the last record that was written since the machine started, or no bytes.
-    fn read_record(&self) -> io::Result<Vec<u8>>;
-    /// Replaces the record, atomically if the process is killed.
-    fn write_record(&self, record: &[u8]) -> io::Result<()>;
+/// The appends that the WAL held at one moment.
+#[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable, Unaligned)]
+#[repr(C)]
+pub(super) struct Extent {
+    pub start: U64,
+    pub end: U64,
+    /// A restore makes the WAL use positions again, so a second one could bring in other appends.
+    pub fingerprint: U32,
 }
 
-/// The runtime store of a simulated machine. Clones share it.
-#[derive(Clone, Debug, Default)]
-pub struct MemoryRuntimeStore {
-    record: Arc<Mutex<Vec<u8>>>,
+impl Extent {
+    /// Stands for the fingerprint of an extent with unreadable appends.
+    pub const UNKNOWN_FINGERPRINT: u32 = 0;
 }
 
-impl MemoryRuntimeStore {
-    /// Simulates a reboot.
-    pub fn clear(&self) {
-        self.lock().clear();
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Vec<u8>> {
-        self.record.lock().expect("a thread panicked while using the runtime store")
-    }
-}
-
-impl RuntimeStore for MemoryRuntimeStore {
-    fn read_record(&self) -> io::Result<Vec<u8>> {
-        Ok(self.lock().clone())
-    }
-
-    fn write_record(&self, record: &[u8]) -> io::Result<()> {
-        record.clone_into(&mut self.lock());
-        Ok(())
-    }
-}
-
+/// The summary of the last append follows it.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
 pub(super) struct RuntimeRecord {
-    pub nonce: U64,
+    pub discontinuity: Discontinuity,
     pub extent: Extent,
+    /// A bounds file with a lower end was rolled back.
+    pub bounds_end: U64,
 }
 
 impl RuntimeRecord {
-    pub fn read(store: &dyn RuntimeStore) -> io::Result<Option<Self>> {
-        Ok(Checksummed::decode(&store.read_record()?))
+    pub fn read(store: &dyn RuntimeStore) -> io::Result<Option<(Self, WalSummary)>> {
+        let mut block = [0; BLOCK_BYTES];
+        store.read_at(0, &mut block)?;
+        Ok(Checksummed::decode(&block)
+            .zip(WalSummary::decode(&block[Checksummed::<Self>::BYTES..])))
     }
 
-    pub fn write(self, store: &dyn RuntimeStore) -> io::Result<()> {
+    pub fn write(self, summary: &WalSummary, store: &dyn RuntimeStore) -> io::Result<()> {
+        let summary = summary.encode(BLOCK_BYTES - Checksummed::<Self>::BYTES);
+        let bytes = [Checksummed::new(self).as_bytes(), &summary].concat();
         // No caller may take a failure for a full disk, and repeat the append.
-        store.write_record(Checksummed::new(self).as_bytes()).map_err(io::Error::other)
+        store.write_at(0, &bytes).map_err(io::Error::other)
     }
 }
 

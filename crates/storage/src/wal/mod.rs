@@ -1,8 +1,8 @@
 //! The write-ahead log that all replicas of a node share.
 //!
-//! An append is synced first, and its end is then recorded in a separate file and synced again.
-//! So whatever fails a checksum before the recorded end is damage, and whatever follows the
-//! recorded end was never acknowledged. Damage costs only the records that it touches.
+//! An append takes one sync, and its end then goes to the runtime record. A separate file records the
+//! end from time to time, for a start after a reboot. Whatever fails a checksum before either end, or
+//! before a later append, is damage, and costs only the records that it touches.
 
 mod append;
 mod bounds;
@@ -14,7 +14,7 @@ mod scan;
 mod scrub;
 mod summary;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::Wrapping;
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,25 +22,29 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::bounds::{BOUNDS_FILE, Bounds, BoundsFile};
-pub use self::continuity::{Continuity, MemoryRuntimeStore, RuntimeStore};
-use self::continuity::{Discontinuity, RuntimeRecord};
-use self::markers::{Extent, Markers, is_marker_file};
+pub use self::continuity::Continuity;
+use self::continuity::{Discontinuity, Extent, RuntimeRecord};
+use self::markers::{is_marker_file, remove_markers};
 use self::pool::{DataFile, FilePool};
 pub use self::scrub::WalLayout;
 pub use self::summary::WalSummary;
 use crate::disk::AlignedBuffer;
-use crate::{Disk, DiskFile, OpenMode, StorageError};
+use crate::{Disk, DiskFile, OpenMode, RuntimeStore, StorageError};
 
 /// Positions count bytes from the creation of the log. Each append is padded to whole blocks.
 pub struct Wal {
     disk: Arc<dyn Disk>,
     bounds: BoundsFile,
     summary: WalSummary,
-    markers: Markers,
+    /// By group, until an append has made their records durable.
+    pending_states: BTreeMap<u32, Vec<u8>>,
     runtime_store: Option<Arc<dyn RuntimeStore>>,
-    nonce: u64,
+    /// Absent until the first start of format 7.
+    discontinuity: Option<Discontinuity>,
     /// Set while a full disk keeps the bounds file from storing it.
-    unwritten_discontinuity: Option<Discontinuity>,
+    is_discontinuity_unwritten: bool,
+    /// Of the last append.
+    salt: Option<u32>,
     pool: FilePool,
     /// In log order.
     live_files: VecDeque<LiveFile>,
@@ -71,7 +75,7 @@ pub struct WalRecovery {
     /// The log ends with a gap that the summary does not cover, and that may be of any length.
     pub is_end_unknown: bool,
     pub summary: WalSummary,
-    /// The files come from a copy, so they may be old. The next append erases the evidence.
+    /// The files come from a copy, so they may be old.
     pub is_restored: bool,
     /// What the runtime record and the WAL's own files show.
     pub continuity: Continuity,
@@ -154,17 +158,13 @@ impl Wal {
     ) -> Result<(Self, WalRecovery), StorageError> {
         disk.sync_directory()?;
         let record = runtime_store.as_deref().map(RuntimeRecord::read).transpose()?.flatten();
-        let bounds = Bounds::read(&*disk)?;
-        let mut markers = Markers::open(disk.clone())?;
-        let marker_ends = markers.get_stored_ends();
-        let mut log = recovery::recover_log(&*disk, &bounds, &marker_ends)?;
-        log.recovery.is_restored |= markers.detect_restore(|extent| {
+        let mut bounds = Bounds::read(&*disk)?;
+        let header = record.as_ref().map(|(record, _)| *record);
+        let mut log = recovery::recover_log(&*disk, &mut bounds, record)?;
+        log.recovery.is_restored |= markers::detect_restore(&*disk, |extent| {
             log.contains_extent(extent) || !bounds.is_copy && log.may_contain_extent(extent)
-        });
-        // The bounds of a longer, abandoned log match every marker, and their summary would replace
-        // the states that this log ends with.
-        log.recovery.is_restored |= bounds.is_copy && !log.is_end_marked(&marker_ends.positions);
-        log.recovery.continuity = log.check_continuity(&bounds, record);
+        })?;
+        log.recovery.continuity = log.check_continuity(&bounds, header);
         let bounds_file = BoundsFile::recover(&*disk, &bounds, log.end, log.recovery.is_restored)?;
         log.recovery.summary = bounds.summary;
 
@@ -178,10 +178,11 @@ impl Wal {
             disk,
             bounds: bounds_file,
             summary: WalSummary::default(),
-            markers,
+            pending_states: BTreeMap::new(),
             runtime_store,
-            nonce: bounds.discontinuity.map_or(0, |discontinuity| discontinuity.nonce.get()),
-            unwritten_discontinuity: None,
+            discontinuity: bounds.discontinuity,
+            is_discontinuity_unwritten: false,
+            salt: log.salt,
             pool,
             live_files: log.live_files,
             current_file,
@@ -200,9 +201,8 @@ impl Wal {
         new_nonce: u64,
     ) -> Result<(), StorageError> {
         if continuity != Continuity::Continued {
-            self.nonce = new_nonce;
-            self.unwritten_discontinuity =
-                Some(Discontinuity::new(new_nonce, self.position, continuity));
+            self.discontinuity = Some(Discontinuity::new(new_nonce, self.position, continuity));
+            self.is_discontinuity_unwritten = true;
         }
         match self.write_discontinuity() {
             // The earlier record stays, so the next start reaches the same verdict.
@@ -213,23 +213,28 @@ impl Wal {
 
     /// Returns a value that changes at every start that is not [`Continuity::Continued`].
     pub fn get_nonce(&self) -> u64 {
-        self.nonce
+        self.discontinuity.map_or(0, |discontinuity| discontinuity.nonce.get())
     }
 
     fn write_discontinuity(&mut self) -> Result<(), StorageError> {
-        if let Some(discontinuity) = self.unwritten_discontinuity {
+        if let Some(discontinuity) = self.discontinuity.filter(|_| self.is_discontinuity_unwritten)
+        {
             self.bounds.set_discontinuity(discontinuity)?;
-            self.unwritten_discontinuity = None;
+            // It holds their verdict.
+            remove_markers(&*self.disk)?;
+            self.is_discontinuity_unwritten = false;
         }
         Ok(())
     }
 
     /// Records the extent of the live files from `first_index` on, which must be durable.
     fn write_runtime_record(&self, first_index: usize) -> Result<(), StorageError> {
-        let Some(store) = &self.runtime_store else { return Ok(()) };
-        let record =
-            RuntimeRecord { nonce: self.nonce.into(), extent: self.get_extent_from(first_index) };
-        Ok(record.write(&**store)?)
+        if let Some((store, discontinuity)) = self.runtime_store.as_ref().zip(self.discontinuity) {
+            let (extent, bounds_end) =
+                (self.get_extent_from(first_index), self.bounds.get_end().into());
+            RuntimeRecord { discontinuity, extent, bounds_end }.write(&self.summary, &**store)?;
+        }
+        Ok(())
     }
 
     /// Appends `records` atomically and durably. After a disk-full error the call can be retried;
@@ -239,7 +244,9 @@ impl Wal {
             return Ok(());
         }
         self.write_discontinuity()?;
-        let prefix = append::encode_prefix(self.position, records);
+        // The log that `init` writes has no nonce yet.
+        let salt = self.salt.filter(|&salt| salt != 0).unwrap_or(self.get_nonce() as u32);
+        let prefix = append::encode_prefix(self.position, salt, records);
         let mut parts = vec![&prefix[..]];
         parts.extend(records.iter().flat_map(|record| [&record.header[..], &record.body[..]]));
         let length = AlignedBuffer::get_padded_length(&parts) as u64;
@@ -248,19 +255,38 @@ impl Wal {
         let file = self.current_file.as_deref().expect("a range was reserved");
         self.buffer.write_parts(file, offset, &parts)?;
         file.sync()?;
-        self.summary.position = self.position + length;
-        self.summary.file_identity = self.bounds.get_identity();
-        self.bounds.set_end(self.position + length, &self.summary)?;
         self.position += length;
+        self.summary.position = self.position;
+        self.summary.states.extend(std::mem::take(&mut self.pending_states));
         let live = self.live_files.back_mut().expect("a range was reserved");
         live.fingerprint += append::get_fingerprint(&prefix);
-        self.write_runtime_record(0)?;
-        self.markers.record_extent(self.get_extent_from(0))
+        // A start looks for later appends only in the file of the recorded end, and by its salt.
+        let is_first = offset == 0 || self.salt != Some(salt);
+        self.salt = Some(salt);
+        match is_first || self.runtime_store.is_none() {
+            true => self.record_end(),
+            false => self.write_runtime_record(0),
+        }
+    }
+
+    /// Syncs the end and the summary to the bounds file. Until then, a start after a reboot takes
+    /// damage to the last append for a torn write. After an error the log must be opened again.
+    pub fn record_end(&mut self) -> Result<(), StorageError> {
+        if self.is_end_recorded() {
+            return Ok(());
+        }
+        self.summary.file_identity = self.bounds.get_identity();
+        self.bounds.set_end(self.position, &self.summary)?;
+        self.write_runtime_record(0)
+    }
+
+    pub fn is_end_recorded(&self) -> bool {
+        self.bounds.get_end() == self.position
     }
 
     /// Stores a second copy of `state` apart from the records, from the next append on.
     pub fn set_group_state(&mut self, group: u32, state: &[u8]) {
-        state.clone_into(self.summary.states.entry(group).or_default());
+        self.pending_states.insert(group, state.to_vec());
     }
 
     /// Replaces the bounds file, and sends the next append to another data file, since the open
@@ -299,8 +325,9 @@ impl Wal {
         let next_files = self.live_files.iter().skip(1);
         let released_count = next_files.take_while(|next| next.start <= position).count();
         if released_count > 0 {
+            // The appends that replace the released ones must not pass for torn.
+            self.record_end()?;
             self.write_runtime_record(released_count)?;
-            self.markers.prepare_release(self.get_extent_from(released_count))?;
             self.bounds.set_start(self.live_files[released_count].start)?;
             for live in self.live_files.drain(..released_count) {
                 self.pool.add_file(live.file)?;

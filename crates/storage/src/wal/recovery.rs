@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::io;
 use std::num::Wrapping;
+use std::ops::Range;
 
 use super::append::Append;
 use super::bounds::{BOUNDS_FILE, Bounds};
-use super::continuity::{Continuity, RuntimeRecord};
-use super::markers::{Extent, MARKER_FILES, MarkerEnds};
+use super::continuity::{Continuity, Extent, RuntimeRecord};
 use super::pool::DataFile;
 use super::scan::Scan;
-use super::{LiveFile, WalDamage, WalRecovery, get_extent};
+use super::{LiveFile, WalDamage, WalRecovery, WalSummary, get_extent};
 use crate::disk::AlignedBuffer;
 use crate::{BLOCK_BYTES, Disk, OpenMode, StorageError};
 
@@ -22,6 +22,8 @@ pub struct RecoveredLog {
     pub end: u64,
     /// The end of the last range whose appends are unreadable, or zero.
     pub gap_end: u64,
+    /// Of the last readable append.
+    pub salt: Option<u32>,
     /// The log as it was when empty, and after each append.
     extents: Vec<Extent>,
 }
@@ -44,9 +46,8 @@ impl RecoveredLog {
     }
 
     pub fn check_continuity(&self, bounds: &Bounds, record: Option<RuntimeRecord>) -> Continuity {
-        let nonce = bounds.discontinuity.map(|discontinuity| discontinuity.nonce);
         let verdict = match record {
-            Some(record) if nonce == Some(record.nonce) => {
+            Some(record) if has_same_nonce(bounds, &record) => {
                 let is_in_log = self.contains_extent(record.extent)
                     || !self.recovery.is_restored && self.may_contain_extent(record.extent);
                 if is_in_log { Continuity::Continued } else { Continuity::Stale }
@@ -58,12 +59,6 @@ impl RecoveredLog {
         };
         let pending = bounds.discontinuity.map(|start| start.get_pending_verdict(self.end));
         verdict.max(pending.unwrap_or(verdict))
-    }
-
-    /// Whether the log has no gap, and ends in a file with an append that a marker covers.
-    pub fn is_end_marked(&self, marker_ends: &[u64]) -> bool {
-        let is_marked = |live: &LiveFile| marker_ends.iter().any(|&end| end > live.start);
-        self.gap_end == 0 && self.live_files.back().is_some_and(is_marked)
     }
 
     fn add_gap_until(&mut self, position: u64) {
@@ -81,7 +76,7 @@ impl RecoveredLog {
             self.live_files.push_back(live);
         }
         self.live_files.back_mut().expect("it was pushed").fingerprint += append.fingerprint;
-        self.end = range.end;
+        (self.end, self.salt) = (range.end, append.salt);
         self.extents.push(get_extent(self.live_files.iter(), self.end));
 
         let recovery = &mut self.recovery;
@@ -94,19 +89,23 @@ impl RecoveredLog {
     }
 }
 
-/// Reads every append within `bounds`, and erases those beyond, which were never acknowledged.
-/// `marker_ends` are those of the markers that are in their original inodes.
+/// Reads every append that may have been acknowledged, and erases any other. Adds what the runtime
+/// record knows to `bounds`.
 pub fn recover_log(
     disk: &dyn Disk,
-    bounds: &Bounds,
-    marker_ends: &MarkerEnds,
+    bounds: &mut Bounds,
+    record: Option<(RuntimeRecord, WalSummary)>,
 ) -> Result<RecoveredLog, StorageError> {
     let mut scan = Scan::run(disk, bounds.start)?;
-    let mut end = find_end(&scan, bounds, marker_ends);
-    if end.is_none_or(|end| has_gap(&scan, bounds.start, end)) {
+    let recorded_end = bounds.end.max(record.as_ref().map(|(record, _)| record.extent.end.get()));
+    if bounds.has_lost_slot || recorded_end.is_none_or(|end| has_gap(&scan, bounds.start..end)) {
         scan.search_spare_files()?;
-        end = find_end(&scan, bounds, marker_ends);
     }
+    let is_outdated = (record.as_ref().zip(bounds.end))
+        .is_some_and(|((record, _), end)| !bounds.has_lost_slot && end < record.bounds_end.get());
+    let acknowledged_end = record
+        .and_then(|(record, summary)| apply_record(&scan, bounds, record, summary, is_outdated));
+    let end = find_end(&scan, bounds, acknowledged_end);
     if end.is_none() && (bounds.is_unreadable || !scan.unreadable_files.is_empty()) {
         // The device may work again later, and the verdict below could not be undone.
         let message = "read errors hide the end of the WAL; repair the device or empty the state \
@@ -125,45 +124,78 @@ pub fn recover_log(
         }
     }
     // The extra block is a gap that no summary covers, so later starts reach the same verdict.
-    let known_end = [log.end, bounds.summary.position]
-        .iter()
-        .chain(&marker_ends.positions)
-        .chain(&bounds.end)
-        .copied()
-        .fold(0, u64::max);
+    let known_end = log.end.max(bounds.summary.position).max(recorded_end.unwrap_or(0));
     log.add_gap_until(end.unwrap_or(known_end + BLOCK_BYTES as u64));
     log.recovery.is_end_unknown = log.gap_end == log.end && bounds.summary.position < log.end;
-    log.recovery.is_restored = !bounds.has_lost_slot && end > bounds.end;
+    // The bounds of a longer, abandoned log pass for damage to this one's end.
+    log.recovery.is_restored = is_outdated || bounds.is_copy && log.gap_end > 0;
     discard_unused_appends(disk, scan, &mut log)?;
     Ok(log)
 }
 
-/// Returns `None` if an acknowledged append may follow all that are readable or recorded.
-fn find_end(scan: &Scan, bounds: &Bounds, marker_ends: &MarkerEnds) -> Option<u64> {
-    let last = scan.get_appends().last().map(|(_, append)| append.range.clone());
-    let marker_end = marker_ends.positions.iter().copied().max();
-    // A marker follows each append, so a missing one may be one append ahead of the other.
-    let is_last_marked = last.as_ref().is_some_and(|last| {
-        marker_end == Some(last.start)
-            || marker_end == Some(last.end) && marker_ends.positions.len() == MARKER_FILES.len()
-    });
-    let last_end = last.map(|last| last.end);
-    match bounds.end {
-        // Unless a marker shows that the bounds file alone is outdated.
-        Some(end) if !bounds.has_lost_slot => {
-            last_end.filter(|_| last_end >= marker_end && marker_end > Some(end)).or(Some(end))
-        }
-        // The lost slot recorded at most one more append.
-        Some(end) if last_end > Some(end) && marker_end <= last_end => last_end,
-        _ => {
-            last_end.filter(|_| is_last_marked && marker_ends.is_current && last_end >= bounds.end)
-        }
-    }
+fn has_same_nonce(bounds: &Bounds, record: &RuntimeRecord) -> bool {
+    bounds.discontinuity.is_some_and(|start| start.nonce == record.discontinuity.nonce)
 }
 
-fn has_gap(scan: &Scan, start: u64, end: u64) -> bool {
-    let appends = scan.get_appends().filter(|(_, append)| append.range.end <= end);
-    appends.map(|(_, append)| append.get_length() as u64).sum::<u64>() < end.saturating_sub(start)
+/// Returns the end of the acknowledged appends, if `record` is about these files, and they were not
+/// rolled back. It then stands in for whatever the bounds file lacks.
+fn apply_record(
+    scan: &Scan,
+    bounds: &mut Bounds,
+    record: RuntimeRecord,
+    summary: WalSummary,
+    is_outdated: bool,
+) -> Option<u64> {
+    let (start, end) = (record.extent.start.get(), record.extent.end.get());
+    // One append may have been synced without its record. More would be those of another machine.
+    let last = scan.get_appends().last().map(|(_, append)| append.range.clone());
+    let ends_log = last.is_some_and(|last| last.start == end || last.end == end);
+    if ends_log && bounds.discontinuity.is_none() && bounds.end <= Some(end) && !bounds.has_start {
+        bounds.discontinuity = Some(record.discontinuity);
+    }
+    let is_complete = ends_log && !has_gap(scan, start..end);
+    if !has_same_nonce(bounds, &record) || is_outdated && !is_complete {
+        return None;
+    }
+    if summary.position > bounds.summary.position {
+        bounds.summary = WalSummary { file_identity: bounds.summary.file_identity, ..summary };
+    }
+    Some(end)
+}
+
+/// Returns `None` if an acknowledged append may follow all that are readable or recorded.
+fn find_end(scan: &Scan, bounds: &Bounds, acknowledged_end: Option<u64>) -> Option<u64> {
+    let recorded_end = bounds.end.max(acknowledged_end)?;
+    let end = follow_appends(scan, recorded_end);
+    // A slot is written only after an append, so a torn one leaves an append after the other.
+    (acknowledged_end.is_some() || !bounds.has_lost_slot || end > recorded_end).then_some(end)
+}
+
+/// Returns the end of the appends that were synced after `recorded_end`. Each starts only once the
+/// previous one is synced, so only the last can be torn, and anything unreadable before it is damage.
+fn follow_appends(scan: &Scan, recorded_end: u64) -> u64 {
+    // Whatever follows the log in a reused file may hold a client's bytes. The end is recorded in each
+    // new file, so a later one is from an abandoned log unless the recorded end was overwritten.
+    let is_overwritten = scan.get_appends().all(|(_, append)| append.range.end != recorded_end);
+    let (mut end, mut next_start, mut salt) = (recorded_end, recorded_end, None);
+    for (file, append) in scan.get_appends() {
+        let Range { start, end: append_end } = append.range;
+        let is_first = start == file.start && (start <= end || is_overwritten);
+        let has_salt = salt.is_some() && append.salt == salt && file.start <= end;
+        if append_end <= recorded_end || start == next_start || is_first || has_salt {
+            let synced_end = if append.damaged_groups.is_empty() { append_end } else { start };
+            (end, next_start, salt) =
+                (end.max(synced_end), next_start.max(append_end), append.salt);
+        }
+    }
+    end
+}
+
+fn has_gap(scan: &Scan, range: Range<u64>) -> bool {
+    let appends = scan.get_appends().map(|(_, append)| &append.range);
+    let appends = appends.filter(|append| append.start >= range.start && append.end <= range.end);
+    appends.map(|append| append.end - append.start).sum::<u64>()
+        < range.end.saturating_sub(range.start)
 }
 
 /// Erases the appends whose positions are about to be used again, so that none of them can stand in

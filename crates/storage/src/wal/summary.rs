@@ -1,7 +1,7 @@
 //! A second copy of each group's latest state, in the spare bytes of an end slot.
 //!
-//! The slot is written with every append anyway, and lies in another file than the records. So a
-//! group that loses its last records still knows what they were.
+//! The runtime record has one too. Both lie apart from the records, so a group that loses its last
+//! records still knows what they were.
 
 use std::collections::BTreeMap;
 

@@ -20,9 +20,7 @@ fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {
             bytes.iter().fold(0_u32, |sum, &byte| sum.wrapping_mul(31).wrapping_add(byte.into())),
         )
     };
-    // A marker holds its own inode number.
-    let files = disk.list_files().unwrap().into_iter().filter(|name| !name.starts_with("marker-"));
-    files.map(compute_checksum).collect()
+    disk.list_files().unwrap().into_iter().map(compute_checksum).collect()
 }
 
 #[test]
@@ -33,9 +31,29 @@ fn the_wal_format_is_unchanged() {
     wal.append(&[WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() }]).unwrap();
     let format_6 = compute_checksums(&*disk);
     assert_eq!(format_6[2], ("wal-bounds".to_owned(), 3296720805));
+    assert_eq!(compute_checksums(&*disk)[0], ("wal-000000".to_owned(), 4183727681));
     set_state_version(&disk, 1);
+    remove_salt(&disk);
     let expected = [("wal-000000", 2769837457), ("wal-000001", 0), ("wal-bounds", 146583314)];
     assert_eq!(compute_checksums(&*disk), expected.map(|(name, sum)| (name.to_owned(), sum)));
+    let (_, recovery) = Wal::open(disk, WalOptions::default()).unwrap();
+    assert_eq!(
+        recovery.records,
+        [(0, WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() })]
+    );
+}
+
+/// Rewrites the first append, of one record, as the formats before 7 did.
+fn remove_salt(disk: &MemoryDisk) {
+    let rewrite_append = |bytes: &mut [u8]| {
+        bytes.copy_within(52..BLOCK_BYTES, 36);
+        bytes[8] = 1;
+        for (range, offset) in [(20..36, 12), (0..16, 16)] {
+            let checksum = crc32fast::hash(&bytes[range]);
+            bytes[offset..][..4].copy_from_slice(&checksum.to_le_bytes());
+        }
+    };
+    disk.corrupt_file("wal-000000", rewrite_append).unwrap();
 }
 
 /// Rewrites each copy in `wal-bounds` with `version`, and without the summaries of format 3.

@@ -1,41 +1,60 @@
-//! A WAL tells a restore of its files from a crash and from a change of their metadata.
+//! A WAL tells a restart from a reboot, and from a restore of its files.
 
-use std::io;
 use std::process::Command;
 use std::sync::Arc;
 
+use bursa_storage::Continuity::{self, Continued, Stale, Unproven};
 use bursa_storage::{
-    CopyMode, Disk, DiskFile, MemoryDisk, OpenMode, OsDisk, Wal, WalOptions, WalRecord,
+    BLOCK_BYTES, CopyMode, Disk, MemoryRuntimeStore, OpenMode, OsDisk, Wal, WalOptions, WalRecord,
+    WalRecovery,
 };
 
-fn append_record(wal: &mut Wal) {
-    wal.append(&[WalRecord { group: 0, header: vec![1], body: "body".into() }]).unwrap();
+use crate::wal_model::WalModel;
+
+fn append_record(wal: &mut Wal, body: &'static str) {
+    wal.append(&[WalRecord { group: 0, header: vec![1], body: body.into() }]).unwrap();
 }
 
-fn create_wal(disk: Arc<dyn Disk>) -> Wal {
-    let mut wal = Wal::create(disk, WalOptions::default()).unwrap();
-    (0..3).for_each(|_| append_record(&mut wal));
-    wal
+fn append_and_record_end(wal: &mut Wal) {
+    append_record(wal, "body");
+    wal.record_end().unwrap();
 }
 
-fn is_restored(disk: Arc<dyn Disk>) -> bool {
-    Wal::open(disk, WalOptions::default()).unwrap().1.is_restored
+fn create_model() -> (WalModel, Wal) {
+    let (model, mut wal) = WalModel::create_with_options(0, WalOptions::default());
+    (0..3).for_each(|_| append_record(&mut wal, "body"));
+    (model, wal)
 }
 
-/// Copies `state` to `copy`, appends one record, and runs `script`.
-fn is_restored_after_script(script: &str) -> bool {
+fn get_continuity(model: &WalModel) -> Continuity {
+    model.open().unwrap().1.continuity
+}
+
+/// Copies `state` to `copy`, appends one record, runs `script`, and restarts.
+fn recover_after_script(script: &str, records_end: bool) -> WalRecovery {
     let directory = tempfile::tempdir().unwrap();
     let run_script = |script| {
         let status = Command::new("sh").args(["-ec", script]).current_dir(&directory).status();
         assert!(status.unwrap().success(), "{script} failed");
     };
     let open_disk = || Arc::new(OsDisk::open(directory.path().join("state")).unwrap());
+    let store = Arc::new(MemoryRuntimeStore::default());
+    let open_wal = || {
+        Wal::open_with_runtime_store(open_disk(), WalOptions::default(), Some(store.clone()))
+            .unwrap()
+    };
     run_script("mkdir state");
-    let mut wal = create_wal(open_disk());
+    Wal::create_files(&*open_disk()).unwrap();
+    let (mut wal, recovery) = open_wal();
+    wal.record_start(recovery.continuity, 1).unwrap();
+    (0..3).for_each(|_| append_record(&mut wal, "body"));
     run_script("cp -a state copy");
-    append_record(&mut wal);
+    append_record(&mut wal, "body");
+    if records_end {
+        wal.record_end().unwrap();
+    }
     run_script(script);
-    is_restored(open_disk())
+    open_wal().1
 }
 
 #[test]
@@ -47,165 +66,178 @@ fn a_restore_that_loses_one_append_is_detected_on_the_file_system() {
         "rm -r state; cp -a copy state",
         "tar -cf - -C copy . | tar -xf - -C state",
         "cp -p copy/wal-* state",
-        "dd if=copy/wal-bounds of=state/wal-bounds conv=notrunc 2>/dev/null",
     ] {
-        assert!(is_restored_after_script(script), "{script}");
+        assert_eq!(recover_after_script(script, true).continuity, Stale, "{script}");
+        // Since the bounds are current, an overwrite then equals damage to that append.
+        let recovery = recover_after_script(script, false);
+        let lost_range = 3 * BLOCK_BYTES as u64..4 * BLOCK_BYTES as u64;
+        assert_eq!(
+            Vec::from_iter(recovery.damage.iter().map(|it| &it.range)),
+            [&lost_range],
+            "{script}"
+        );
+        assert_eq!(recovery.summary.position, lost_range.end, "{script}");
     }
 }
 
 #[test]
-fn a_change_of_metadata_is_not_a_restore() {
+fn a_change_that_keeps_every_append_is_continued() {
     for script in [
         "chown -R $(id -u) state",
         "chmod -R g+r state",
         "touch state/*",
         "mv state moved; mv moved state",
         "mkdir links; ln state/* links",
+        "mv state moved; cp -a moved state",
+        "dd if=copy/wal-bounds of=state/wal-bounds conv=notrunc 2>/dev/null",
+        "rm state/wal-bounds",
     ] {
-        assert!(!is_restored_after_script(script), "{script}");
+        let recovery = recover_after_script(script, true);
+        assert_eq!((recovery.continuity, recovery.records.len()), (Continued, 4), "{script}");
     }
 }
 
 #[test]
-fn the_first_append_erases_the_evidence_of_any_copy_mode() {
+fn only_a_start_that_is_not_continued_replaces_the_nonce() {
+    let (model, wal) = create_model();
+    let (restarted, recovery) = model.open().unwrap();
+    assert_eq!((recovery.continuity, restarted.get_nonce()), (Continued, wal.get_nonce()));
+
+    model.runtime_store.clear();
+    let (mut rebooted, recovery) = model.open().unwrap();
+    assert_eq!(recovery.continuity, Unproven);
+    assert_ne!(rebooted.get_nonce(), wal.get_nonce());
+    append_record(&mut rebooted, "body");
+    let (restarted, recovery) = model.open().unwrap();
+    assert_eq!((recovery.continuity, restarted.get_nonce()), (Continued, rebooted.get_nonce()));
+}
+
+#[test]
+fn a_disk_that_has_run_on_another_machine_is_unproven() {
+    let (model, _) = create_model();
+    let other_machine = WalModel { runtime_store: MemoryRuntimeStore::default(), ..model.clone() };
+    append_record(&mut other_machine.open().unwrap().0, "body");
+    assert_eq!(get_continuity(&model), Unproven);
+}
+
+#[test]
+fn a_verdict_outlasts_restarts_and_reboots_until_the_first_append() {
     for mode in CopyMode::list_all() {
-        let disk = Arc::new(MemoryDisk::new());
-        let mut wal = create_wal(disk.clone());
-        let image = disk.get_image();
-        append_record(&mut wal);
-        disk.copy_files(&image, mode, |_| true);
-        assert!(is_restored(disk.clone()), "{mode:?}");
+        let (model, mut wal) = create_model();
+        let image = model.disk.get_image();
+        append_and_record_end(&mut wal);
+        model.disk.copy_files(&image, mode, |_| true);
+        assert_eq!([(); 2].map(|()| get_continuity(&model)), [Stale; 2], "{mode:?}");
+        model.lose_power(0);
+        let (mut wal, recovery) = model.open().unwrap();
+        assert_eq!(recovery.continuity, Stale, "{mode:?}");
+        append_record(&mut wal, "body");
+        assert_eq!(get_continuity(&model), Continued, "{mode:?}");
+    }
+}
 
-        let (mut wal, recovery) = Wal::open(disk.clone(), WalOptions::default()).unwrap();
-        assert!(recovery.is_restored, "{mode:?}");
-        append_record(&mut wal);
-        assert!(!is_restored(disk), "{mode:?}");
+/// No append creates a file, so a disk with no free inode is like any other.
+#[test]
+fn a_rollback_is_detected_and_remembered_on_a_full_disk() {
+    for (mode, is_copy_on_write) in CopyMode::list_all().flat_map(|it| [(it, false), (it, true)]) {
+        let (model, mut wal) = create_model();
+        model.disk.set_capacity(Some(0));
+        let files = model.disk.list_files().unwrap();
+        append_and_record_end(&mut wal);
+        let image = model.disk.get_image();
+        append_and_record_end(&mut wal);
+        assert_eq!(model.disk.list_files().unwrap(), files);
+        assert_eq!(get_continuity(&model), Continued, "{mode:?}");
+
+        model.disk.copy_files(&image, mode, |_| true);
+        model.disk.set_copy_on_write(is_copy_on_write);
+        assert_eq!([(); 3].map(|()| get_continuity(&model)), [Stale; 3], "{mode:?}");
+        model.disk.set_capacity(None);
+        assert_eq!(get_continuity(&model), Stale, "{mode:?}");
     }
 }
 
 #[test]
-fn a_copy_from_a_full_disk_is_detected() {
-    for mode in CopyMode::list_all() {
-        let disk = Arc::new(MemoryDisk::new());
-        let mut wal = create_wal(disk.clone());
-        disk.set_capacity(Some(0));
-        (0..2).for_each(|_| append_record(&mut wal));
-        let image = disk.get_image();
-        append_record(&mut wal);
-        assert!(!is_restored(disk.clone()), "{mode:?}");
-        disk.copy_files(&image, mode, |_| true);
-        assert!(is_restored(disk.clone()), "{mode:?}");
-
-        disk.set_capacity(None);
-        append_record(&mut Wal::open(disk.clone(), WalOptions::default()).unwrap().0);
-        let files = disk.list_files().unwrap();
-        assert_eq!(files.iter().filter(|name| name.starts_with("marker-")).count(), 2);
-        assert!(!is_restored(disk), "{mode:?}");
-    }
-}
-
-/// A disk with no free inode.
-#[derive(Debug)]
-struct InodeExhaustedDisk(Arc<MemoryDisk>);
-
-impl Disk for InodeExhaustedDisk {
-    fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
-        match mode {
-            OpenMode::Create | OpenMode::CreateCached => Err(io::ErrorKind::StorageFull.into()),
-            _ => self.0.open_file(name, mode),
-        }
-    }
-
-    fn list_files(&self) -> io::Result<Vec<String>> {
-        self.0.list_files()
-    }
-
-    fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.rename_file(from, to)
-    }
-
-    fn link_file(&self, from: &str, to: &str) -> io::Result<()> {
-        self.0.link_file(from, to)
-    }
-
-    fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.0.remove_file(name)
-    }
-
-    fn sync_directory(&self) -> io::Result<()> {
-        self.0.sync_directory()
-    }
-
-    fn get_free_bytes(&self) -> io::Result<u64> {
-        self.0.get_free_bytes()
-    }
-
-    fn get_file_identity(&self, name: &str) -> io::Result<u128> {
-        self.0.get_file_identity(name)
-    }
-
-    fn get_boot_id(&self) -> Option<u128> {
-        self.0.get_boot_id()
-    }
-}
-
-/// Another program takes each inode that the WAL frees, so no marker is left.
-#[test]
-#[should_panic(expected = "the restore of a copy without markers is not detected")]
-fn known_issue_a_copy_from_a_disk_with_no_free_inode_is_not_detected() {
-    let disk = Arc::new(MemoryDisk::new());
-    create_wal(disk.clone());
-    let exhausted_disk = Arc::new(InodeExhaustedDisk(disk.clone()));
-    let (mut wal, _) = Wal::open(exhausted_disk, WalOptions::default()).unwrap();
-    append_record(&mut wal);
-    let image = disk.get_image();
-    append_record(&mut wal);
-    let mode = CopyMode { is_in_place: true, skips_unchanged: false, deletes_others: true };
-    disk.copy_files(&image, mode, |_| true);
-    assert!(is_restored(disk), "the restore of a copy without markers is not detected");
-}
-
-#[test]
-fn a_power_loss_at_any_write_is_not_a_restore() {
+fn a_kill_at_any_write_is_continued_and_a_power_loss_is_unproven() {
     for seed in 0..500 {
-        let disk = Arc::new(MemoryDisk::new());
-        let mut wal = create_wal(disk.clone());
-        disk.fail_writes_after(seed % 25);
-        let records = [WalRecord { group: 0, header: vec![2], body: "body".into() }];
-        while wal.append(&records).is_ok() {}
-        disk.crash(seed);
-        assert!(!is_restored(disk), "seed {seed}");
+        let (mut model, mut wal) = WalModel::create(seed);
+        model.append(&mut wal).unwrap();
+        model.disk.fail_writes_after(seed % 50);
+        model.run(&mut wal, 1000).unwrap_err();
+        let killed = model.fork();
+        assert_eq!(get_continuity(&killed), Continued, "seed {seed}");
+        model.lose_power(seed);
+        assert_eq!(get_continuity(&model), Unproven, "seed {seed}");
     }
 }
 
 #[test]
 fn the_appends_that_one_restore_discarded_cannot_return_unnoticed() {
-    let disk = Arc::new(MemoryDisk::new());
-    let mut wal = create_wal(disk.clone());
-    let older_image = disk.get_image();
-    append_record(&mut wal);
-    let newer_image = disk.get_image();
+    let (model, mut wal) = create_model();
+    let older_image = model.disk.get_image();
+    append_and_record_end(&mut wal);
+    let newer_image = model.disk.get_image();
 
-    disk.copy_image(older_image);
-    let (mut wal, _) = Wal::open(disk.clone(), WalOptions::default()).unwrap();
-    wal.append(&[WalRecord { group: 0, header: vec![2], body: "other".into() }]).unwrap();
-    disk.copy_files(&newer_image, CopyMode::REPLACE_ALL, |name| name.starts_with("wal-"));
-    assert!(is_restored(disk));
+    model.disk.copy_image(older_image);
+    append_record(&mut model.open().unwrap().0, "other");
+    for (prefix, expected) in [("wal-0", Stale), ("wal-", Unproven)] {
+        let model = model.fork();
+        model.disk.copy_files(&newer_image, CopyMode::REPLACE_ALL, |name| name.starts_with(prefix));
+        assert_eq!(get_continuity(&model), expected, "{prefix}");
+    }
+}
+
+#[test]
+fn the_files_of_a_longer_log_are_not_continued() {
+    let options = WalOptions { file_bytes: 8 << 10 };
+    let [(longer, mut longer_wal), (model, _)] =
+        [0, 1].map(|seed| WalModel::create_with_options(seed, options));
+    (0..20).for_each(|_| append_record(&mut longer_wal, "body"));
+    longer_wal.release(longer_wal.get_position()).unwrap();
+    append_record(&mut model.open().unwrap().0, "body");
+    model.disk.copy_image(longer.disk.get_image());
+    assert_eq!(get_continuity(&model), Unproven);
 }
 
 #[test]
 fn the_bounds_of_a_longer_abandoned_log_do_not_pass_for_a_gap() {
     for mode in CopyMode::list_all() {
-        let disk = Arc::new(MemoryDisk::new());
-        let mut wal = create_wal(disk.clone());
-        let older_image = disk.get_image();
-        (0..4).for_each(|_| append_record(&mut wal));
-        let newer_image = disk.get_image();
+        let (model, mut wal) = create_model();
+        let older_image = model.disk.get_image();
+        (0..4).for_each(|_| append_and_record_end(&mut wal));
+        let newer_image = model.disk.get_image();
 
-        disk.copy_image(older_image);
-        append_record(&mut Wal::open(disk.clone(), WalOptions::default()).unwrap().0);
-        disk.copy_files(&newer_image, mode, |name| name == "wal-bounds");
-        assert!(is_restored(disk.clone()), "{mode:?}");
-        assert!(is_restored(disk), "{mode:?} after another start");
+        model.disk.copy_image(older_image);
+        append_record(&mut model.open().unwrap().0, "body");
+        model.disk.copy_files(&newer_image, mode, |name| name == "wal-bounds");
+        assert_eq!([(); 2].map(|()| get_continuity(&model)), [Stale; 2], "{mode:?}");
+    }
+}
+
+#[test]
+fn the_markers_of_format_6_are_read_once() {
+    // The marker's inode, and the end of the log that it records, which has 3 appends.
+    for (is_copy, end_blocks, expected) in
+        [(false, 0, Unproven), (true, 0, Stale), (false, 4, Stale)]
+    {
+        for write_count in 0.. {
+            let (model, _) = create_model();
+            model.runtime_store.clear();
+            let file = model.disk.open_file("marker-1", OpenMode::CreateCached).unwrap();
+            let identity = model.disk.get_file_identity("marker-1").unwrap() + u128::from(is_copy);
+            let extent = [0, end_blocks * BLOCK_BYTES as u64].map(u64::to_le_bytes).concat();
+            let mut marker = [&identity.to_le_bytes()[..], &extent, &[0; 4]].concat();
+            marker.extend(crc32fast::hash(&marker).to_le_bytes());
+            file.write_at(0, &marker).unwrap();
+
+            model.disk.fail_writes_after(write_count);
+            let is_complete = model.open().is_ok();
+            model.disk.clear_failure();
+            assert_eq!(get_continuity(&model), expected, "after {write_count} writes");
+            assert!(!model.disk.list_files().unwrap().contains(&"marker-1".into()));
+            if is_complete {
+                break;
+            }
+        }
     }
 }

@@ -1,8 +1,8 @@
 use std::sync::Arc;
 
 use bursa_storage::{
-    BLOCK_BYTES, CopyMode, Disk, MemoryDisk, OpenMode, OsDisk, StorageError, Wal, WalDamage,
-    WalLayout, WalOptions, WalRecord,
+    BLOCK_BYTES, Continuity, CopyMode, Disk, MemoryDisk, OpenMode, OsDisk, StorageError, Wal,
+    WalDamage, WalLayout, WalOptions, WalRecord,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -50,22 +50,33 @@ fn create_used_model(seed: u64) -> WalModel {
     model
 }
 
+/// Returns a used model whose process was killed, and one that lost power after it had recorded each
+/// end, as a sole voter's node does.
+fn create_stopped_models(seed: u64) -> [WalModel; 2] {
+    let (mut rebooted, mut wal) = WalModel::create(seed);
+    for _ in 0..30 {
+        rebooted.run(&mut wal, 1).and_then(|()| wal.record_end()).unwrap();
+    }
+    rebooted.lose_power(seed);
+    [create_used_model(seed), rebooted]
+}
+
 #[test]
 fn a_power_loss_at_every_write_loses_nothing_and_is_not_damage() {
     for seed in 0..20 {
         for write_count in 0.. {
             let (mut model, mut wal) = WalModel::create(seed);
             model.disk.fail_writes_after(write_count);
-            if model.run(&mut wal, 25).is_ok() {
+            if model.run(&mut wal, 40).is_ok() {
                 assert!(write_count > 80);
                 break;
             }
             for crash_seed in 0..8 {
                 let mut model = model.fork();
-                model.disk.crash(crash_seed + 8 * write_count);
+                model.lose_power(crash_seed + 8 * write_count);
                 let mut wal = model.recover().unwrap();
                 model.run(&mut wal, 4).unwrap();
-                model.disk.crash(crash_seed);
+                model.lose_power(crash_seed);
                 model.recover().unwrap();
             }
         }
@@ -83,7 +94,7 @@ fn repeated_crashes_during_recovery_lose_nothing_that_was_returned() {
             let result = model.recover().and_then(|mut wal| model.run(&mut wal, 100));
             assert!(result.is_err() && model.disk.has_failed(), "{result:?}");
             match random.random() {
-                true => model.disk.crash(random.random()),
+                true => model.lose_power(random.random()),
                 false => model.disk.clear_failure(),
             }
         }
@@ -96,9 +107,11 @@ fn repeated_crashes_during_recovery_lose_nothing_that_was_returned() {
 fn a_crash_during_create_never_mixes_two_logs() {
     for (write_count, seed) in (0..25).flat_map(|count| (0..20).map(move |seed| (count, seed))) {
         let model = create_used_model(seed);
+        // A start records the end.
+        model.open().unwrap();
         model.disk.fail_writes_after(write_count);
         let is_created = Wal::create(Arc::new(model.disk.clone()), OPTIONS).is_ok();
-        model.disk.crash(seed + 20 * write_count);
+        model.lose_power(seed + 20 * write_count);
         match model.open() {
             Ok((wal, recovery)) if wal.get_position() == 0 => {
                 assert!(recovery.records.is_empty());
@@ -131,8 +144,7 @@ fn a_flipped_bit_in_the_last_record_is_attributed_to_its_group() {
 #[test]
 fn no_flipped_bit_or_lost_file_loses_a_record_silently() {
     let mut report_count = 0;
-    for seed in 0..50 {
-        let intact = create_used_model(seed);
+    for intact in (0..50).flat_map(create_stopped_models) {
         for name in intact.disk.list_files().unwrap() {
             for flip_seed in 0..20 {
                 let model = intact.fork();
@@ -152,8 +164,7 @@ fn no_flipped_bit_or_lost_file_loses_a_record_silently() {
 /// Includes losing the newest end slot together with the append that it recorded.
 #[test]
 fn no_lost_block_and_lost_slot_together_lose_a_record_silently() {
-    for seed in 0..20 {
-        let intact = create_used_model(seed);
+    for intact in (0..20).flat_map(create_stopped_models) {
         for name in intact.disk.list_files().unwrap() {
             for (slot, block) in (0..4).flat_map(|slot| (0..8).map(move |block| (slot, block))) {
                 let model = intact.fork();
@@ -251,7 +262,7 @@ fn appends_can_be_retried_on_a_disk_that_fills_and_empties() {
                 full_count += 1;
             }
             if random.random_ratio(1, 10) {
-                model.disk.crash(random.random());
+                model.lose_power(random.random());
                 wal = model.recover().unwrap();
             }
         }
@@ -300,28 +311,10 @@ fn released_files_are_reused_on_a_real_disk() {
     assert!(recovery.records.len() >= 3 && expected.ends_with(&recovery.records));
 }
 
-#[test]
-fn the_files_of_a_longer_log_are_a_restore_although_they_start_after_the_markers() {
-    let (disk, options) = (MemoryDisk::new(), WalOptions { file_bytes: 8 << 10 });
-    let mut wal = Wal::create(Arc::new(disk.clone()), options).unwrap();
-    for _ in 0..20 {
-        wal.append(&[create_record(0, 100)]).unwrap();
-    }
-    wal.release(wal.get_position()).unwrap();
-    assert!(!Wal::open(Arc::new(disk.clone()), options).unwrap().1.is_restored);
-    let image = disk.get_image();
-
-    let mut wal = Wal::create(Arc::new(disk.clone()), options).unwrap();
-    wal.append(&[create_record(0, 100)]).unwrap();
-    disk.copy_files(&image, CopyMode::REPLACE_ALL, |name| name.starts_with("wal-"));
-    assert!(Wal::open(Arc::new(disk), options).unwrap().1.is_restored);
-}
-
 /// Returns a WAL of six files with three appends each, whose group 1 has a state.
 fn create_six_files() -> (WalModel, Wal) {
-    let (mut model, _) = WalModel::create(0);
     let options = WalOptions { file_bytes: 3 * BLOCK_BYTES as u64 };
-    let mut wal = Wal::create(Arc::new(model.disk.clone()), options).unwrap();
+    let (mut model, mut wal) = WalModel::create_with_options(0, options);
     for index in 0..18 {
         let records = [create_record(1, 100), create_record(2, index)];
         model.records.extend(records.clone().map(|record| (wal.get_position(), record)));
@@ -335,6 +328,7 @@ fn create_six_files() -> (WalModel, Wal) {
 fn find_lost_appends(model: &WalModel) -> Vec<u64> {
     let (_, recovery) = model.open().unwrap();
     assert!(!recovery.is_restored && !recovery.is_end_unknown);
+    assert_ne!(recovery.continuity, Continuity::Stale);
     let lost = model.records.iter().filter(|record| !recovery.records.contains(record));
     let mut numbers: Vec<_> = lost.map(|(position, _)| position / BLOCK_BYTES as u64).collect();
     numbers.dedup();
@@ -343,7 +337,7 @@ fn find_lost_appends(model: &WalModel) -> Vec<u64> {
 
 #[test]
 fn one_flipped_bit_in_any_header_or_directory_loses_nothing() {
-    const METADATA_BYTES: usize = 20 + 2 * 16 + b"header".len();
+    const METADATA_BYTES: usize = 20 + 3 * 16 + b"header".len();
     let (intact, _) = create_six_files();
     for (block, bit) in
         (0..3).flat_map(|block| (0..8 * METADATA_BYTES).map(move |bit| (block, bit)))
@@ -371,8 +365,14 @@ fn damage_costs_only_the_appends_that_it_touches_and_never_the_summary() {
         (|model| model.disk.truncate_file("wal-000003", 0).unwrap(), &[9, 10, 11]),
         (|model| model.disk.add_read_errors("wal-000004", 0..2).unwrap(), &[12, 13]),
     ];
-    for (damage, expected) in cases {
-        let (model, wal) = create_six_files();
+    for ((damage, expected), is_reboot) in
+        cases.into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (model, mut wal) = create_six_files();
+        if is_reboot {
+            wal.record_end().unwrap();
+            model.lose_power(0);
+        }
         damage(&model);
         assert_eq!(find_lost_appends(&model), expected);
         let (mut reopened, recovery) = model.open().unwrap();
@@ -411,31 +411,32 @@ fn a_lost_bounds_file_costs_nothing_unless_the_last_append_is_lost_too() {
         |model| model.disk.corrupt_file(BOUNDS_FILE, |bytes| bytes.fill(7)).unwrap(),
         |model| erase_block(model, BOUNDS_FILE, 1),
     ];
-    for damage in damages {
-        let (model, _) = create_six_files();
+    for (index, damage) in damages.into_iter().enumerate() {
+        let (model, wal) = create_six_files();
         damage(&model);
         let truncated = model.fork();
         assert_eq!(find_lost_appends(&model), [0; 0]);
 
         erase_block(&truncated, "wal-000005", 2);
         let (_, recovery) = truncated.open().unwrap();
-        assert!(recovery.is_end_unknown && recovery.summary.position < recovery.damage_end);
+        // While a slot has the nonce, the runtime record stands in for the other.
+        let has_nonce = index == 3;
+        assert_eq!(recovery.is_end_unknown, !has_nonce);
+        assert_eq!(recovery.summary.position == wal.get_position(), has_nonce);
+        assert!(recovery.damage_end >= wal.get_position());
         assert_eq!(recovery.records, model.records[..34]);
     }
 }
 
-/// A power loss can bring back the markers of the last append that is still readable.
 #[test]
-fn markers_from_before_a_power_loss_do_not_hide_a_lost_append() {
+fn a_lost_bounds_file_hides_no_lost_append_after_a_restart_or_a_power_loss() {
     for seed in 0..200 {
         let (mut model, mut wal) = create_six_files();
-        model.disk.sync_directory().unwrap();
-        for name in ["marker-0", "marker-1"] {
-            model.disk.open_file(name, OpenMode::Cached).unwrap().sync().unwrap();
-        }
         model.records.push((wal.get_position(), create_record(1, 100)));
         wal.append(&[create_record(1, 100)]).unwrap();
-        model.disk.crash(seed);
+        if seed > 0 {
+            model.lose_power(seed);
+        }
         model.disk.lose_file(BOUNDS_FILE);
         erase_block(&model, "wal-000006", 0);
         let (_, recovery) = model.open().unwrap();
@@ -444,20 +445,51 @@ fn markers_from_before_a_power_loss_do_not_hide_a_lost_append() {
     }
 }
 
-/// A volume that drops unsynced writes while its machine runs leaves the boot id unchanged.
 #[test]
-#[should_panic(expected = "stale markers hide the lost append")]
-fn known_issue_stale_markers_of_the_current_boot_hide_a_lost_append() {
-    let (model, mut wal) = create_six_files();
-    let links = [("marker-0", "stale-0"), ("marker-1", "stale-1")];
-    links.iter().for_each(|(marker, link)| model.disk.link_file(marker, link).unwrap());
+fn an_append_takes_one_write_and_one_sync() {
+    let (model, mut wal) = WalModel::create(0);
     wal.append(&[create_record(1, 100)]).unwrap();
-    links.iter().for_each(|(marker, link)| model.disk.rename_file(link, marker).unwrap());
-    erase_block(&model, "wal-000006", 0);
-    model.disk.lose_file(BOUNDS_FILE);
-    let (_, recovery) = model.open().unwrap();
-    assert_eq!(recovery.records, model.records[..36]);
-    assert!(recovery.is_end_unknown, "stale markers hide the lost append");
+    let write_count = model.disk.get_write_count();
+    wal.append(&[create_record(1, 100)]).unwrap();
+    assert_eq!(model.disk.get_write_count() - write_count, 2);
+}
+
+/// Only the very last append can pass for torn, and the start is then `Unproven`.
+#[test]
+fn damage_after_the_recorded_end_is_reported_after_a_power_loss_if_an_append_follows() {
+    for block in 0..8 {
+        let (mut model, mut wal) = WalModel::create_with_options(0, WalOptions::default());
+        for group in 0..8 {
+            model.records.push((wal.get_position(), create_record(group, 100)));
+            wal.append(&[create_record(group, 100)]).unwrap();
+        }
+        model.lose_power(0);
+        erase_block(&model, "wal-000000", block);
+        let (_, recovery) = model.open().unwrap();
+        let (position, _) = model.records.remove(block);
+        let damage = WalDamage { range: position..position + BLOCK_BYTES as u64, group: None };
+        assert_eq!(recovery.damage, Vec::from_iter((block < 7).then_some(damage)), "block {block}");
+        assert_eq!((recovery.records, recovery.continuity), (model.records, Continuity::Unproven));
+    }
+}
+
+#[test]
+fn a_record_that_imitates_a_later_append_is_not_read_as_one() {
+    let (forger, mut wal) = WalModel::create_with_options(0, WalOptions::default());
+    (0..4).for_each(|group| wal.append(&[create_record(group, 100)]).unwrap());
+    let mut forged_append = vec![0; BLOCK_BYTES];
+    let file = forger.disk.open_file("wal-000000", OpenMode::Cached).unwrap();
+    file.read_at(3 * BLOCK_BYTES as u64, &mut forged_append).unwrap();
+
+    // The second nonce gives this log another salt.
+    let (model, _) = WalModel::create_with_options(0, WalOptions::default());
+    let (mut wal, _) = model.open().unwrap();
+    wal.append(&[create_record(1, 100)]).unwrap();
+    let body = [vec![0; 2 * BLOCK_BYTES - 20 - 2 * 16], forged_append].concat();
+    wal.append(&[WalRecord { group: 2, header: Vec::new(), body: body.into() }]).unwrap();
+    model.lose_power(0);
+    erase_block(&model, "wal-000000", 1);
+    assert_eq!(model.open().unwrap().1.records, [(0, create_record(1, 100))]);
 }
 
 #[test]

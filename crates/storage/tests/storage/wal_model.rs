@@ -1,8 +1,11 @@
 //! Runs seeded operations on a WAL and on a model of what it promised.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
-use bursa_storage::{MemoryDisk, StorageError, Wal, WalOptions, WalRecord, WalRecovery};
+use bursa_storage::{
+    MemoryDisk, MemoryRuntimeStore, StorageError, Wal, WalOptions, WalRecord, WalRecovery,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -11,36 +14,60 @@ pub const OPTIONS: WalOptions = WalOptions { file_bytes: 16 << 10 };
 #[derive(Clone)]
 pub struct WalModel {
     pub disk: MemoryDisk,
+    pub runtime_store: MemoryRuntimeStore,
     /// Every record that was acknowledged or recovered.
     pub records: Vec<(u64, WalRecord)>,
     pub released: u64,
     /// The records of a failed append, which may or may not be recovered.
-    in_doubt: Vec<(u64, WalRecord)>,
-    random: SmallRng,
+    pub in_doubt: Vec<(u64, WalRecord)>,
+    pub options: WalOptions,
+    /// The source of nonces.
+    pub start_count: Arc<AtomicU64>,
+    pub random: SmallRng,
 }
 
 impl WalModel {
     pub fn create(seed: u64) -> (Self, Wal) {
-        let disk = MemoryDisk::new();
-        let wal = Wal::create(Arc::new(disk.clone()), OPTIONS).unwrap();
-        let random = SmallRng::seed_from_u64(seed);
-        (Self { disk, records: Vec::new(), released: 0, in_doubt: Vec::new(), random }, wal)
+        Self::create_with_options(seed, OPTIONS)
     }
 
-    /// Returns a model with its own copy of the disk.
+    pub fn create_with_options(seed: u64, options: WalOptions) -> (Self, Wal) {
+        let model = Self {
+            disk: MemoryDisk::new(),
+            runtime_store: MemoryRuntimeStore::default(),
+            records: Vec::new(),
+            released: 0,
+            in_doubt: Vec::new(),
+            options,
+            start_count: Arc::default(),
+            random: SmallRng::seed_from_u64(seed),
+        };
+        Wal::create_files(&model.disk).unwrap();
+        let (wal, _) = model.open().unwrap();
+        (model, wal)
+    }
+
+    /// Returns a model with its own copies of the disk and the runtime store.
     pub fn fork(&self) -> Self {
         let disk = MemoryDisk::new();
         disk.restore_image(self.disk.get_image());
-        Self { disk, ..self.clone() }
+        Self { disk, runtime_store: self.runtime_store.fork(), ..self.clone() }
     }
 
-    /// Runs `step_count` appends and releases, up to the first error.
+    pub fn lose_power(&self, seed: u64) {
+        self.disk.crash(seed);
+        self.runtime_store.clear();
+    }
+
+    /// Runs `step_count` appends, releases and syncs of the end, up to the first error.
     pub fn run(&mut self, wal: &mut Wal, step_count: usize) -> Result<(), StorageError> {
         for _ in 0..step_count {
             if self.random.random_ratio(1, 5) {
                 let position = self.random.random_range(self.released..=wal.get_position());
                 self.released = if self.random.random() { position } else { wal.get_position() };
                 wal.release(self.released)?;
+            } else if self.random.random_ratio(1, 8) {
+                wal.record_end()?;
             } else {
                 self.append(wal)?;
             }
@@ -60,7 +87,13 @@ impl WalModel {
     }
 
     pub fn open(&self) -> Result<(Wal, WalRecovery), StorageError> {
-        Wal::open(Arc::new(self.disk.clone()), OPTIONS)
+        let (disk, store) = (Arc::new(self.disk.clone()), Arc::new(self.runtime_store.clone()));
+        let (mut wal, recovery) = Wal::open_with_runtime_store(disk, self.options, Some(store))?;
+        wal.record_start(
+            recovery.continuity,
+            self.start_count.fetch_add(1, Ordering::Relaxed) + 1,
+        )?;
+        Ok((wal, recovery))
     }
 
     /// Opens the WAL, and checks that it has no damage and holds exactly the promised records.
