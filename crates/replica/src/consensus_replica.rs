@@ -48,6 +48,8 @@ pub struct ConsensusReplica {
     pub raft: RaftGroup,
     pub state: RecoveryStateMachine,
     pub incarnations: IncarnationTable,
+    /// See [`VerificationRecord::is_damaged`].
+    pub are_incarnations_damaged: bool,
     /// That of this start.
     wal_nonce: u64,
     pub last_leader_contact: Duration,
@@ -87,6 +89,7 @@ impl ConsensusReplica {
                 now,
             ),
             incarnations: verification.incarnations,
+            are_incarnations_damaged: verification.is_damaged,
             wal_nonce: context.wal_nonce,
             query_nonce: rng.random(),
             unverified_end: LogPosition::default(),
@@ -140,6 +143,7 @@ impl ConsensusReplica {
             wal_nonce: Some(self.wal_nonce),
             floor: self.state.get_vote_floor(LogPosition::default()),
             incarnations: self.incarnations.clone(),
+            is_damaged: self.are_incarnations_damaged,
         });
         let sequence = wal.push_state(self.raft.get_durable_state(validity));
         if !was_complete {

@@ -48,6 +48,7 @@ fn create_report(node: NodeId) -> ReplicaReport {
         membership: Membership::from_voters([0, 1, 2].map(get_id).into()),
         later_memberships: Vec::new(),
         incarnations: IncarnationTable::default(),
+        are_incarnations_damaged: false,
         is_stale: false,
     }
 }

@@ -91,7 +91,8 @@ impl RaftGroup {
         // An installed snapshot can be durable before the term in which it arrived.
         let (term, vote) =
             if state.term < last.term { (last.term, 0) } else { (state.term, state.vote) };
-        let commit = state.commit_index.clamp(base.index, last.index);
+        let implied_commit = find_implied_commit(entries.iter().map(|stored| &stored.entry));
+        let commit = state.commit_index.max(implied_commit).clamp(base.index, last.index);
         let hard_state = HardState { term, vote, commit, ..HardState::default() };
         let log = Log::new(base, entries, hard_state, membership.clone());
         let config = raft::Config {
@@ -485,4 +486,14 @@ impl RaftGroup {
         }
         is_restored
     }
+}
+
+/// Returns the index of the second-to-last membership change in `entries`, or zero. A leader proposes a
+/// change only once the previous one is committed.
+///
+/// Elections are safe only while a log has at most one change that is not known to be committed.
+/// Appends carry the commit index, but a repaired or damaged log may lack it.
+fn find_implied_commit<'a>(entries: impl Iterator<Item = &'a LogEntry>) -> u64 {
+    let changes = entries.filter(|entry| entry.kind == EntryKind::Membership);
+    changes.fold((0, 0), |(_, last), entry| (last, entry.position.index)).0
 }

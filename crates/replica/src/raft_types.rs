@@ -1,7 +1,6 @@
 //! Bursa's encodings of Raft entries, messages and memberships. They replace protobuf on the wire
 //! and on disk, so the protobuf parser never reads outside input.
 
-use bursa_protocol::wire::decode_value;
 pub use bursa_protocol::{
     LogPosition, get_first_term, get_recovery_epoch, get_replica_node as get_node,
 };
@@ -55,12 +54,16 @@ pub enum EntryKind {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MembershipChange {
     AddLearner(ReplicaId),
+    /// Removes a learner. Logs from before format 7 remove voters with it too.
     Remove(ReplicaId),
     /// With `replaces`, this passes through a joint configuration.
     Promote {
         learner: ReplicaId,
         replaces: Option<ReplicaId>,
     },
+    /// Passes through a joint configuration. In a single step from three voters to two, the removed
+    /// voter could still win an election that no verification hears of.
+    RemoveVoter(ReplicaId),
 }
 
 /// A Raft configuration, with each list sorted.
@@ -84,17 +87,6 @@ impl Membership {
 
     pub fn is_voter(&self, replica: ReplicaId) -> bool {
         self.voters.contains(&replica) || self.outgoing_voters.contains(&replica)
-    }
-
-    /// Whether applying `entry` may do more to this membership than add or remove a learner.
-    pub fn may_change_voters(&self, entry: &LogEntry) -> bool {
-        entry.kind == EntryKind::Membership
-            && match decode_value(&entry.data) {
-                Ok(MembershipChange::AddLearner(id) | MembershipChange::Remove(id)) => {
-                    self.is_voter(id)
-                }
-                Ok(MembershipChange::Promote { .. }) | Err(_) => true,
-            }
     }
 
     /// Whether `replica` counts in every majority. Halfway through its promotion it does not, and

@@ -24,6 +24,8 @@ pub struct VerificationRecord {
     /// Present if the replica is verified: it votes for no lower log.
     pub floor: Option<LogPosition>,
     pub incarnations: IncarnationTable,
+    /// Damage may have taken a later record, so a higher incarnation elsewhere shows no rollback.
+    pub is_damaged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +72,8 @@ pub struct ReplicaReport {
     /// The index of each membership change after `applied_index`, and its result.
     pub later_memberships: Vec<(u64, Membership)>,
     pub incarnations: IncarnationTable,
+    /// See [`VerificationRecord::is_damaged`].
+    pub are_incarnations_damaged: bool,
     /// There is evidence that its disk is old, and it has not caught up since.
     pub is_stale: bool,
 }

@@ -145,10 +145,12 @@ impl ShardReplay {
     /// Returns the last readable record. It vouches for nothing if a later one may be lost, since that
     /// may have registered a peer's incarnation.
     pub fn get_verification(&self) -> VerificationRecord {
-        let Some((position, body)) = &self.verification else { return Default::default() };
-        let record: VerificationRecord = decode_value(body).unwrap_or_default();
-        let wal_nonce = record.wal_nonce.filter(|_| self.damage_end <= *position);
-        VerificationRecord { wal_nonce, ..record }
+        let (position, body) = self.verification.clone().unwrap_or_default();
+        let record: VerificationRecord = decode_value(&body).unwrap_or_default();
+        match self.damage_end > position {
+            true => VerificationRecord { wal_nonce: None, is_damaged: true, ..record },
+            false => record,
+        }
     }
 
     pub fn get_state_position(&self) -> Option<u64> {

@@ -2,6 +2,7 @@
 
 mod clone;
 mod costs;
+mod duplicate;
 mod faults;
 mod ingress;
 mod machine;
@@ -28,6 +29,7 @@ use uuid::Uuid;
 
 pub use self::clone::{DrillPackets, RecoveredClone};
 pub use self::costs::CostModel;
+pub use self::duplicate::SuspendedMachine;
 pub use self::faults::Stop;
 use self::ingress::Arrival;
 use self::machine::Machine;

@@ -19,7 +19,7 @@ pub use bursa_replica::Routing;
 pub use checker::{Checker, Loss, Model};
 pub use cluster::{
     Cluster, ClusterOptions, CostModel, DrillPackets, MountDisk, Network, PacketFaults,
-    RecoveredClone, Step, Stop, create_archive_config, create_node_info,
+    RecoveredClone, Step, Stop, SuspendedMachine, create_archive_config, create_node_info,
 };
 pub use counters::Counters;
 pub use harness::{Call, Harness, create_detailed_operation, create_transfer_operation};

@@ -29,6 +29,10 @@ impl<T> EventQueue<T> {
         self.events.retain(|_, event| is_kept(event));
     }
 
+    pub fn extract_if(&mut self, is_extracted: impl Fn(&T) -> bool) -> Vec<T> {
+        self.events.extract_if(.., |_, event| is_extracted(event)).map(|(_, event)| event).collect()
+    }
+
     /// Removes the earliest event, if it is due at or before `limit`.
     pub fn pop_due(&mut self, limit: Duration) -> Option<(Duration, T)> {
         let entry = self.events.first_entry().filter(|entry| entry.key().0 <= limit)?;

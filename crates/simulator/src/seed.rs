@@ -10,6 +10,7 @@ mod faults;
 mod load;
 mod past_reads;
 mod restores;
+mod rollbacks;
 mod state_loss;
 mod wal_damage;
 

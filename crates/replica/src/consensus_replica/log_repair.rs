@@ -208,8 +208,8 @@ impl ConsensusReplica {
                 entries.push(linked);
             }
         }
-        let log_end = (self.raft.get_id(), self.raft.get_promised_position());
-        let log_end = self.state.is_complete().then_some(log_end);
+        let vote_floor = self.state.get_vote_floor(self.raft.get_promised_position());
+        let log_end = vote_floor.map(|position| (self.raft.get_id(), position));
         let reply = GapReply { nonce: query.nonce, log_end, entries };
         output.send(peer, ShardMessage::GapReply(reply));
         let is_better = |promise: &LogPromise| {

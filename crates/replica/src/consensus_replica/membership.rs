@@ -198,7 +198,7 @@ impl ConsensusReplica {
             }
             None if placement.iter().copied().all(has_voter) => surplus_voter
                 .filter(|_| placement.iter().copied().any(may_succeed))
-                .map(MembershipChange::Remove),
+                .map(MembershipChange::RemoveVoter),
             None => None,
         }
     }

@@ -124,7 +124,8 @@ impl ShardExecutor {
         let highest = round.comparison.find_highest_incarnation(&input.own);
         let is_superseded = highest > self.get_own_incarnation();
         let is_refused = round.comparison.is_registering() || highest == Incarnation::FENCED;
-        if is_superseded && (is_refused || !input.own.is_stale) {
+        let is_explained = input.own.is_stale || input.own.are_incarnations_damaged;
+        if is_superseded && (is_refused || !is_explained) {
             return self.handle_supersession(highest, context);
         }
         let now = context.get_time();
@@ -166,6 +167,7 @@ impl ShardExecutor {
             let counter = highest.max(self.get_own_incarnation()).counter + 1;
             let incarnation = Incarnation { counter, nonce: self.rng.random() };
             self.consensus.incarnations.raise(self.consensus.raft.get_id(), incarnation);
+            self.consensus.are_incarnations_damaged = false;
             self.write_state();
             return self.start_round(Some(incarnation));
         }
@@ -234,6 +236,7 @@ impl ShardExecutor {
             membership: raft.get_membership().clone(),
             later_memberships: raft.list_later_memberships(),
             incarnations: self.consensus.incarnations.clone(),
+            are_incarnations_damaged: self.consensus.are_incarnations_damaged,
             is_stale: self.consensus.state.get_validity() == ReplicaValidity::Suspect,
         }
     }

@@ -3,8 +3,8 @@
 use bursa_protocol::wire::{DecodeError, decode_value};
 use bytes::Bytes;
 use raft::eraftpb::{
-    self, ConfChangeSingle, ConfChangeType, ConfChangeV2, ConfState, Entry, EntryType, MessageType,
-    Snapshot,
+    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState, Entry,
+    EntryType, MessageType, Snapshot,
 };
 
 use crate::raft_types::{
@@ -52,7 +52,9 @@ impl MembershipChange {
     pub(super) fn to_conf_change(self) -> ConfChangeV2 {
         let changes = match self {
             Self::AddLearner(id) => [Some((ConfChangeType::AddLearnerNode, id)), None],
-            Self::Remove(id) => [Some((ConfChangeType::RemoveNode, id)), None],
+            Self::Remove(id) | Self::RemoveVoter(id) => {
+                [Some((ConfChangeType::RemoveNode, id)), None]
+            }
             Self::Promote { learner, replaces } => [
                 Some((ConfChangeType::AddNode, learner)),
                 replaces.map(|id| (ConfChangeType::RemoveNode, id)),
@@ -61,7 +63,11 @@ impl MembershipChange {
         let changes = changes.into_iter().flatten().map(|(change_type, node_id)| {
             ConfChangeSingle { change_type, node_id, ..Default::default() }
         });
-        ConfChangeV2 { changes: changes.collect(), ..Default::default() }
+        let transition = match self {
+            Self::RemoveVoter(_) => ConfChangeTransition::Implicit,
+            _ => ConfChangeTransition::Auto,
+        };
+        ConfChangeV2 { transition, changes: changes.collect(), ..Default::default() }
     }
 
     /// Decodes the data of an [`EntryKind::Membership`] entry.

@@ -7,7 +7,7 @@ use raft::INVALID_ID;
 use raft::eraftpb::{Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::{RaftGroup, SPENT_VOTE};
+use super::{RaftGroup, SPENT_VOTE, find_implied_commit};
 use crate::raft_types::{LogEntry, LogPosition, RaftMessage, RaftMessageKind};
 
 /// The end of a log, and how much of that log is known to be committed.
@@ -101,6 +101,8 @@ impl RaftGroup {
             return false;
         }
         self.enter_term_after(last.term);
+        let kept = self.get_unapplied_entries().filter(|entry| entry.position.index <= base.index);
+        let commit_index = commit_index.max(find_implied_commit(kept.chain(&entries)));
         let entries: Vec<_> = entries.into_iter().map(Into::into).collect();
         let log = &mut self.node.raft.raft_log;
         log.maybe_append(base.index, base.term, commit_index, &entries).is_some()

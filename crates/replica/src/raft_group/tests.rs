@@ -250,26 +250,6 @@ fn only_a_candidate_repeats_its_vote_request_and_only_once_its_own_vote_is_durab
     assert_eq!(requests, [(RaftMessageKind::Vote, 3, BASE); 2]);
 }
 
-#[test]
-fn only_the_addition_or_removal_of_a_learner_is_known_to_keep_the_voters() {
-    use MembershipChange::*;
-    let membership = Membership { learners: vec![3], ..Membership::from_voters(vec![1, 2]) };
-    for (change, expected) in [
-        (Some(AddLearner(4)), false),
-        (Some(Remove(3)), false),
-        (Some(AddLearner(2)), true),
-        (Some(Remove(2)), true),
-        (Some(Promote { learner: 3, replaces: None }), true),
-        // The entry that leaves a joint configuration.
-        (None, true),
-    ] {
-        let mut data = Vec::new();
-        change.iter().for_each(|change| encode_value(change, &mut data));
-        let entry = LogEntry { position: BASE, kind: EntryKind::Membership, data: data.into() };
-        assert_eq!(membership.may_change_voters(&entry), expected, "{change:?}");
-    }
-}
-
 /// Replica 1 leads term 3. Replica 2 has acknowledged its log, and the next entry is not durable.
 fn create_leader_with_unsynced_entry() -> Follower {
     let mut leader = Follower::new();
@@ -308,4 +288,39 @@ fn a_leader_with_a_stalled_disk_hands_over_without_its_unsent_entries() {
 
     leader.group.step(create_message(RaftMessageKind::Heartbeat, 2, 4));
     assert!(!list_kinds(leader.sync()).contains(&RaftMessageKind::Append));
+}
+
+fn create_change_entries(changes: [Option<MembershipChange>; 2]) -> Vec<LogEntry> {
+    let create_entry = |(index, change): (u64, Option<MembershipChange>)| {
+        let mut data = Vec::new();
+        change.iter().for_each(|change| encode_value(change, &mut data));
+        let position = LogPosition { term: 1, index };
+        LogEntry { position, kind: EntryKind::Membership, data: data.into() }
+    };
+    (2..).zip(changes).map(create_entry).collect()
+}
+
+#[test]
+fn a_voter_is_removed_through_a_joint_configuration() {
+    let mut follower = Follower::new();
+    let entries = create_change_entries([Some(MembershipChange::RemoveVoter(3)), None]);
+    assert!(follower.group.adopt_entries(BASE, entries, 0));
+    follower.sync();
+    let joint =
+        Membership { outgoing_voters: vec![1, 2, 3], ..Membership::from_voters(vec![1, 2]) };
+    let expected = [(2, joint), (3, Membership::from_voters(vec![1, 2]))];
+    assert_eq!(follower.group.list_later_memberships(), expected);
+}
+
+/// A candidate with two unapplied changes could win among voters that share none with the current ones.
+#[test]
+fn a_later_membership_change_commits_the_one_before_it() {
+    let entries = create_change_entries([Some(MembershipChange::RemoveVoter(3)), None]);
+    let mut follower = Follower::new();
+    assert!(follower.group.adopt_entries(BASE, entries.clone(), 0));
+    assert_eq!(follower.group.get_commit_index(), 2);
+
+    let stored = entries.into_iter().map(|entry| StoredEntry { entry, wal_position: 0 });
+    let (state, voters) = (DurableState::for_genesis(1), Membership::from_voters(vec![1, 2, 3]));
+    assert_eq!(RaftGroup::new(state, BASE, voters, stored.collect()).get_commit_index(), 2);
 }

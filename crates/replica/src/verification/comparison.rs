@@ -116,7 +116,8 @@ impl Comparison {
 
         let is_stale = |report: &&ReplicaReport| {
             let id = report.replica;
-            report.is_stale || report.incarnations.get(id) < self.known_incarnations.get(id)
+            let is_behind = report.incarnations.get(id) < self.known_incarnations.get(id);
+            report.is_stale || is_behind && !report.are_incarnations_damaged
         };
         let is_blocked = voter_sets.iter().any(|voters| {
             let stale = voters.iter().filter_map(|id| present.get(id).copied()).filter(is_stale);
@@ -194,7 +195,8 @@ fn conclude<'a>(
     for report in voter_reports {
         // A damaged log counts as the one faulty disk, so that entries which nobody has cannot stop the
         // shard. Beside a stale replica it is the second, and its lost entries may be commits.
-        floor = floor.max(if own.is_stale { report.promised_entry } else { report.last_entry });
+        let is_second_fault = own.is_stale && report.replica != own.replica;
+        floor = floor.max(if is_second_fault { report.promised_entry } else { report.last_entry });
         term = term.max(report.term);
         for (replica, incarnation) in report.incarnations.get_entries() {
             incarnations.raise(replica, incarnation);

@@ -132,7 +132,7 @@ impl SeedRun {
         self.load.is_creating_customers()
     }
 
-    fn run_for_up_to(&mut self, limit: Duration) -> Verdict {
+    pub(super) fn run_for_up_to(&mut self, limit: Duration) -> Verdict {
         let duration = self.rng.random_range(Duration::ZERO..limit);
         self.run_with_load(duration)
     }
@@ -351,11 +351,11 @@ impl SeedRun {
         if nodes.len() == image.disks.len() {
             self.harness.cluster.rewind_map(image.map.clone());
         }
-        self.copy_files(image, nodes)
+        self.copy_files(image, nodes, Loss::Noticed)
     }
 
-    fn copy_files(&mut self, image: &ClusterImage, nodes: Vec<NodeId>) -> Verdict {
-        self.expect_loss_on(&nodes, 1, Loss::Noticed)?;
+    fn copy_files(&mut self, image: &ClusterImage, nodes: Vec<NodeId>, loss: Loss) -> Verdict {
+        self.expect_loss_on(&nodes, 1, loss)?;
         let cluster = &mut self.harness.cluster;
         nodes.iter().for_each(|&node| cluster.stop_node(node, Stop::Kill));
         for node in nodes {
@@ -379,7 +379,8 @@ impl SeedRun {
         let disks = self.draw_replica_nodes().into_iter().map(create_image).collect();
         let image = ClusterImage { map, disks };
         self.harness.cluster.counters.add("faults/redeployed first state", 1);
-        self.copy_files(&image, image.disks.keys().copied().collect())
+        // All of its disks then show a shard that has never run, and only other shards can object.
+        self.copy_files(&image, image.disks.keys().copied().collect(), Loss::Unnoticed)
     }
 
     /// A shard's only replica may be on one of `nodes`, and have moved there after `image`. Only a
@@ -418,6 +419,8 @@ impl SeedRun {
     /// lost nodes. The first `kept_disk_count` of those are only presumed lost, and are still down.
     fn lose_two_nodes(&mut self, kept_disk_count: usize) -> Verdict<[NodeId; REPLICA_COUNT]> {
         // A shard with a single replica could be left with none.
+        self.recover_stopped_shards()?;
+        // A rolled-back shard may stop only once the recovered ones have contradicted it.
         self.recover_stopped_shards()?;
         self.harness.wait_until_resolved(
             "liveness",

@@ -45,8 +45,11 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/erase as soon as healthy", SeedRun::erase_nodes_in_turn),
     ("faults/old files copied into place", SeedRun::restore_backup),
     ("faults/block-level rollback", SeedRun::roll_back_disk),
-    ("faults/restarts after a rollback", SeedRun::restart_after_rollback),
-    ("faults/start on the original of moved files", SeedRun::start_on_original_files),
+    ("faults/rollback beside a stopped voter", SeedRun::roll_back_beside_stopped_voter),
+    ("faults/rollback before a voter fails", SeedRun::roll_back_before_voter_fails),
+    ("faults/rollback of an election", SeedRun::roll_back_election),
+    ("faults/duplicated node", SeedRun::duplicate_node),
+    ("faults/power loss during a move", SeedRun::cut_power_during_move),
     ("faults/bit flip", SeedRun::flip_bit),
     ("faults/damage on all replicas", SeedRun::damage_all_replicas),
     ("faults/WAL damage on every node", SeedRun::damage_all_wals),
@@ -229,7 +232,7 @@ impl SeedRun {
         self.schedule_repair(Repair::Start(node))
     }
 
-    fn cut_all_power(&mut self, _: NodeId) -> Verdict<bool> {
+    pub(super) fn cut_all_power(&mut self, _: NodeId) -> Verdict<bool> {
         Ok(self
             .harness
             .cluster

@@ -8,7 +8,6 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::{SeedRun, pick};
-use crate::cluster::Stop;
 use crate::violation::Verdict;
 
 const BACKUPS_PER_NODE_MAX: usize = 4;
@@ -29,27 +28,21 @@ impl SeedRun {
         }
     }
 
-    /// Restores the latest backup of the target node, or an earlier one.
-    pub(super) fn restore_backup(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(node) = self.loss.choose_target_node(node) else { return Ok(false) };
+    /// Returns the latest backup of `node`, or an earlier one.
+    pub(super) fn draw_backup(&mut self, node: NodeId) -> Option<DiskImage> {
         let backups = self.backups.0.get(&node).map_or(&[][..], Vec::as_slice);
         let choices = [backups.last(), backups.iter().choose(&mut self.rng)];
-        let Some(image) = pick(&mut self.rng, &choices).cloned() else { return Ok(false) };
+        pick(&mut self.rng, &choices).cloned()
+    }
 
-        // A power loss or a full disk can take the WAL's markers. An overwrite in place then counts
-        // as a block-level rollback until the node has appended again.
-        let status = self.harness.cluster.get_node_status(node);
-        let has_markers =
-            status.is_some_and(|status| status.counters.wal_writes > 0 && !status.disk_full);
-        let (mode, selected_fraction) = match has_markers {
-            true => (
-                CopyMode::list_all().choose(&mut self.rng).expect("there are modes"),
-                pick(&mut self.rng, &[1.0, 1.0, 0.8, 0.3]),
-            ),
-            false => (CopyMode::REPLACE_ALL, 1.0),
-        };
+    pub(super) fn restore_backup(&mut self, node: NodeId) -> Verdict<bool> {
+        let Some(node) = self.loss.choose_target_node(node) else { return Ok(false) };
+        let Some(image) = self.draw_backup(node) else { return Ok(false) };
+        let mode = CopyMode::list_all().choose(&mut self.rng).expect("there are modes");
+        let selected_fraction = pick(&mut self.rng, &[1.0, 1.0, 0.8, 0.3]);
         tracing::info!(node, ?mode, selected_fraction, "restoring files");
-        self.stop_and_restart(node, Stop::Kill);
+        let stop = self.draw_stop();
+        self.stop_and_restart(node, stop);
         let disk = self.harness.cluster.get_disk(node);
         if selected_fraction < 1.0 {
             // A snapshot may end up without its segments, which is damage.

@@ -5,20 +5,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::{LogCondition, NodeId, REPLICA_COUNT, Role};
-use bursa_storage::{Disk, DiskImage, read_file, split_segment_name};
+use bursa_storage::{Disk, read_file, split_segment_name};
 use rand::Rng;
-use rand::seq::{IteratorRandom, SliceRandom};
+use rand::seq::IteratorRandom;
 
 use super::faults::Fault;
+use super::rollbacks::ELECTION_TIME;
 use super::{HealthCheck, SeedRun, pick};
 use crate::cluster::Stop;
 use crate::violation::{Verdict, require};
-
-/// Long enough for peers to persist a node's mark, and for a starting node to ask them for it.
-const MARK_EXCHANGE_TIME: Duration = Duration::from_millis(1200);
-
-/// Long enough for a node to start without one of its peers, and to win an election.
-const ELECTION_TIME: Duration = Duration::from_millis(2500);
 
 const ERASE_SERIES_DURATION: Duration = Duration::from_secs(4);
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -156,92 +151,6 @@ impl SeedRun {
         Ok(true)
     }
 
-    /// Files keep their identities, so only the peers' marks reveal this. No other fault may keep
-    /// the marks from being persisted, or the last peer from reporting one.
-    pub(super) fn roll_back_disk(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(image) = self.take_outdated_image(node)? else { return Ok(false) };
-        self.start_from_image(node, image, 0)
-    }
-
-    /// No peer answers the first starts from the image.
-    pub(super) fn restart_after_rollback(&mut self, node: NodeId) -> Verdict<bool> {
-        let Some(image) = self.take_outdated_image(node)? else { return Ok(false) };
-        let restart_count = self.rng.random_range(1..=3);
-        self.start_from_image(node, image, restart_count)
-    }
-
-    /// The node runs on a copy of its files, and then starts on the original.
-    pub(super) fn start_on_original_files(&mut self, node: NodeId) -> Verdict<bool> {
-        if !self.choose_target_if_healthy(node) {
-            return Ok(false);
-        }
-        let cluster = &mut self.harness.cluster;
-        cluster.stop_node(node, Stop::Kill);
-        let original = cluster.get_disk(node).get_image();
-        cluster.get_disk(node).copy_image(original.clone());
-        cluster.start_node(node);
-        self.run_with_load(ELECTION_TIME)?;
-        if self.harness.find_unhealthy_shard().is_some() {
-            return Ok(false);
-        }
-        self.start_from_image(node, original, 0)
-    }
-
-    fn choose_target_if_healthy(&mut self, node: NodeId) -> bool {
-        self.perform_all_repairs();
-        self.update_target_node();
-        self.loss.target_node.is_none()
-            && self.harness.find_unhealthy_shard().is_none()
-            && self.loss.choose_target_node(node).is_some()
-    }
-
-    /// Returns an image of the disk of `node`, which has since come further.
-    fn take_outdated_image(&mut self, node: NodeId) -> Verdict<Option<DiskImage>> {
-        if !self.choose_target_if_healthy(node) {
-            return Ok(None);
-        }
-        let image = self.harness.cluster.get_disk(node).get_image();
-        let append_count = self.count_appends(node);
-        let block_interval = self.harness.checker.model.config.get_block_interval();
-        self.run_with_load(2 * block_interval)?;
-        // The mark must pass the image, which may already hold the first of these appends.
-        Ok((self.count_appends(node) >= append_count + 2).then_some(image))
-    }
-
-    /// Rolls the disk back past a minority commit. The node first restarts `restart_count` times
-    /// while it is cut off.
-    fn start_from_image(
-        &mut self,
-        node: NodeId,
-        image: DiskImage,
-        restart_count: u32,
-    ) -> Verdict<bool> {
-        self.run_with_load(MARK_EXCHANGE_TIME)?;
-        let Some(absent_peer) = self.commit_on_minority(node)? else { return Ok(false) };
-        self.harness.cluster.stop_node(node, Stop::Kill);
-        self.harness.cluster.get_disk(node).restore_image(image);
-        for _ in 0..restart_count {
-            self.harness.cluster.set_isolated(node, true);
-            self.harness.cluster.start_node(node);
-            let duration = self.rng.random_range(Duration::ZERO..ELECTION_TIME);
-            self.run_with_load(duration)?;
-            let stop = self.draw_stop();
-            self.harness.cluster.stop_node(node, stop);
-            self.harness.cluster.set_isolated(node, false);
-        }
-        self.harness.cluster.start_node(node);
-        if self.rng.random_ratio(3, 4) {
-            self.run_with_load(ELECTION_TIME)?;
-        }
-        self.stop_and_restart(absent_peer, Stop::PowerLoss);
-        self.run_with_load(MARK_EXCHANGE_TIME)?;
-        Ok(true)
-    }
-
-    fn count_appends(&self, node: NodeId) -> u64 {
-        self.harness.cluster.get_node_status(node).map_or(0, |status| status.counters.wal_writes)
-    }
-
     pub(super) fn lose_state_after_minority_commit(&mut self, node: NodeId) -> Verdict<bool> {
         let Some(target_node) = self.loss.choose_target_node(node) else { return Ok(false) };
         self.take_backup(target_node);
@@ -249,31 +158,14 @@ impl SeedRun {
             &mut self.rng,
             &[Self::wipe_disk, Self::restore_backup, Self::restore_backup, Self::flip_bit],
         );
-        let Some(absent_peer) = self.commit_on_minority(target_node)? else { return Ok(false) };
+        let Some(peers) = self.draw_peers(target_node) else { return Ok(false) };
+        self.commit_on_minority(peers)?;
         let is_injected = destroy_state(self, target_node)?;
         self.harness.cluster.start_node(target_node);
         if self.rng.random() {
             self.run_with_load(ELECTION_TIME)?;
         }
-        self.stop_and_restart(absent_peer, Stop::PowerLoss);
+        self.stop_and_restart(peers.current, Stop::PowerLoss);
         Ok(is_injected)
-    }
-
-    /// Lets one shard commit on `target_node` and one peer only, and then stops and returns that
-    /// peer. If the node forgets those commits, it must not help the third replica to win an election.
-    fn commit_on_minority(&mut self, target_node: NodeId) -> Verdict<Option<NodeId>> {
-        let map = self.harness.cluster.get_map().clone();
-        let Some(shard) = map.get_assigned_shards(target_node).choose(&mut self.rng) else {
-            return Ok(None);
-        };
-        let mut peers = map.get_replica_nodes(shard).to_vec();
-        peers.retain(|&peer| peer != target_node);
-        peers.shuffle(&mut self.rng);
-        self.harness.cluster.set_isolated(peers[0], true);
-        let duration = self.rng.random_range(Duration::ZERO..Duration::from_millis(1500));
-        self.run_with_load(duration)?;
-        self.harness.cluster.stop_node(peers[1], Stop::PowerLoss);
-        self.harness.cluster.set_isolated(peers[0], false);
-        Ok(Some(peers[1]))
     }
 }

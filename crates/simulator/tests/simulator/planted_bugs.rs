@@ -270,7 +270,7 @@ fn a_wiped_voter() {
 #[test]
 fn a_reply_before_fsync() {
     let overrides = SeedOverrides {
-        mount_disk: Some(|disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::LateSync))),
+        mount_disk: Some(|disk, _, _| Arc::new(FaultyDisk(disk.clone()))),
         // A new cluster map ends the check that no replica loses its vote, which would fail first.
         focus: Some(Faults(&["faults/power loss of all nodes", "faults/archive set"])),
         shard_count: Some(1),
@@ -280,27 +280,27 @@ fn a_reply_before_fsync() {
 }
 
 #[test]
-fn a_trusted_restore() {
-    let mount_disk: MountDisk =
-        |disk, _, _| Arc::new(FaultyDisk(disk.clone(), DiskBug::HiddenRestore));
-    let overrides = SeedOverrides {
-        mount_disk: Some(mount_disk),
-        focus: Some(Faults(&["faults/state loss after a minority commit"])),
-        ..Default::default()
-    };
-    assert_detected_with(None, overrides, LOST_COMMIT);
-}
-
-#[test]
-fn trusted_originals_of_moved_files() {
-    let focus = Faults(&["faults/start on the original of moved files"]);
+fn a_rebooted_disk_that_is_trusted() {
+    let focus = Faults(&["faults/rollback beside a stopped voter"]);
     assert_detected_in(PlantedBug::RebootedDiskTrusted, focus, 1, LOST_COMMIT);
 }
 
 #[test]
-fn a_restart_that_hides_a_rollback() {
-    let focus = Faults(&["faults/restarts after a rollback"]);
-    assert_detected_in(PlantedBug::RebootedDiskTrusted, focus, 1, LOST_COMMIT);
+fn a_verification_without_a_vote_floor() {
+    let focus = Faults(&["faults/rollback before a voter fails"]);
+    assert_detected_in(PlantedBug::VoteFloorIgnored, focus, 1, LOST_COMMIT);
+}
+
+#[test]
+fn a_verification_without_a_spent_vote() {
+    let focus = Faults(&["faults/rollback of an election"]);
+    assert_detected_in(PlantedBug::VoteNotSpent, focus, 1, &["replica equality"]);
+}
+
+#[test]
+fn a_verification_without_fencing() {
+    let focus = Faults(&["faults/duplicated node"]);
+    assert_detected_in(PlantedBug::EarlierIncarnationAdmitted, focus, 1, LOST_COMMIT);
 }
 
 /// Each node reports voters with leaders, although a promotion may be half done.
@@ -327,24 +327,17 @@ fn an_early_report_of_health() {
 /// How the loss of a committed entry shows.
 const LOST_COMMIT: &[&str] = &["replica equality", "linearizability", "P1"];
 
+/// Never syncs the file that records the WAL's end, so that an append is acknowledged early. The node
+/// file, which would reveal the loss and stop the shard, is never replaced.
 #[derive(Debug)]
-struct FaultyDisk(MemoryDisk, DiskBug);
-
-#[derive(Debug, PartialEq)]
-enum DiskBug {
-    /// Never syncs the file that records the WAL's end, so that an append is acknowledged early. The
-    /// node file, which would reveal the loss and stop the shard, is never replaced.
-    LateSync,
-    /// A file that was restored keeps its identity.
-    HiddenRestore,
-}
+struct FaultyDisk(MemoryDisk);
 
 struct UnsyncedFile(Box<dyn DiskFile>);
 
 impl Disk for FaultyDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let file = self.0.open_file(name, mode)?;
-        let is_unsynced = self.1 == DiskBug::LateSync && name == "wal-bounds";
+        let is_unsynced = name == "wal-bounds";
         Ok(if is_unsynced { Box::new(UnsyncedFile(file)) } else { file })
     }
 
@@ -353,8 +346,7 @@ impl Disk for FaultyDisk {
     }
 
     fn rename_file(&self, from: &str, to: &str) -> io::Result<()> {
-        let is_dropped =
-            self.1 == DiskBug::LateSync && to == "node" && self.0.get_file_identity(to).is_ok();
+        let is_dropped = to == "node" && self.0.get_file_identity(to).is_ok();
         if is_dropped { self.0.remove_file(from) } else { self.0.rename_file(from, to) }
     }
 
@@ -375,8 +367,7 @@ impl Disk for FaultyDisk {
     }
 
     fn get_file_identity(&self, name: &str) -> io::Result<u128> {
-        let identity = self.0.get_file_identity(name)?;
-        Ok(if self.1 == DiskBug::HiddenRestore { 0 } else { identity })
+        self.0.get_file_identity(name)
     }
 
     fn get_boot_id(&self) -> Option<u128> {
