@@ -59,7 +59,7 @@ impl ShardExecutor {
         let membership = self.consensus.raft.predict_membership(&committed_entries)?;
         let log_end = self.predict_log_end().expect("the plan was checked");
         let mut has_omitted_events = false;
-        if !plan.is_lossless && !self.is_log_on_majority(highest_term, &membership) {
+        if !plan.is_lossless && (has_missed_recovery || !self.is_log_on_majority(&membership)) {
             later_entries.clear();
             let end = self.predict_end(committed_entries.iter()).expect("the plan was checked");
             has_omitted_events = log_end.event_count > end.event_count;
@@ -120,11 +120,12 @@ impl ShardExecutor {
         indexes.fold(self.get_last_commit().index, u64::max)
     }
 
-    /// Whether this voter received its last entry from the leader of `highest_term`. The two are a
-    /// majority, so the entry may have been confirmed before this replica could learn of that.
-    fn is_log_on_majority(&self, highest_term: u64, membership: &Membership) -> bool {
+    /// Whether this voter received its last entry from the leader of its current term, which had synced
+    /// it. Every later leader needs the vote of one of the two, and so has the entry, which may have
+    /// been confirmed before this replica could learn of that.
+    fn is_log_on_majority(&self, membership: &Membership) -> bool {
         let raft = &self.consensus.raft;
-        raft.get_log().get_last().term == highest_term
+        raft.get_log().get_last().term == raft.get_term()
             && !raft.may_have_led_term()
             && membership.is_committed_voter(raft.get_id())
             && membership.voters.len() <= REPLICA_COUNT

@@ -236,8 +236,7 @@ fn a_recovery_from_a_killed_leader_keeps_what_it_confirmed_two_ticks_earlier() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery omitted the killed leader's last transfer")]
-fn known_issue_a_recovery_from_a_killed_leader_loses_what_it_has_just_confirmed() {
+fn a_recovery_from_a_killed_leader_keeps_what_it_has_just_confirmed() {
     let mut scenario = Scenario::new(1, 3);
     let nodes @ [leader, ..] = scenario.get_replica_nodes(0);
     scenario.settle_new_transfers(0, 1, 1);
@@ -253,10 +252,28 @@ fn known_issue_a_recovery_from_a_killed_leader_loses_what_it_has_just_confirmed(
     );
 }
 
-/// Only the survivor has written the entry, and it misses the election that supersedes it.
+/// The survivor stops before it learns of the commit, and only the fourth node knows of the next term.
 #[test]
-#[should_panic(expected = "the recovery paid a cancelled transfer")]
-fn known_issue_a_recovery_from_a_follower_that_missed_an_election_pays_an_uncommitted_transfer() {
+fn a_recovery_from_a_follower_keeps_its_last_entry_although_a_later_term_is_known() {
+    let mut scenario = Scenario::new(1, 4);
+    let [leader, survivor, third] = scenario.get_replica_nodes(0);
+    scenario.get_balance(0);
+    scenario.cluster.stop_node(third, Stop::Kill);
+    scenario.settle_new_transfers(0, 1, 1);
+    [leader, survivor].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+
+    [leader, third].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 1);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    [leader, third].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.start_node(survivor);
+    recover_stopped_shards(&mut scenario);
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 1);
+}
+
+/// The leader cannot sync the entry, and the survivor misses the election that supersedes it.
+#[test]
+fn a_recovery_from_a_follower_that_missed_an_election_pays_no_uncommitted_transfer() {
     let mut scenario = Scenario::new(1, 3);
     let [leader, survivor, third] = scenario.get_replica_nodes(0);
     // No entry is in flight just after an answer.
