@@ -56,7 +56,7 @@ pub use client::{Client, DEFAULT_TIMEOUT};
 pub use config::ClientConfig;
 pub use connection::{Connection, Connector};
 pub use crypto::create_crypto_provider;
-pub use csv_cell::{FORMULA_PREFIXES, escape_cell, unescape_cell};
+pub use csv_cell::{format_csv_cell, strip_leading_escape, unescape_cell};
 pub use currency::{AmountError, Currency};
 pub use cursor::Page;
 pub use error::ClientError;

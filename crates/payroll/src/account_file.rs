@@ -3,6 +3,7 @@
 
 use std::sync::LazyLock;
 
+use bursa_client::{strip_leading_escape, unescape_cell};
 use foldhash::{HashMap, HashMapExt};
 use regex::Regex;
 
@@ -83,6 +84,8 @@ fn find_damage(external_id: &str, is_single_column: bool) -> Option<&'static str
         Some("contains an invisible character")
     } else if external_id.contains('"') || (is_single_column && external_id.contains(';')) {
         Some("contains a stray quote or delimiter")
+    } else if unescape_cell(external_id) != strip_leading_escape(external_id) {
+        Some("has an apostrophe after a semicolon, as an export adds before a formula")
     } else {
         None
     }
@@ -134,6 +137,7 @@ mod tests {
             ("external_id\nann\n(1 row)", "line 3", "footer"),
             ("external_id\na\u{AD}nn", "line 2", "invisible"),
             ("external_id\nann;Ann", "line 2", "delimiter"),
+            ("external_id,account\n\"a;'=b\",7", "line 2", "apostrophe"),
             ("ann\nexternal_id\nzoe", "line 1", "above the header"),
             ("external_id,name\nann,\"Ann\nbob,Bob\"", "line 2", "stray quotes"),
             ("external_id\n", "the file", "no rows"),

@@ -5,7 +5,7 @@ use bursa_protocol::{AccountId, EXTERNAL_ID_BYTES_MAX, IdPadding, count_padding_
 use unicode_normalization::UnicodeNormalization;
 
 use crate::payroll::LOOKUP_ROW_COUNT;
-use crate::spreadsheet::{normalize_external_id, trim_cell, unescape_cell};
+use crate::spreadsheet::{normalize_external_id, strip_leading_escape, trim_cell};
 use crate::{AccountRow, Problem};
 
 /// Returns the index of each of `external_ids` that could be a rewritten form of another
@@ -71,7 +71,7 @@ pub async fn find_padded_accounts<'a>(
 
 /// Whether `cell` has `id` with all of its white space or none, and with its apostrophe or without.
 pub fn is_exact_reading(cell: &str, id: &str) -> bool {
-    [cell, trim_cell(cell)].into_iter().any(|text| id == text || id == unescape_cell(text))
+    [cell, trim_cell(cell)].into_iter().any(|text| id == text || id == strip_leading_escape(text))
 }
 
 /// Returns the leading and trailing bytes of padding that an account's id can have.
@@ -87,7 +87,7 @@ fn list_whitespace_paddings(paddings: &[IdPadding]) -> Vec<(usize, usize)> {
 
 /// Returns `cell` with its apostrophe and without.
 fn list_texts(cell: &str) -> [&str; 2] {
-    [cell, unescape_cell(&cell[count_padding_bytes(cell).0..])]
+    [cell, strip_leading_escape(&cell[count_padding_bytes(cell).0..])]
 }
 
 /// Returns the external ids that `cell` could name, other than its normalized one. They have one of

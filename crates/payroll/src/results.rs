@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use bursa_protocol::{Amount, PayrollPayments, RejectReason, TransferResult};
 
 use crate::sheet::Sheet;
-use crate::spreadsheet::escape_cell;
+use crate::spreadsheet::{create_csv_writer, format_csv_cell};
 use crate::{Entry, Payroll, RowState};
 
 pub(crate) const RESULTS_HEADER: [&str; 9] =
@@ -105,7 +105,7 @@ impl Payroll {
     /// Writes one CSV row per entry. The output is itself a payroll file with the same rows.
     pub fn write_results(&self, output: impl Write) -> csv::Result<()> {
         let currency = self.client.get_currency();
-        let mut writer = csv::Writer::from_writer(output);
+        let mut writer = create_csv_writer(output);
         writer.write_record(RESULTS_HEADER)?;
         for entry @ Entry { row, .. } in &self.entries {
             let result = entry.get_result();
@@ -118,9 +118,9 @@ impl Payroll {
             let external_id = cell.or(row.payee.get_external_id());
             writer.write_record([
                 &row.line.to_string(),
-                &*escape_cell(&row.reference),
+                &*format_csv_cell(&row.reference),
                 &account.map(|account| account.to_string()).unwrap_or_default(),
-                &escape_cell(external_id.unwrap_or_default()),
+                &format_csv_cell(external_id.unwrap_or_default()),
                 &currency.format_amount(row.amount),
                 result.status,
                 result.reason.unwrap_or_default(),

@@ -1,7 +1,9 @@
 //! Reads each row of a payroll file as a payment, a skipped row or a problem.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
+use bursa_client::{strip_leading_escape, unescape_cell};
 use bursa_protocol::{AccountId, Amount, is_system_account};
 
 use crate::amount::AmountParser;
@@ -16,7 +18,7 @@ use crate::skipped_rows::{UsedCells, is_blank};
 use crate::split_amount::SplitDetector;
 use crate::spreadsheet::{
     check_identifier, has_digit, has_nonzero_digit, is_error_value, is_total_label,
-    parse_external_id, unescape_cell,
+    parse_external_id,
 };
 use crate::truncation::TruncationDetector;
 use crate::{
@@ -243,16 +245,16 @@ impl<'a> RowParser<'a> {
     }
 
     /// Also returns the cell of the external id.
-    fn parse_row_payee<'r>(&self, row: &'r SheetRow) -> Result<(Payee, &'r str), Problem> {
+    fn parse_row_payee<'r>(&self, row: &'r SheetRow) -> Result<(Payee, Cow<'r, str>), Problem> {
         let account = self.account_column.map_or(Ok(""), |column| row.get_identifier(column))?;
         let cell = self.get_external_id_cell(row)?;
-        Ok((parse_payee(row.line, account, cell)?, cell))
+        Ok((parse_payee(row.line, account, &cell)?, cell))
     }
 
     /// A results file has escaped the cell of its source, which may have an apostrophe of its own.
-    fn get_external_id_cell<'r>(&self, row: &'r SheetRow) -> Result<&'r str, Problem> {
+    fn get_external_id_cell<'r>(&self, row: &'r SheetRow) -> Result<Cow<'r, str>, Problem> {
         let cell = self.external_id_column.map_or(Ok(""), |it| row.get_exact_identifier(it))?;
-        Ok(if self.is_results_file { unescape_cell(cell) } else { cell })
+        Ok(if self.is_results_file { unescape_cell(cell) } else { cell.into() })
     }
 
     fn detect_damage(&mut self, row: &SheetRow) {
@@ -262,7 +264,7 @@ impl<'a> RowParser<'a> {
     }
 
     /// A format must not change the key: a CSV export holds the shown text, and would get other ids.
-    fn parse_reference<'r>(&self, row: &'r SheetRow) -> Result<&'r str, Problem> {
+    fn parse_reference<'r>(&self, row: &'r SheetRow) -> Result<Cow<'r, str>, Problem> {
         let column = self.reference_column;
         let (stored, shown) = (row.get_cell(column), row.get_shown_cell(column));
         let key = create_row_key(stored)
@@ -270,7 +272,11 @@ impl<'a> RowParser<'a> {
         if shown != stored && create_row_key(shown) != Ok(key) {
             return Err(row.create_format_problem(column, "enter the reference as text"));
         }
-        Ok(unescape_cell(stored))
+        // In any other file, an apostrophe after a separator is part of the key.
+        Ok(match self.is_results_file {
+            true => unescape_cell(stored),
+            false => strip_leading_escape(stored).into(),
+        })
     }
 
     fn parse_amount(&self, row: &SheetRow) -> Result<Amount, Problem> {

@@ -1,8 +1,11 @@
 //! Recognizes what spreadsheets do to a cell, and writes text that they will not evaluate.
 
+use std::io::Write;
 use std::sync::LazyLock;
 
-pub use bursa_client::{escape_cell, unescape_cell};
+pub use bursa_client::{
+    format_csv_cell, strip_leading_escape, strip_leading_escape as unescape_cell,
+};
 use bursa_protocol::{EXTERNAL_ID_BYTES_MAX, is_padding};
 use compact_str::CompactString;
 use regex::Regex;
@@ -29,6 +32,11 @@ const TOTAL_LABELS: [&str; 14] = [
 
 /// Those of the labels that are nobody's name, and so mark a total also beside other words.
 const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "summe", "gesamt"];
+
+/// Returns a writer that quotes nothing, so all text of users must pass [`format_csv_cell`].
+pub fn create_csv_writer<W: Write>(output: W) -> csv::Writer<W> {
+    csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Never).from_writer(output)
+}
 
 pub(crate) fn trim_cell(cell: &str) -> &str {
     cell.trim_matches(is_padding)
@@ -82,7 +90,7 @@ pub(crate) fn check_identifier(cell: &str) -> Result<(), &'static str> {
 
 /// Removes the white space, also that which an escaping apostrophe precedes.
 pub(crate) fn normalize_external_id(cell: &str) -> &str {
-    trim_cell(unescape_cell(trim_cell(cell)))
+    trim_cell(strip_leading_escape(trim_cell(cell)))
 }
 
 pub(crate) fn parse_external_id(cell: &str) -> Result<CompactString, String> {
@@ -149,17 +157,36 @@ pub(crate) fn is_date(text: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use bursa_client::FORMULA_PREFIXES;
+    use bursa_client::unescape_cell;
     use proptest::prelude::*;
 
     use super::*;
 
+    fn read_cells(text: &str, delimiter: u8) -> Vec<String> {
+        let mut builder = csv::ReaderBuilder::new();
+        builder.has_headers(false).flexible(true).delimiter(delimiter);
+        let records = builder.from_reader(text.as_bytes()).into_records();
+        records
+            .flat_map(|record| Vec::from_iter(record.unwrap().iter().map(String::from)))
+            .collect()
+    }
+
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
         #[test]
-        fn escaped_text_is_not_a_formula_and_round_trips(text in "['=+@ \ta1-]{0,5}") {
-            let cell = escape_cell(&text);
-            prop_assert!(!cell.trim_start_matches(' ').starts_with(FORMULA_PREFIXES));
-            prop_assert_eq!(unescape_cell(&cell), &text);
+        fn escaped_text_is_not_a_formula_and_round_trips(
+            texts in prop::array::uniform2("['\"=+@ \t\r\n\0\u{1}\u{85};,a-]{0,6}"),
+        ) {
+            let [first, second] = texts.each_ref().map(|text| format_csv_cell(text));
+            let rows = format!("{first},1,{second}\n{second},2,{first}\n");
+            for cell in b",;\t".iter().flat_map(|&delimiter| read_cells(&rows, delimiter)) {
+                let content = cell.trim_start_matches(|it: char| it.is_control() || it == ' ');
+                prop_assert!(!content.starts_with(['=', '+', '-', '@']), "{cell:?} in {rows:?}");
+            }
+            let cells = read_cells(&rows, b',');
+            prop_assert_eq!(cells.len(), 6);
+            prop_assert_eq!([0, 2].map(|index| unescape_cell(&cells[index]).into_owned()), texts);
         }
     }
 }

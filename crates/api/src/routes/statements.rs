@@ -8,7 +8,7 @@ use axum::extract::State;
 use axum::http::Version;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::{IntoResponse, Response};
-use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, escape_cell};
+use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, format_csv_cell};
 use bursa_protocol::{
     AccountId, Event, Period, RECOVERY_ACCOUNT, StatementOrder, StatementPage, get_account_name,
 };
@@ -302,11 +302,14 @@ fn encode_rows(
     page: &Page<StatementPage>,
     output: &mut Vec<u8>,
 ) {
-    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(output);
+    let mut writer = csv::WriterBuilder::new()
+        .has_headers(false)
+        .quote_style(csv::QuoteStyle::Never)
+        .from_writer(output);
     for (line, DetailsView { reference, refund_of, leg_index, .. }) in
         create_views(account, order, page)
     {
-        let reference = reference.as_ref().map(|reference| escape_cell(reference.as_str()));
+        let reference = reference.as_ref().map(|reference| format_csv_cell(reference.as_str()));
         writer
             .serialize((line, refund_of, leg_index, reference))
             .expect("writing to a Vec cannot fail");

@@ -3,7 +3,7 @@ mod closure;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use bursa_payroll::spreadsheet::escape_cell;
+use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
 use bursa_payroll::{check_new_accounts, read_account_rows};
 use bursa_protocol::{AccountId, AccountStatus, CreatedAccount};
 use serde::Serialize;
@@ -124,7 +124,7 @@ async fn create_accounts(context: &Context, external_ids: &[String]) -> anyhow::
         context.print_result(&CreationReport { accounts }, String::new)?;
         return Ok(exit);
     }
-    let mut writer = csv::Writer::from_writer(io::stdout().lock());
+    let mut writer = create_csv_writer(io::stdout().lock());
     writer.write_record(["external_id", "account", "status"])?;
     for AccountReport { external_id, id, replayed, status } in accounts {
         let status = match status {
@@ -132,7 +132,7 @@ async fn create_accounts(context: &Context, external_ids: &[String]) -> anyhow::
             AccountStatus::Open => "created",
             status => status.get_name(),
         };
-        writer.serialize((escape_cell(external_id), id, status))?;
+        writer.serialize((format_csv_cell(external_id), id, status))?;
     }
     writer.flush()?;
     Ok(exit)

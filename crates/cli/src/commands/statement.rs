@@ -1,6 +1,7 @@
 use std::io::{self, IsTerminal};
 
-use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, escape_cell};
+use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period};
+use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
 use bursa_protocol::{AccountId, Event, PAGE_LENGTH_MAX, Period, StatementOrder};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::{Value, json};
@@ -133,17 +134,17 @@ async fn export_lines(
     let mut page = fetch_page(cursor).await?;
     warn_if_open(period, page.is_final);
     let event_count = client.get_shard_status(client.get_shard(account)).await?.event_count;
-    let mut writer = csv::Writer::from_writer(io::stdout().lock());
+    let mut writer = create_csv_writer(io::stdout().lock());
     let is_terminal = io::stdout().is_terminal();
     writer.write_record(COLUMNS)?;
     loop {
         for line in page.create_lines(account, order) {
             let mut cells = format_line(context, &line);
             let [.., reference] = &mut cells;
-            *reference = escape_cell(reference).into_owned();
             if is_terminal {
                 escape_controls(reference);
             }
+            *reference = format_csv_cell(reference).into_owned();
             writer.write_record(cells)?;
         }
         if !page.has_successor(order, event_count) {

@@ -1,7 +1,7 @@
 //! Encodes rows as CSV.
 
 use bursa_client::format_time;
-use bursa_payroll::spreadsheet::escape_cell;
+use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
 use uuid::Uuid;
 
 use super::table::{Cell, Column};
@@ -15,7 +15,7 @@ pub struct CsvRows {
 
 impl CsvRows {
     pub fn new() -> Self {
-        let writer = csv::Writer::from_writer(Vec::new());
+        let writer = create_csv_writer(Vec::new());
         Self { writer, record: csv::ByteRecord::new(), last_time: (0, format_time(0)) }
     }
 
@@ -35,7 +35,7 @@ impl CsvRows {
                 Cell::Uuid(id) => {
                     push_field(id.hyphenated().encode_lower(&mut Uuid::encode_buffer()))
                 }
-                Cell::Text(text) => push_field(&escape_cell(text)),
+                Cell::Text(text) => push_field(&format_csv_cell(text)),
             }
         }
         self.writer.write_byte_record(&self.record).expect("writing to a Vec cannot fail");

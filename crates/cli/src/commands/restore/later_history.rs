@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context as _, ensure};
 use bursa_backup::{LaterHistory, LaterSummary};
 use bursa_client::Currency;
-use bursa_client::escape_cell;
+use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
 use bursa_protocol::{Event, RecordKind, format_account};
 use serde::Serialize;
 use tempfile::NamedTempFile;
@@ -77,7 +77,7 @@ pub fn export_events(
         path.parent().filter(|parent| *parent != Path::new("")).unwrap_or(Path::new("."));
     let file = NamedTempFile::new_in(directory)
         .with_context(|| format!("cannot create --export {}", path.display()))?;
-    let mut writer = csv::Writer::from_writer(file.as_file());
+    let mut writer = create_csv_writer(file.as_file());
     writer.write_record([
         "shard",
         "event",
@@ -103,7 +103,8 @@ pub fn export_events(
             _ => "",
         };
         let (leg, leg_count) = details.leg.map(|leg| (leg.index, leg.count)).unzip();
-        let reference = details.reference.as_ref().map(|reference| escape_cell(reference.as_str()));
+        let reference =
+            details.reference.as_ref().map(|reference| format_csv_cell(reference.as_str()));
         let fields = (shard, index, time, kind, record.id, from, to, amount, fee, reason);
         Ok(writer.serialize((fields, details.refund_of, leg, leg_count, reference))?)
     })?;
