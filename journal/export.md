@@ -38,3 +38,17 @@ The first version encoded on one thread, and spent 9 s of CPU time on 15 million
 | Eight threads, two runs | 8.5, 7.4 s | 8.9, 11.8 s | 0.5 GiB | 80 |
 
 The two were not timed alternately, and the load differed, so the gain is overstated. One thread cannot be faster than its 9 s, and a later run with eight took 5.3 s.
+
+## Types that every reader gets right
+
+The files of 0.3.0 were valid, but were only checked with DuckDB.
+
+| 0.3.0 wrote | Effect | Now |
+|---|---|---|
+| `DELTA_BINARY_PACKED` integers | fastparquet returned -2269814212193739597 for a balance of 994121, without an error | Plain encoding |
+| The UUID type | Spark refused the file, and Polars showed bytes | Text |
+| Unsigned account ids, up to 20 digits | pyarrow could not filter by account. CSV readers failed, or made the column floats. | Signed, and null for system accounts |
+| Quotes only where needed | DuckDB saw none in its sample, and split a later reference | A quoted header |
+
+Reinterpreting system ids as negative numbers would have avoided the nulls, but gives ids that the API does not know. pandas turns an integer column with
+a null into floats, so the Parquet files carry its metadata, which selects nullable integers.

@@ -1,5 +1,7 @@
 # Payroll: what a workbook shows, and rows that are not payments
 
+The rules for drawings, conditional formats, widths and titles were later replaced: see [plain-workbooks.md](plain-workbooks.md).
+
 ## Problem
 
 Version 0.2.0 read a workbook's stored values with `calamine`, and added one detector for hidden rows and one for rows of
