@@ -124,6 +124,27 @@ impl<'a> ShardSurvey<'a> {
         !followers().any(|(_, replica)| get_voter_sets(replica).iter().all(has_majority))
     }
 
+    /// Returns each node that a verification waits for, with the node of the waiting replica.
+    pub fn list_verification_waits(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.replicas.iter().flat_map(|&(node, replica)| {
+            let awaited_nodes = replica.verification.iter().flat_map(|it| &it.awaited_nodes);
+            awaited_nodes.map(move |&awaited_node| (awaited_node, node))
+        })
+    }
+
+    /// Whether an intact majority has answered, and waits only for the verification by unreached nodes.
+    /// It then continues without a recovery once an operator has declared those lost.
+    pub fn awaits_unreached_nodes(&self) -> bool {
+        let Some((.., end)) = self.get_logs().next() else { return false };
+        let has_majority = |voter_ids: &Vec<u64>| {
+            let logs = self.get_voter_logs(voter_ids);
+            logs.filter(|it| it.condition == LogCondition::Intact).count() > voter_ids.len() / 2
+        };
+        self.get_condition() == ShardCondition::Stopped
+            && self.list_verification_waits().any(|(node, _)| self.unreached_nodes.contains(&node))
+            && self.find_latest_voter_sets(end).iter().all(has_majority)
+    }
+
     /// Whether the replicas hold several epochs that no recovery has chosen between. The operator
     /// must then name the node to recover from.
     pub fn has_conflicting_epochs(&self) -> bool {

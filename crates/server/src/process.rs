@@ -262,6 +262,7 @@ impl Process {
             options: NodeOptions {
                 large_step_bytes: (self.get_worker_count() > 0).then_some(LARGE_STEP_BYTES),
                 runtime_store: self.directory.open_runtime_store()?,
+                trusts_rebooted_disks: self.directory.settings.trust_rebooted_disks,
                 ..self.directory.settings.tuning.get_node_options(memory_bytes)
             },
         };

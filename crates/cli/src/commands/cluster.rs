@@ -2,6 +2,7 @@
 
 mod archive;
 mod key;
+mod lost_nodes;
 mod membership;
 mod payroll;
 mod recovery;
@@ -62,7 +63,7 @@ enum Action {
     RepairArchive(archive::RepairArguments),
     /// Rebuild a shard that has lost its majority, or was rewound, from one replica
     RecoverShard(recovery::RecoverArguments),
-    /// Reopen a shard whose replicas were moved as copies, without losing anything that they hold
+    /// Reopen a shard that runs on moved copies, or waits for --lost-nodes, without rewinding it
     ResumeShard(recovery::ShardSelection),
     /// List, show or delete the histories that lost to a recovery
     Retained(retained::Arguments),

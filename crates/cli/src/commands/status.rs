@@ -1,7 +1,9 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use bursa_protocol::{HealthVerdict, REPLICA_COUNT, Role, ShardCondition, ShardHealth, ShardId};
+use bursa_protocol::{
+    HealthVerdict, REPLICA_COUNT, Role, ShardCondition, ShardHealth, ShardId, ShardSurvey,
+};
 use serde_json::{Value, json};
 
 use super::history_status::{create_history_json, list_history_fields, list_history_notes};
@@ -138,9 +140,9 @@ fn list_notes(overview: &Overview) -> Vec<String> {
 fn list_recovery_notes(overview: &Overview) -> impl Iterator<Item = String> {
     let shards = (0..).zip(&overview.health.shards);
     let leaderless = shards.filter(|(_, health)| **health == ShardHealth::Leaderless);
-    let conditions = Vec::from_iter(
-        leaderless.map(|(shard, _)| (shard, overview.survey_shard(shard).get_condition())),
-    );
+    let surveys = Vec::from_iter(leaderless.map(|(shard, _)| overview.survey_shard(shard)));
+    let others = surveys.iter().filter(|survey| !survey.awaits_unreached_nodes());
+    let conditions = Vec::from_iter(others.map(|survey| (survey.shard, survey.get_condition())));
     let list_shards = |expected| {
         let shards = conditions.iter().filter(|&&(_, condition)| condition == expected);
         format_list(shards.map(|(shard, _)| format!("shard {shard}")))
@@ -180,7 +182,32 @@ fn list_recovery_notes(overview: &Overview) -> impl Iterator<Item = String> {
              List them with `bursa cluster retained show ID`."
         )
     });
-    [moved, stopped, stateless, retained].into_iter().flatten()
+    let notes = [moved, stopped, stateless, retained].into_iter().flatten();
+    list_verification_notes(&surveys).into_iter().chain(notes)
+}
+
+fn list_verification_notes(surveys: &[ShardSurvey]) -> Vec<String> {
+    let mut waits = BTreeMap::<_, Vec<_>>::new();
+    for survey in surveys {
+        survey
+            .list_verification_waits()
+            .for_each(|it| waits.entry(it).or_default().push(survey.shard));
+    }
+    let waits = waits.into_iter().take(LIST_LENGTH_MAX).filter_map(|((awaited, node), shards)| {
+        let shards = format_list(shards.iter().map(|shard| format!("shard {shard}")))?;
+        Some(format!("Stopped, waiting for node {awaited} to verify node {node}: {shards}."))
+    });
+    let resumable = surveys.iter().filter(|survey| survey.awaits_unreached_nodes());
+    let lost_nodes = BTreeSet::from_iter(resumable.flat_map(|survey| &survey.unreached_nodes));
+    let advice = format_list(lost_nodes.iter().map(|node| format!("node {node}"))).map(|nodes| {
+        let list = Vec::from_iter(lost_nodes.iter().map(ToString::to_string)).join(",");
+        format!(
+            "Start {nodes}, even with an empty disk. If that is impossible, run `bursa cluster \
+             resume-shard --all --lost-nodes {list}`, which loses nothing unless a running node was \
+             restored from a disk image."
+        )
+    });
+    waits.chain(advice).collect()
 }
 
 fn describe_earlier_histories(overview: &Overview) -> Option<String> {

@@ -59,6 +59,7 @@ impl NodeDirectory {
             client_tls,
             log_format: LogFormat::default(),
             runtime_directory: None,
+            trust_rebooted_disks: false,
             tuning: Tuning::default(),
         };
         let map_file = MapFile { format: FORMAT, map: Arc::clone(map) };

@@ -27,6 +27,9 @@ pub struct Settings {
     pub log_format: LogFormat,
     /// Holds the runtime record. Absent for the default on tmpfs.
     pub runtime_directory: Option<PathBuf>,
+    /// See [`NodeOptions::trusts_rebooted_disks`].
+    #[serde(default)]
+    pub trust_rebooted_disks: bool,
     #[serde(default)]
     pub tuning: Tuning,
 }

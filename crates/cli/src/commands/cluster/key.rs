@@ -24,7 +24,7 @@ pub struct KeyOptions {
     data_dir: Option<PathBuf>,
     /// Do not wait for these nodes, which will not return with their state
     #[arg(long, global = true, value_name = "NODES", value_delimiter = ',')]
-    lost_nodes: Vec<NodeId>,
+    pub lost_nodes: Vec<NodeId>,
 }
 
 pub struct KeySession {

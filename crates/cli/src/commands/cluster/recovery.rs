@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{bail, ensure};
-use bursa_client::{Client, ClientError};
+use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
 use bursa_protocol::{
     LedgerOperation, LogCondition, NodeId, Operation, RecoveryCommand, ReplicaStatus, RequestError,
     Response, ShardCondition, ShardId, ShardSurvey, get_recovery_epoch,
@@ -16,6 +16,7 @@ use serde_json::json;
 
 use super::Refusal;
 use super::key::{KeyOptions, KeySession};
+use super::lost_nodes::resume_without_unreached_nodes;
 use super::recovery_report::{RecoveredShard, report_recoveries};
 use crate::context::{ClientOptions, Context, format_time};
 use crate::exit::{Exit, UnfinishedRecovery};
@@ -113,15 +114,49 @@ pub async fn resume_shards(
     selection: ShardSelection,
 ) -> anyhow::Result<Exit> {
     let session = selection.connect(options).await?;
-    run_steps(&session, options, plan_resumptions(&session, &selection)?).await
+    let (waiting, others): (Vec<_>, Vec<_>) = select_shards(&session.overview, selection.shard)?
+        .into_iter()
+        .partition(ShardSurvey::awaits_unreached_nodes);
+    waiting.iter().try_for_each(|survey| check_lost_nodes(survey, &selection.key.lost_nodes))?;
+    let steps = plan_resumptions(&session, others, &selection)?;
+    ensure!(
+        !steps.is_empty() || !waiting.is_empty(),
+        Refusal("no shard waits on copied files".into())
+    );
+
+    let (context, timeout) = (&session.context, options.timeout.max(DEFAULT_TIMEOUT));
+    let resume = |survey| resume_without_unreached_nodes(&context.client, survey, timeout);
+    collect_results(join_all(waiting.iter().map(resume)).await)?;
+    let shards = Vec::from_iter(waiting.iter().map(|survey| survey.shard));
+    let describe = || format!("resumed shards {shards:?} without the lost nodes; none was rewound");
+    if steps.is_empty() {
+        context.print_result(&json!({"resumed_shards": shards}), describe)?;
+        return Ok(Exit::Done);
+    } else if !shards.is_empty() {
+        eprintln!("{}", describe());
+    }
+    run_steps(&session, options, steps).await
+}
+
+/// An unreached node may hold commits that a rolled-back survivor lacks, so the operator must name it.
+fn check_lost_nodes(survey: &ShardSurvey, lost_nodes: &[NodeId]) -> Result<(), Refusal> {
+    match survey.unreached_nodes.iter().find(|node| !lost_nodes.contains(node)) {
+        Some(node) => Err(Refusal(format!(
+            "shard {} is waiting for node {node} to verify its other replicas. Start node {node}, \
+             even with an empty disk, or add it to --lost-nodes if it will not return.",
+            survey.shard
+        ))),
+        None => Ok(()),
+    }
 }
 
 fn plan_resumptions<'a>(
-    session: &'a KeySession,
+    session: &KeySession,
+    surveys: Vec<ShardSurvey<'a>>,
     selection: &ShardSelection,
 ) -> anyhow::Result<Vec<Step<'a>>> {
     let mut steps = Vec::new();
-    for survey in select_shards(&session.overview, selection.shard)? {
+    for survey in surveys {
         let is_lossless = match survey.get_condition() {
             ShardCondition::Electing | ShardCondition::Restarting if selection.all => continue,
             ShardCondition::Moved => session.unknown_nodes.is_empty(),
@@ -139,7 +174,6 @@ fn plan_resumptions<'a>(
         );
         steps.push(plan_step(&session.unknown_nodes, survey, None)?);
     }
-    ensure!(!steps.is_empty(), Refusal("no shard waits on copied files".into()));
     Ok(steps)
 }
 
