@@ -27,6 +27,12 @@ pub enum PlantedBug {
     ClosureIgnoredBySource,
     /// A freeze or an unfreeze takes effect whatever its version, so a delayed copy does too.
     FreezeVersionIgnored,
+    /// A payroll batch pays a payee again under another reference.
+    PayeeClaimIgnored,
+    /// A payroll run completes whichever file its batch was last opened with.
+    CompletionOfAnyFile,
+    /// A recovered shard pays pending payroll rows without a release.
+    ReleaseNotRequired,
     /// A recovered shard serves at once, from the state that survived.
     RecoveryWithoutReconciliation,
     /// A halted pair resumes without a comparison, which skips or repeats receipts.

@@ -13,6 +13,7 @@ mod freezes;
 mod holds;
 mod model;
 mod past;
+mod payroll;
 mod reads;
 mod recovery;
 mod replicas;
@@ -38,6 +39,8 @@ use self::fees::FeeChecker;
 use self::freezes::FreezeHistory;
 use self::holds::HoldChecker;
 pub use self::model::{Model, TransferKey};
+use self::payroll::PayrollChecker;
+pub use self::payroll::{Row, RowId};
 pub use self::recovery::Loss;
 use self::recovery::RecoveryChecker;
 use self::replicas::{MapTrace, ReplicaCursor, ShardTrace};
@@ -54,6 +57,7 @@ pub struct Checker {
     details: DetailChecker,
     holds: HoldChecker,
     fees: FeeChecker,
+    payroll: PayrollChecker,
     external_ids: BTreeMap<String, AccountId>,
     closures: ClosureHistory,
     freezes: FreezeHistory,
@@ -102,6 +106,7 @@ impl Checker {
             details: DetailChecker::default(),
             holds: HoldChecker::default(),
             fees: FeeChecker::default(),
+            payroll: PayrollChecker::default(),
             external_ids: BTreeMap::new(),
             closures: ClosureHistory::default(),
             freezes: FreezeHistory::default(),
@@ -122,6 +127,7 @@ impl Checker {
     }
 
     pub fn record_request(&mut self, id: RequestId, shard: ShardId, operation: Operation) {
+        let operation = self.payroll.record_request(shard, operation);
         let mut results = Vec::new();
         match &operation {
             Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) => {
@@ -196,6 +202,7 @@ impl Checker {
             self.fees.record_results(request.shard, id, updates);
         }
         match response {
+            _ if self.check_payroll_response(&request, response)? => {}
             Response::Failed(RequestError::Invalid(message))
                 if !matches!(request.operation, Operation::UpdateClusterMap(_)) =>
             {

@@ -8,6 +8,7 @@ use crate::ledger::Ledger;
 use crate::payroll::{
     BatchKey, BatchRecord, BatchUpdate, Cutoffs, MemoryUsage, PayeeSet, get_chunk_bytes,
 };
+use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Claims and rows are checked for expiry once in this many blocks.
 const EXPIRY_INTERVAL_BLOCKS: u64 = 64;
@@ -199,6 +200,10 @@ pub fn plan_request(
         PayrollAction::ClaimRestoredDebits { debits } => {
             vec![BatchUpdate::ClaimRestoredDebits { debits }]
         }
+        PayrollAction::Complete { .. } if is_planted(PlantedBug::CompletionOfAnyFile) => {
+            let digest = batches.get_record(&key).map(|record| record.batch.content.digest);
+            Vec::from_iter(digest.map(|digest| BatchUpdate::Complete { digest }))
+        }
         PayrollAction::Complete { digest } => vec![BatchUpdate::Complete { digest }],
         PayrollAction::Release => {
             vec![BatchUpdate::Release { recovery_count: get_recovery_count(ledger) }]
@@ -224,6 +229,7 @@ pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
 /// A recovery loses rejections, so any pending row may be one that was withdrawn or replaced.
 pub fn needs_release(ledger: &Ledger) -> bool {
     get_recovery_count(ledger) != ledger.payroll.get_released_recovery_count()
+        && !is_planted(PlantedBug::ReleaseNotRequired)
 }
 
 fn get_recovery_count(ledger: &Ledger) -> u32 {

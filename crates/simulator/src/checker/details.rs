@@ -107,10 +107,11 @@ impl Checker {
     /// Checks that a client asked for the settling `event`, in an attempt that was not refused.
     pub(super) fn check_event_origin(&self, event: &Event) -> Verdict {
         let record = &event.record;
-        // No simulated client sends payroll rows, so each debit that resembles one needs the mark.
+        // Each debit that only resembles a payroll row needs the mark.
         let unmarked =
             DetailedRecord { record: *record, details: event.details.get_client_fields() };
-        let is_mark_correct = event.details.is_non_payroll == unmarked.is_payroll_debit();
+        let is_mark_correct = event.details.is_non_payroll
+            == (unmarked.is_payroll_debit() && super::RowId::decode(record.id).is_none());
         require!(is_mark_correct, "P1", "{event:?} has the wrong is_non_payroll");
         let is_cancel = record.kind == RecordKind::Rejected(RejectReason::Cancelled);
         let Some(attempts) =

@@ -71,6 +71,7 @@ impl Checker {
         }
         // The version of a map that no disk keeps can be used again. The others are observed anew.
         self.map_trace.forget_maps();
+        self.payroll.record_loss(shard, loss);
         let recovery = self.recovery.as_mut().expect("it was just created");
         recovery.durable_events.remove(&shard);
         if loss == Loss::Unnoticed {

@@ -278,6 +278,7 @@ impl Checker {
         self.freezes.check_record(&event.record)?;
         self.model.append_event(shard, event)?;
         self.check_hold_times(shard, &event)?;
+        self.check_payroll_event(&event)?;
         self.counters.add("checks/events", 1);
         let record = event.record;
         if record.kind.settles_id() { self.check_event_origin(&event) } else { Ok(()) }

@@ -6,6 +6,7 @@ use bursa_protocol::{
     Transfer, TransferResult, TransferUpdates,
 };
 
+use super::payroll::is_row_refusal;
 use super::{Checker, OpenRequest, TransferKey};
 use crate::violation::{Verdict, require, violate};
 
@@ -134,16 +135,16 @@ impl Checker {
                     && (event.record.to, event.record.amount) != (transfer.to, transfer.amount)
             });
         let was_settled = event.is_some_and(|event| (event.index as usize) < request.first_version);
-        match result {
-            TransferResult::Unknown { .. } => Ok(()),
-            TransferResult::RetryLater { .. } => {
-                require!(!was_settled, "P1", "a resend got {result:?} after {event:?}");
-                let attempts = &mut self.keys.get_mut(&key).expect("it was recorded").attempts;
-                for attempt in attempts {
-                    attempt.is_refused |= attempt.origin == (request.id, index);
-                }
-                event.map_or(Ok(()), |event| self.check_origin(&event.record))
+        if matches!(result, TransferResult::RetryLater { .. }) || is_row_refusal(transfer, result) {
+            require!(!was_settled, "P1", "a resend got {result:?} after {event:?}");
+            let attempts = &mut self.keys.get_mut(&key).expect("it was recorded").attempts;
+            for attempt in attempts {
+                attempt.is_refused |= attempt.origin == (request.id, index);
             }
+            return event.map_or(Ok(()), |event| self.check_origin(&event.record));
+        }
+        match result {
+            TransferResult::Unknown { .. } | TransferResult::RetryLater { .. } => Ok(()),
             TransferResult::Rejected { reason: RejectReason::IdConflict, .. } => {
                 require!(is_conflict, "rejection", "{transfer:?} does not conflict with {event:?}");
                 Ok(())

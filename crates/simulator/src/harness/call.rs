@@ -33,14 +33,8 @@ impl Call {
 
     /// Returns the latest result of each transfer that has one, in request order.
     pub fn get_results(&self) -> Vec<Option<TransferResult>> {
-        let Operation::Ledger(
-            LedgerOperation::Transfer { transfers, .. }
-            | LedgerOperation::DetailedTransfer { transfers, .. }
-            | LedgerOperation::Hold { rows: transfers, .. },
-        ) = &self.operation
-        else {
-            return Vec::new();
-        };
+        let Operation::Ledger(operation) = &self.operation else { return Vec::new() };
+        let transfers = operation.get_transfers().unwrap_or_default();
         let mut results = vec![None; transfers.len()];
         for response in &self.responses {
             let Response::Transfers(updates) = response else { continue };

@@ -4,6 +4,7 @@ mod closures;
 mod details;
 mod duplicates;
 mod holds;
+mod payroll;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use rand::{Rng, SeedableRng};
 use self::closures::ClosureLoad;
 use self::duplicates::Duplicates;
 pub use self::holds::has_holds;
+use self::payroll::PayrollLoad;
 use super::past_reads::draw_past_read;
 use super::pick;
 use crate::harness::{Call, Harness, create_transfer_operation};
@@ -43,6 +45,7 @@ pub struct Load {
     new_accounts: Option<Vec<AccountId>>,
     closures: ClosureLoad,
     duplicates: Duplicates,
+    payroll: PayrollLoad,
     /// As the latest responses have shown them.
     freeze_versions: BTreeMap<AccountId, u64>,
     rng: StdRng,
@@ -68,6 +71,7 @@ impl Load {
             new_accounts: None,
             closures: ClosureLoad::new(config, seed),
             duplicates: Duplicates::new(seed),
+            payroll: PayrollLoad::new(config, seed),
             freeze_versions: BTreeMap::new(),
             rng,
         }
@@ -75,7 +79,10 @@ impl Load {
 
     pub fn get_next_time(&self) -> Duration {
         let times = [&self.scheduled, &self.duplicates.scheduled].map(EventQueue::get_next_time);
-        times.into_iter().flatten().fold(self.next_operation, Duration::min)
+        times
+            .into_iter()
+            .flatten()
+            .fold(self.next_operation.min(self.payroll.get_next_time()), Duration::min)
     }
 
     /// Drops the statement cursors and audit epochs from before a recovery, and resends splits.
@@ -118,11 +125,12 @@ impl Load {
             }
         }
         self.duplicates.send_due_copies(harness);
+        self.payroll.send_due_operations(harness);
     }
 
     /// Resends most of what failed, and follows statements to their next page.
     pub fn complete_call(&mut self, call: Call, now: Duration) {
-        if self.duplicates.complete_call(call.id) {
+        if self.duplicates.complete_call(call.id) || self.payroll.complete_call(&call, now) {
             return;
         }
         if let (Some(accounts), [Response::AccountsCreated(created)]) =
