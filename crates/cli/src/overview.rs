@@ -168,6 +168,7 @@ impl NodeOverview {
             (status.disk_full, "disk_full"),
             (!status.ready, "not_ready"),
             (self.info.state == NodeState::Draining, "draining"),
+            (self.info.state == NodeState::Removing, "removing"),
         ];
         problems.into_iter().find(|&(is_present, _)| is_present).map_or("ready", |(_, name)| name)
     }

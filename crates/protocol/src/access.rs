@@ -304,7 +304,7 @@ impl ClusterMap {
     /// Returns the caller's token. One that is newer than this map is a reason to retry.
     pub fn authenticate_caller(&self, caller: &Caller) -> Result<&TokenInfo, RequestError> {
         self.find_token(&caller.token_digest).ok_or_else(|| {
-            match self.version < caller.map_version {
+            match self.version < caller.map_version && !self.is_revoked(&caller.token_digest) {
                 true => RequestError::Unavailable("the node has not received the token yet".into()),
                 false => RequestError::Unauthorized,
             }
@@ -319,9 +319,6 @@ impl ClusterMap {
                 "a cluster has at most {TOKEN_COUNT_MAX} tokens, which name at most \
                  {TOKEN_ACCOUNT_COUNT_MAX} accounts in all"
             ));
-        }
-        if !self.get_valid_tokens().any(|token| token.scope == Scope::Admin) {
-            return Err("at least one admin token must remain".into());
         }
         self.tokens.iter().try_for_each(TokenInfo::validate)
     }

@@ -16,7 +16,8 @@ pub const NODE_COUNT_MAX: usize = 1 << 16;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub cluster_id: uuid::Uuid,
-    /// Starts at 1 and increases with each change: by one, except when its shard is recovered.
+    /// Starts at 1 and increases with each change: by one, except when its shard is recovered or
+    /// supersedes a map that its log lacks.
     pub version: u64,
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,
@@ -36,6 +37,9 @@ pub struct ClusterMap {
     pub last_backup_unix_ms: Option<u64>,
     #[serde(default)]
     pub cluster_version: ClusterVersion,
+    /// The version that the latest recovery of its shard gave the map, or 0.
+    #[serde(default)]
+    pub recovered_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +59,14 @@ pub enum NodeState {
     Draining,
     /// No longer a member. Peers refuse its connections.
     Removed,
+    /// Removed in a history that a recovery lost. It may hold replicas again, so it drains first.
+    Removing,
+}
+
+impl NodeState {
+    pub const fn has_removal(self) -> bool {
+        matches!(self, Self::Removing | Self::Removed)
+    }
 }
 
 impl ClusterMap {
@@ -71,6 +83,7 @@ impl ClusterMap {
             archive: None,
             last_backup_unix_ms: None,
             cluster_version: ClusterVersion::LATEST,
+            recovered_version: 0,
         }
     }
 
@@ -135,6 +148,7 @@ impl ClusterMap {
                 "the archive keeps its id and its moves, and only a move changes its url".into()
             );
         }
+        self.validate_permanent_changes(previous)?;
         self.validate_tokens()
     }
 }

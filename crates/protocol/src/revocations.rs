@@ -1,78 +1,106 @@
-//! Keeps a recovery of the cluster map's shard from reverting a permanent change: the revocation of a
-//! token, the first archive, or a move of it.
-//!
-//! The map lists the digest of a revoked token for good, and a node carries the permanent changes that
-//! it knows of into every map that it adopts. Maps of one version can therefore differ, in these alone.
+//! The changes to the cluster map that no recovery reverts: revocations, added and removed nodes, the
+//! archive's stores and the cluster version. Each only grows, so two maps merge by union.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchiveConfig, ClusterMap, Scope, TOKEN_COUNT_MAX, TokenInfo};
+use crate::wire::encode_value;
+use crate::{ArchiveConfig, ClusterMap, NodeState, Scope, TOKEN_COUNT_MAX, TokenInfo};
 
-/// Of two maps, the one with the higher revision is passed on.
+/// Orders any two maps. A merge that changes a map raises its revision.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MapRevision {
     pub version: u64,
-    pub permanent_change_count: usize,
+    permanent_change_count: usize,
+    /// Two histories can give one version to different maps.
+    checksum: u32,
 }
 
 impl ClusterMap {
+    /// Encodes the whole map, so cache the result.
     pub fn get_revision(&self) -> MapRevision {
-        let revocation_count = self.tokens.iter().filter(|token| token.is_revoked).count();
-        let permanent_change_count =
-            revocation_count + self.archive.as_ref().map_or(0, ArchiveConfig::get_store_count);
-        MapRevision { version: self.version, permanent_change_count }
+        let permanent_change_count = self.tokens.iter().filter(|token| token.is_revoked).count()
+            + self.nodes.len()
+            + self.nodes.iter().filter(|node| node.state.has_removal()).count()
+            + self.archive.as_ref().map_or(0, ArchiveConfig::get_store_count)
+            + self.cluster_version.0 as usize;
+        let mut encoded = Vec::new();
+        encode_value(self, &mut encoded);
+        let checksum = crc32fast::hash(&encoded);
+        MapRevision { version: self.version, permanent_change_count, checksum }
+    }
+
+    /// Whether `other` can be from a history that a recovery of this map has lost. Otherwise, what it
+    /// adds to this map was never committed by this cluster.
+    pub fn may_have_lost_changes_of(&self, other: &Self) -> bool {
+        self.recovered_version > 0 && other.recovered_version <= self.recovered_version
     }
 
     /// Returns this map with the permanent changes of `other`, if it lacks any.
-    ///
-    /// The removal of a node is not merged: even a node without assigned shards can hold the only
-    /// replica of a recovered shard.
     pub fn merge_permanent_changes(&self, other: &Self) -> Option<Self> {
-        let mut merged = self.merge_revocations(other);
-        let archive = match (&self.archive, &other.archive) {
+        let mut map = self.clone();
+        map.merge_revocations(other);
+        for (node, other_node) in map.nodes.iter_mut().zip(&other.nodes) {
+            if other_node.state.has_removal() && !node.state.has_removal() {
+                node.state = NodeState::Removing;
+            }
+        }
+        map.nodes.extend(other.nodes.iter().skip(self.nodes.len()).cloned());
+        map.archive = match (&self.archive, &other.archive) {
             (Some(own), Some(other)) => Some(own.merge_stores(other)),
             (own, other) => own.clone().or_else(|| other.clone()),
         };
-        if archive != self.archive {
-            merged.get_or_insert_with(|| self.clone()).archive = archive;
-        }
-        merged
+        map.cluster_version = self.cluster_version.max(other.cluster_version);
+        (map != *self).then_some(map)
     }
 
-    /// Returns this map with the revocations of `other`, if it lists one of those tokens as valid.
-    fn merge_revocations(&self, other: &Self) -> Option<Self> {
-        let revoked_digests = other.get_revoked_digests();
-        self.get_valid_tokens().find(|token| revoked_digests.contains(&token.digest))?;
-        let mut map = self.clone();
-        for token in &mut map.tokens {
-            token.is_revoked |= revoked_digests.contains(&token.digest);
+    fn merge_revocations(&mut self, other: &Self) {
+        let (had_admin_token, mut missing_digests) =
+            (self.has_admin_token(), other.get_revoked_digests());
+        for token in &mut self.tokens {
+            token.is_revoked |= missing_digests.remove(&token.digest);
         }
         // The admin token that replaced a revoked one may be as new as the revocation.
-        let is_admin = |token: &&TokenInfo| token.scope == Scope::Admin;
-        if !map.get_valid_tokens().any(|token| is_admin(&token)) {
-            let revoked_digests = map.get_revoked_digests();
-            let admins = other.get_valid_tokens().filter(is_admin);
-            map.tokens.extend(admins.filter(|it| !revoked_digests.contains(&it.digest)).cloned());
+        if had_admin_token && !self.has_admin_token() {
+            let revoked_digests = self.get_revoked_digests();
+            let admin_tokens = other.get_valid_tokens().filter(|token| {
+                token.scope == Scope::Admin && !revoked_digests.contains(&token.digest)
+            });
+            let free_count = TOKEN_COUNT_MAX.saturating_sub(self.tokens.len());
+            self.tokens.extend(admin_tokens.take(free_count).cloned());
         }
-        Some(map)
+        // A later recovery can continue from a map in which these tokens are valid.
+        let create_token = |digest| TokenInfo {
+            is_revoked: true,
+            ..TokenInfo::new(String::new(), Scope::Read, digest)
+        };
+        let free_count = TOKEN_COUNT_MAX.saturating_sub(self.tokens.len());
+        self.tokens.extend(missing_digests.into_iter().take(free_count).map(create_token));
     }
 
-    /// Returns this map without the token changes from `base` to `changed`, from which it descends.
-    /// Later changes stay. Returns `None` if the result is invalid, as without an admin token.
-    pub fn revert_token_changes(&self, base: &Self, changed: &Self) -> Option<Self> {
-        let mut map = self.clone();
-        map.tokens.retain(|token| base.tokens.contains(token) || !changed.tokens.contains(token));
-        for token in base.tokens.iter().filter(|token| !changed.tokens.contains(token)) {
-            let is_conflict = |other: &TokenInfo| {
-                other.digest == token.digest || other.name == token.name && !token.name.is_empty()
-            };
-            if !map.tokens.iter().any(is_conflict) {
-                map.add_token(token.clone());
+    pub(crate) fn validate_permanent_changes(&self, previous: &Self) -> Result<(), String> {
+        let revoked_digests = previous.get_revoked_digests();
+        if let Some(token) = self.get_valid_tokens().find(|it| revoked_digests.contains(&it.digest))
+        {
+            return Err(format!("token {:?} was revoked, which cannot be undone", token.name));
+        }
+        for (node, (info, previous)) in self.nodes.iter().zip(&previous.nodes).enumerate() {
+            if previous.state.has_removal()
+                && ![previous.state, NodeState::Removed].contains(&info.state)
+            {
+                return Err(format!("node {node} was removed, which cannot be undone"));
             }
         }
-        map.validate_tokens().is_ok().then_some(map)
+        // A merge can revoke the last one, and the placement must still be able to change.
+        if previous.has_admin_token() && !self.has_admin_token() {
+            return Err("at least one admin token must remain".into());
+        }
+        Ok(())
+    }
+
+    pub fn has_admin_token(&self) -> bool {
+        self.get_valid_tokens().any(|token| token.scope == Scope::Admin)
     }
 
     /// Reduces the revoked tokens named `name` to their digests, which frees the name.
@@ -99,7 +127,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::LedgerConfig;
+    use crate::{ClusterVersion, LedgerConfig, NodeInfo};
 
     /// Each admin token is a digest's byte, and whether it is revoked.
     fn create_map(version: u64, tokens: &[(u8, bool)]) -> ClusterMap {
@@ -114,44 +142,77 @@ mod tests {
         }
     }
 
-    #[test]
-    fn reverting_token_changes_keeps_later_changes_and_an_admin_token() {
-        let base = create_map(7, &[(1, false), (2, false), (3, false)]);
-        let changed = create_map(900, &[(1, false), (2, true), (4, false)]);
-        let later = create_map(901, &[(1, true), (2, true), (4, false), (5, false)]);
-        let expected = create_map(901, &[(1, true), (5, false), (2, false), (3, false)]);
-        assert_eq!(later.revert_token_changes(&base, &changed), Some(expected));
-
-        let base = create_map(7, &[(1, false)]);
-        let changed = create_map(900, &[(1, false), (4, false)]);
-        let later = create_map(901, &[(1, true), (4, false)]);
-        assert_eq!(later.revert_token_changes(&base, &changed), None);
+    fn create_map_with_nodes(states: &[NodeState]) -> ClusterMap {
+        let create_node = |&state| NodeInfo {
+            host: "host".into(),
+            client_port: 1,
+            peer_port: 2,
+            zone: None,
+            state,
+        };
+        ClusterMap { nodes: states.iter().map(create_node).collect(), ..create_map(1, &[]) }
     }
 
     #[test]
-    fn a_recovered_map_takes_only_the_revocations_of_a_lost_one() {
+    fn a_recovered_map_takes_every_revocation_and_no_valid_token_of_a_lost_one() {
         let recovered = create_map(900, &[(1, false), (2, false)]);
         let lost = create_map(7, &[(1, false), (2, true), (3, false), (4, true)]);
-        let merged = recovered.merge_revocations(&lost).unwrap();
-        assert_eq!(merged, create_map(900, &[(1, false), (2, true)]));
+        let merged = recovered.merge_permanent_changes(&lost).unwrap();
+        assert_eq!(Vec::from_iter(merged.get_valid_tokens()), [&recovered.tokens[0]]);
+        assert_eq!(merged.get_revoked_digests(), lost.get_revoked_digests());
         assert!(merged.get_revision() > recovered.get_revision());
-        assert_eq!(merged.merge_revocations(&lost), None);
+        assert_eq!(merged.merge_permanent_changes(&lost), None);
     }
 
     #[test]
-    fn an_older_map_does_not_replace_the_archive() {
-        let [older, newer] = [7, 8].map(|version| {
-            let (url, id) = (format!("file:///{version}"), uuid::Uuid::nil());
-            let archive = Some(ArchiveConfig::new(url, id, 0));
-            ClusterMap { archive, ..create_map(version, &[]) }
-        });
-        assert_eq!(newer.merge_permanent_changes(&older), None);
+    fn a_merge_keeps_added_nodes_and_drains_removed_ones() {
+        use NodeState::*;
+        let recovered = create_map_with_nodes(&[Active, Draining, Active, Removed, Active]);
+        let lost =
+            create_map_with_nodes(&[Removed, Removed, Removing, Active, Draining, Active, Removed]);
+        let expected = [Removing, Removing, Removing, Removed, Active, Active, Removed];
+        let merged = recovered.merge_permanent_changes(&lost).unwrap();
+        assert_eq!(merged, create_map_with_nodes(&expected));
+        assert_eq!(merged.merge_permanent_changes(&lost), None);
+    }
+
+    #[test]
+    fn a_merge_never_lowers_the_cluster_version() {
+        let older = ClusterMap { cluster_version: ClusterVersion(8), ..create_map(7, &[]) };
+        let newer = ClusterMap { cluster_version: ClusterVersion(7), ..create_map(900, &[]) };
+        let merged = newer.merge_permanent_changes(&older).unwrap();
+        assert_eq!((merged.version, merged.cluster_version), (900, ClusterVersion(8)));
+        assert!(merged.get_revision() > newer.get_revision());
+        assert_eq!(older.merge_permanent_changes(&newer), None);
+    }
+
+    #[test]
+    fn no_update_reverts_a_revocation_or_a_removal() {
+        use NodeState::*;
+        let previous = create_map(1, &[(1, false), (2, true)]);
+        assert!(create_map(2, &[(1, false), (2, false)]).validate_change(&previous).is_err());
+        for (from, to, is_valid) in [
+            (Removed, Active, false),
+            (Removed, Removing, false),
+            (Removing, Draining, false),
+            (Removing, Removing, true),
+            (Removing, Removed, true),
+        ] {
+            let [previous, next] = [from, to].map(|state| create_map_with_nodes(&[state]));
+            assert_eq!(next.validate_change(&previous).is_ok(), is_valid, "{from:?} to {to:?}");
+        }
+    }
+
+    #[test]
+    fn different_maps_of_one_version_have_different_revisions() {
+        let [first, second] = [1, 2].map(|byte| create_map(7, &[(byte, false)]).get_revision());
+        assert_ne!(first, second);
     }
 
     #[test]
     fn the_successor_of_the_last_admin_token_comes_with_its_revocation() {
         let lost = create_map(7, &[(1, true), (2, false)]);
-        let merged = create_map(900, &[(1, false)]).merge_revocations(&lost);
+        let merged = create_map(900, &[(1, false)]).merge_permanent_changes(&lost);
         assert_eq!(merged, Some(create_map(900, &[(1, true), (2, false)])));
     }
 

@@ -10,6 +10,7 @@ use crate::NodeOptions;
 use crate::bulk::BulkBudget;
 use crate::consensus_replica::StallBackoff;
 use crate::node::archive_peers::ArchiveHandovers;
+use crate::node_map::NodeMap;
 use crate::peers::Peers;
 use crate::permits::Permits;
 use crate::router::Router;
@@ -51,7 +52,9 @@ pub struct NodeContext {
     pub node: NodeId,
     pub now: Time,
     pub options: NodeOptions,
+    /// The result of [`NodeMap::create_routing_map`].
     pub map: Arc<ClusterMap>,
+    pub node_map: NodeMap,
     /// The map of the node's configuration.
     pub initial_map: Arc<ClusterMap>,
     pub store: StateStore,

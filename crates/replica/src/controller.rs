@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bursa_placement::{Observation, plan_placement};
-use bursa_protocol::{ClusterMap, NodeId};
+use bursa_protocol::{ClusterMap, NodeId, NodeState};
 
 use crate::context::NodeContext;
 use crate::message::{Report, ShardReport};
@@ -32,6 +32,7 @@ pub struct Controller {
     /// also rises with every token, which outdates no report.
     placements: Vec<(Vec<NodeId>, u64)>,
     settled_at: Duration,
+    highest_map_version: u64,
 }
 
 #[derive(Default)]
@@ -41,6 +42,8 @@ struct NodeObservation {
     disk_full: bool,
     disk_stalled: bool,
     slowdown_percent: u64,
+    /// Absent before the first report.
+    has_state: Option<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,11 +78,19 @@ impl Controller {
             shards: vec![None; map.placement.len()],
             placements: map.placement.iter().map(|nodes| (nodes.clone(), map.version)).collect(),
             settled_at: Duration::ZERO,
+            highest_map_version: 0,
         }
     }
 
+    /// Returns the highest version that a node has reported.
+    pub fn get_highest_map_version(&self) -> u64 {
+        self.highest_map_version
+    }
+
     pub fn record_report(&mut self, report: &Report, now: Duration) {
+        self.highest_map_version = self.highest_map_version.max(report.map_version);
         let node = self.nodes.entry(report.node).or_default();
+        node.has_state = Some(report.has_state);
         (node.received, node.is_congested) = (now, report.is_congested);
         (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
         node.slowdown_percent = match report.is_congested {
@@ -108,9 +119,9 @@ impl Controller {
         }
     }
 
-    /// Returns the next map, if the placement should change.
-    pub fn plan_map(&mut self, context: &NodeContext) -> Option<ClusterMap> {
-        let (map, now) = (&context.map, context.get_time());
+    /// Returns the successor of `map`, if the placement should change or a removal can complete.
+    pub fn plan_map(&mut self, map: &ClusterMap, context: &NodeContext) -> Option<ClusterMap> {
+        let now = context.get_time();
         self.nodes.retain(|&node, _| map.is_member(node));
         for (node, _) in map.get_members() {
             self.nodes
@@ -160,8 +171,28 @@ impl Controller {
                 })
                 .collect(),
         };
+        if let Some(node) = self.find_removable_node(map, &observation) {
+            let mut map = ClusterMap { version: map.version + 1, ..map.clone() };
+            map.nodes[node as usize].state = NodeState::Removed;
+            return Some(map);
+        }
         let placement = plan_placement(map, &observation)?;
         self.settled_at = now + SETTLING_DURATION;
-        Some(ClusterMap { version: map.version + 1, placement, ..ClusterMap::clone(map) })
+        Some(ClusterMap { version: map.version + 1, placement, ..map.clone() })
+    }
+
+    /// Finds a node whose merged removal strands nothing: no shard votes with it, and it reports no
+    /// state. A node that is down holds only what it held at its first removal.
+    fn find_removable_node(&self, map: &ClusterMap, observation: &Observation) -> Option<NodeId> {
+        let is_empty = |node| match self.nodes[&node].has_state {
+            Some(has_state) => !has_state,
+            None => observation.silent_nodes.contains(&node),
+        };
+        let (node, _) = map.get_members().find(|&(node, info)| {
+            info.state == NodeState::Removing
+                && map.get_assigned_shards(node).next().is_none()
+                && is_empty(node)
+        })?;
+        observation.is_converged.iter().all(|&is_converged| is_converged).then_some(node)
     }
 }

@@ -47,6 +47,7 @@ use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
 use crate::history_maintainer::{ArchiveRead, HistoryMaintainer, MaintenanceOutcome, ScrubTarget};
 use crate::message::{Report, ShardMessage};
+use crate::node_map::MapSource;
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogPosition, ReplicaId};
@@ -493,6 +494,10 @@ impl ShardExecutor {
                 self.poll_peer_check(context);
                 self.resubmit_held_requests(context);
             }
+            // Until then, its state may be rolled back.
+            if !self.is_awaiting_peers() {
+                self.run_pipeline(context, ShardPipeline::poll_map);
+            }
             self.run_pipeline(context, ShardPipeline::poll_tokens);
             self.process_ready(context);
             self.consensus.poll_readiness(context);
@@ -536,6 +541,6 @@ impl ShardExecutor {
     /// Offers the node the last cluster map that the shard's log committed.
     fn publish_map(&mut self) {
         let map = self.machine.as_ref().and_then(|machine| machine.map.clone());
-        self.output.actions.extend(map.map(Action::AdoptMap));
+        self.output.actions.extend(map.map(|map| Action::AdoptMap(map, MapSource::Local)));
     }
 }

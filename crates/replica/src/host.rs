@@ -13,6 +13,7 @@ use crate::bulk::{BulkPacer, CongestionDetector};
 use crate::context::NodeContext;
 use crate::io::Outcome;
 use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
+use crate::node_map::MapSource;
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
 use crate::wal_queue::WalQueue;
@@ -34,9 +35,6 @@ pub struct Host {
     pub congestion: CongestionDetector,
     pub bulk_pacer: BulkPacer,
     pub rng: SmallRng,
-    /// The node started without state and has not compared its map with a peer's, so the map may
-    /// list tokens that were revoked.
-    pub is_map_unverified: bool,
 }
 
 impl Host {
@@ -79,7 +77,7 @@ impl Host {
             Action::Run { class, work } => {
                 self.run_job(class, move || Outcome::Shard { shard, outcome: work() })
             }
-            Action::AdoptMap(map) => self.adopt_map(&map),
+            Action::AdoptMap(map, source) => self.adopt_map(&map, source),
             Action::StoreCommit(commit) => {
                 if let Some(store) = &self.context.options.runtime_store
                     && let Err(error) = store.write_commit(shard, commit)
@@ -109,20 +107,18 @@ impl Host {
         }
     }
 
-    /// Continues with the newer of `map` and the current one, and with the permanent changes of both.
-    /// Only committed maps circulate, so the highest version wins.
-    pub fn adopt_map(&mut self, map: &Arc<ClusterMap>) {
-        let current = &self.context.map;
-        if map.cluster_id != current.cluster_id {
+    /// Takes as much of `map` as its `source` allows.
+    pub fn adopt_map(&mut self, map: &Arc<ClusterMap>, source: MapSource) {
+        let previous = self.context.node_map.get_summary();
+        self.context.node_map.receive_map(map, source);
+        if self.context.node_map.get_summary() == previous {
             return;
         }
-        let (newer, older) =
-            if map.version > current.version { (map, current) } else { (current, map) };
-        let merged = newer.merge_permanent_changes(older).map_or_else(|| newer.clone(), Arc::new);
-        if merged.get_revision() > current.get_revision() {
-            self.context.router.update_map(&merged);
-            self.context.map = merged.clone();
-            self.effects.push(Effect::MapChanged(merged));
+        let map = self.context.node_map.create_routing_map();
+        if map != self.context.map {
+            self.context.router.update_map(&map);
+            self.context.map = map.clone();
+            self.effects.push(Effect::MapChanged(map));
         }
     }
 

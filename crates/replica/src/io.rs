@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{ClusterMap, MapRevision, NodeId, Request, Response, RetainedId, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, Request, Response, RetainedId, ShardId};
 use bursa_storage::{StorageError, Wal, WalRecord};
 
 use crate::Packet;
@@ -120,10 +120,7 @@ pub(crate) enum Outcome {
     },
     WalScrubbed(WalScrubOutcome),
     NodeFileWritten(Result<(), StorageError>),
-    MapFileWritten {
-        revision: MapRevision,
-        result: Result<(), StorageError>,
-    },
+    MapFileWritten(Result<(), StorageError>),
     StepDone {
         shard: ShardId,
         executor: Box<ShardExecutor>,

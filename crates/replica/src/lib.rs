@@ -22,6 +22,7 @@ mod longest_stall;
 mod message;
 mod node;
 mod node_file;
+mod node_map;
 mod options;
 mod outbox;
 mod output;

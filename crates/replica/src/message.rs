@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_ledger::PairMessage;
-use bursa_protocol::{ClusterMap, IdIndexState, MapRevision, NodeId, ShardId};
+use bursa_protocol::{ClusterMap, IdIndexState, NodeId, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ use crate::Lane;
 use crate::event_tail::EventTail;
 use crate::log_fragments::{LinkedEntry, LogGap};
 use crate::node::archive_peers::ArchiveMessage;
+use crate::node_map::MapSummary;
 use crate::raft_group::LogPromise;
 use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId};
 use crate::recovery::Containment;
@@ -71,7 +72,10 @@ pub enum Message {
         message: RoutedMessage,
     },
     Health(Health),
-    ClusterMap(Arc<ClusterMap>),
+    ClusterMap {
+        map: Arc<ClusterMap>,
+        is_verified: bool,
+    },
     Archive(ArchiveMessage),
 }
 
@@ -79,8 +83,7 @@ pub enum Message {
 pub struct Health {
     /// Drawn at each start, so that a peer notices a restart.
     pub process_nonce: u64,
-    /// Zero while the node doubts its map, which makes the peer send its own.
-    pub map_revision: MapRevision,
+    pub map: MapSummary,
     pub disk_full: bool,
     /// The node is fit to take over leaderships, unless `is_awaiting_replication` is set.
     pub is_locally_fit: bool,
@@ -301,6 +304,8 @@ pub struct Report {
     pub is_congested: bool,
     pub disk_full: bool,
     pub disk_stalled: bool,
+    /// It has a replica or a retained history.
+    pub has_state: bool,
     pub shards: Vec<ShardReport>,
 }
 
@@ -360,7 +365,7 @@ impl Message {
                 message: ShardMessage::Committed(_) | ShardMessage::GapReply(_), ..
             }
             | Self::Routed { .. }
-            | Self::ClusterMap(_) => Lane::Data,
+            | Self::ClusterMap { .. } => Lane::Data,
             Self::Archive(ArchiveMessage::Object { .. }) => Lane::Bulk,
             _ => Lane::Control,
         }
@@ -381,7 +386,7 @@ impl Message {
                     envelope.message.get_size_hint()
                 }
                 Self::Archive(ArchiveMessage::Object { contents, .. }) => contents.len(),
-                Self::ClusterMap(map) => map.nodes.len() * HEADER_BYTES,
+                Self::ClusterMap { map, .. } => map.nodes.len() * HEADER_BYTES,
                 _ => 0,
             }
     }

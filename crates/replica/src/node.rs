@@ -6,6 +6,7 @@ mod file_writer;
 mod history;
 mod load;
 mod maintenance;
+mod map_gossip;
 mod messages;
 mod open;
 mod retained;
@@ -19,21 +20,22 @@ use std::time::Duration;
 
 use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
-    BackupProgress, ClusterMap, MapRevision, NodeId, NodeStatus, ProcessUsage, Request,
-    RequestError, Response, ShardId, Time,
+    BackupProgress, ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response,
+    ShardId, Time,
 };
 use bursa_storage::{HistoryView, StorageError};
 
 use self::file_writer::NodeFileWriter;
 use self::history::HistoryState;
+use self::map_gossip::MapGossip;
 pub use self::open::{create_state, write_first_snapshot};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::Message;
+use crate::node_map::MapState;
 use crate::pacer::Pacer;
-use crate::write_failures::WriteFailures;
 
 use crate::slot::ExecutorSlot;
 use crate::{Effect, Input};
@@ -56,12 +58,7 @@ pub struct Node {
     raft_peers: BTreeSet<NodeId>,
     next_tick: Duration,
     tick_count: u64,
-    /// The revision of the map that is on disk or on its way there.
-    stored_map_revision: MapRevision,
-    /// The revision of the map that was last pushed to the Raft peers.
-    pushed_map_revision: MapRevision,
-    is_writing_map: bool,
-    map_write_failures: WriteFailures,
+    map_gossip: MapGossip,
     is_measuring_disk: bool,
     fatal_error: Option<StorageError>,
 }
@@ -186,11 +183,7 @@ impl Node {
                 self.host.respond(id, Response::ClusterMap(self.host.context.map.clone()))
             }
             Request::ConfirmRevocation { digest } => {
-                let map = &self.host.context.map;
-                if !map.is_revoked(&digest) || self.stored_map_revision < map.get_revision() {
-                    let message = "the node has not stored the revocation yet".into();
-                    return Err(RequestError::Unavailable(message));
-                }
+                self.check_revocation(&digest)?;
                 self.host.respond(id, Response::RevocationConfirmed)
             }
             Request::Delegate(_) => {
@@ -246,19 +239,7 @@ impl Node {
             Outcome::NodeFileWritten(result) => {
                 self.file_writer.complete_write(result, host.get_time())
             }
-            Outcome::MapFileWritten { revision, result } => {
-                self.is_writing_map = false;
-                match result {
-                    Ok(()) => {
-                        self.stored_map_revision = revision;
-                        self.map_write_failures.clear();
-                    }
-                    Err(error) => {
-                        tracing::warn!(%error, "writing the cluster map failed");
-                        self.map_write_failures.record_failure(host.get_time());
-                    }
-                }
-            }
+            Outcome::MapFileWritten(result) => self.complete_map_write(result),
             Outcome::Answer { request, response } => host.respond(request, response),
             Outcome::RetainedHistoriesListed(result) => self.complete_retained_listing(result),
             Outcome::RetainedHistoryDeleted { request, id } => {
@@ -301,7 +282,7 @@ impl Node {
             None => map.is_member(node) && map.get_members().any(is_heard),
         };
         let are_writes_failing = self.file_writer.are_writes_failing()
-            || self.map_write_failures.is_persistent()
+            || self.map_gossip.write_failures.is_persistent()
             || summaries.iter().any(|summary| summary.are_writes_failing);
         NodeStatus {
             node,
@@ -346,7 +327,12 @@ impl Node {
 
     /// Whether the map's tokens can be trusted. Until then the driver must admit no client.
     pub fn is_map_confirmed(&self) -> bool {
-        !self.host.is_map_unverified
+        self.host.context.node_map.get_state() != MapState::Initial
+    }
+
+    /// Absent until the node knows that its map is from this cluster's history.
+    pub fn get_verified_map(&self) -> Option<&Arc<ClusterMap>> {
+        self.host.context.node_map.get_verified()
     }
 
     /// Whether a job has the replica of `shard`, whose ledger and history are then unavailable.

@@ -13,6 +13,7 @@ use bursa_storage::StorageError;
 use crate::executor::ShardOutcome;
 use crate::history_maintainer::{HistoryRead, read_local_first};
 use crate::message::{LeaderHint, ShardMessage};
+use crate::node_map::MapSource;
 use crate::raft_types::LogPosition;
 use crate::wal_writer::WalWriter;
 use crate::{JobClass, Lane};
@@ -59,7 +60,7 @@ pub enum Action {
         class: JobClass,
         work: Box<dyn FnOnce() -> ShardOutcome + Send>,
     },
-    AdoptMap(Arc<ClusterMap>),
+    AdoptMap(Arc<ClusterMap>, MapSource),
     /// Precedes the answers of a leader's entry, so that a killed process forgets no confirmed commit.
     StoreCommit(LogPosition),
     LearnLeader(LeaderHint),

@@ -35,6 +35,7 @@ use self::refund_reads::{RefundReadOutcome, RunningSums};
 use self::tokens::TokenState;
 use crate::context::NodeContext;
 use crate::controller::Controller;
+use crate::node_map::MapSummary;
 use crate::output::{Action, ReplicaOutput, TransferSample};
 use crate::raft_group::RaftGroup;
 use crate::state_machine::StateMachine;
@@ -61,6 +62,8 @@ pub struct ShardPipeline {
     feed_waits: Vec<FeedWait>,
     /// The index of a proposed cluster map, and who asked for it.
     map_proposal: Option<(u64, Option<RequestId>)>,
+    /// The committed map's version and the node's map, when they were last compared.
+    compared_maps: Option<(u64, MapSummary)>,
     controller: Option<Controller>,
 }
 
@@ -103,6 +106,7 @@ impl ShardPipeline {
             waiting_reads: Vec::new(),
             feed_waits: Vec::new(),
             map_proposal: None,
+            compared_maps: None,
             controller: (shard == CLUSTER_MAP_SHARD).then(|| Controller::new(&context.map)),
         }
     }

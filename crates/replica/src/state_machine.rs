@@ -6,12 +6,14 @@ use std::sync::Arc;
 use bursa_ledger::{IdIndex, Ledger};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
-    ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, RecordBatch, ShardId, Transfer,
+    Caller, ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, RecordBatch, RequestError,
+    ShardId, TokenInfo, Transfer,
 };
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::checkpoint::Checkpoint;
-use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
+use crate::context::NodeContext;
+use crate::raft_types::{EntryKind, LogEntry};
 use crate::stored_map::{StoredMap, decode_map};
 
 pub struct StateMachine {
@@ -19,17 +21,8 @@ pub struct StateMachine {
     pub history: History,
     /// The last map that the shard's log committed.
     pub map: Option<Arc<ClusterMap>>,
-    /// The last change of the map's recovery epoch that was applied from the log. Not in snapshots.
-    pub map_adoption: Option<MapAdoption>,
     /// Not replicated. They go with this state machine if a snapshot replaces it.
     pub cuts: BTreeMap<BackupKey, Cut>,
-}
-
-/// The commit of a map from a recovery epoch that this log did not start.
-pub struct MapAdoption {
-    /// `None` stands for the initial map.
-    pub previous: Option<Arc<ClusterMap>>,
-    pub adopted: Arc<ClusterMap>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -89,7 +82,6 @@ impl StateMachine {
                 ledger,
                 history: open_history(None)?,
                 map: None,
-                map_adoption: None,
                 cuts: BTreeMap::new(),
             });
         }
@@ -101,7 +93,6 @@ impl StateMachine {
             ledger,
             history: open_history(Some(history))?,
             map: map.into_map(),
-            map_adoption: None,
             cuts: BTreeMap::new(),
         })
     }
@@ -128,12 +119,7 @@ impl StateMachine {
                 self.history.sample_balances(|id| Some(self.ledger.get_account(id)?.balance));
             }
             EntryKind::ClusterMap => {
-                let map = decode_map(&entry.data).map_err(|error| error.to_string())?;
-                if self.is_before_epoch_of(&map) {
-                    let (previous, adopted) = (self.map.take(), map.clone());
-                    self.map_adoption = Some(MapAdoption { previous, adopted });
-                }
-                self.map = Some(map);
+                self.map = Some(decode_map(&entry.data).map_err(|error| error.to_string())?);
             }
             EntryKind::Manifest => {
                 let update = decode_value(&entry.data).map_err(|error| error.to_string())?;
@@ -153,15 +139,47 @@ impl StateMachine {
         }
     }
 
-    /// Whether the committed map is of an earlier recovery epoch than `map`.
-    pub fn is_before_epoch_of(&self, map: &ClusterMap) -> bool {
-        let version = self.map.as_ref().map_or(0, |committed| committed.version);
-        get_recovery_epoch(version) < get_recovery_epoch(map.version)
+    pub fn get_committed_map<'a>(&'a self, context: &'a NodeContext) -> &'a Arc<ClusterMap> {
+        self.map.as_ref().unwrap_or(&context.initial_map)
     }
 
-    /// Returns the newer of the committed map and `node_map`, which may not reflect the output yet.
-    pub fn get_newer_map<'a>(&'a self, node_map: &'a Arc<ClusterMap>) -> &'a Arc<ClusterMap> {
-        self.map.as_ref().filter(|map| map.version > node_map.version).unwrap_or(node_map)
+    /// Judges `caller` by the newer of the committed map and the node's verified one, and by the
+    /// revocations of both.
+    pub fn authenticate_caller<'a>(
+        &'a self,
+        caller: &Caller,
+        context: &'a NodeContext,
+    ) -> Result<&'a TokenInfo, RequestError> {
+        let committed = self.get_committed_map(context);
+        let verified = context.node_map.get_verified().unwrap_or(committed);
+        let (newer, older) = match verified.version > committed.version {
+            true => (verified, committed),
+            false => (committed, verified),
+        };
+        if older.is_revoked(&caller.token_digest) {
+            return Err(RequestError::Unauthorized);
+        }
+        newer.authenticate_caller(caller)
+    }
+
+    /// Returns the map that a recovery of the map's shard continues from. The node's map can be newer
+    /// than the committed one, or belong to a history that the operator has not chosen.
+    pub fn choose_recovery_map(&self, context: &NodeContext) -> Arc<ClusterMap> {
+        let (committed, own) = (self.get_committed_map(context), context.node_map.get_own());
+        let is_same_history = own.recovered_version == committed.recovered_version;
+        if is_same_history { own.clone() } else { committed.clone() }
+    }
+
+    /// Gives the newer of `node_map` and the committed map the first version of a recovery.
+    pub fn recover_map(&mut self, node_map: &ClusterMap, get_version: impl FnOnce(u64) -> u64) {
+        let committed = self.map.as_deref().unwrap_or(node_map);
+        let (newer, older) = match committed.version > node_map.version {
+            true => (committed, node_map),
+            false => (node_map, committed),
+        };
+        let map = newer.merge_permanent_changes(older).unwrap_or_else(|| newer.clone());
+        let version = get_version(map.version);
+        self.map = Some(Arc::new(ClusterMap { version, recovered_version: version, ..map }));
     }
 
     pub fn get_end(&self) -> HistoryPoint {

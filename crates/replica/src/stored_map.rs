@@ -8,6 +8,8 @@ use bursa_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::raft_types::{get_first_term, get_recovery_epoch};
+
 /// Starts each map that formats 1 to 6 wrote to a file or a log entry: the length of `cluster_id`.
 /// No variant of [`StoredMap`] may have this index.
 const UNTAGGED_FIRST_BYTE: u8 = 16;
@@ -20,6 +22,11 @@ pub enum StoredMap {
     Format2(Box<Format2Map>),
     Format6(Box<Format6Map>),
     Format7(Arc<ClusterMap>),
+    /// Only in the node's file. It stays verified while the WAL has `wal_nonce`.
+    Verified {
+        map: Arc<ClusterMap>,
+        wal_nonce: u64,
+    },
 }
 
 /// The fields of [`ClusterMap`] before `archive`.
@@ -72,6 +79,7 @@ impl Format6Map {
             archive: archive.map(|Format2Archive(url, id, mib)| ArchiveConfig::new(url, id, mib)),
             last_backup_unix_ms,
             cluster_version: ClusterVersion::FIRST,
+            recovered_version: get_first_term(get_recovery_epoch(version)),
             ..ClusterMap::new(cluster_id, ledger)
         })
     }
@@ -88,7 +96,7 @@ impl StoredMap {
             Self::Format1(map) => Some(map.upgrade()),
             Self::Format2(map) => Some(map.upgrade()),
             Self::Format6(map) => Some(map.upgrade()),
-            Self::Format7(map) => Some(map),
+            Self::Format7(map) | Self::Verified { map, .. } => Some(map),
         }
     }
 }
@@ -97,6 +105,23 @@ pub fn encode_map(map: &ClusterMap) -> Vec<u8> {
     let mut bytes = Vec::new();
     encode_value(&StoredMap::Format7(Arc::new(map.clone())), &mut bytes);
     bytes
+}
+
+/// The node's map, and the WAL's nonce if the map is verified.
+pub type MapFile = (Arc<ClusterMap>, Option<u64>);
+
+pub fn encode_map_file(map: Arc<ClusterMap>, verified_nonce: Option<u64>) -> Vec<u8> {
+    let Some(wal_nonce) = verified_nonce else { return encode_map(&map) };
+    let mut bytes = Vec::new();
+    encode_value(&StoredMap::Verified { map, wal_nonce }, &mut bytes);
+    bytes
+}
+
+pub fn decode_map_file(bytes: &[u8]) -> Result<MapFile, DecodeError> {
+    match decode_value(bytes) {
+        Ok(StoredMap::Verified { map, wal_nonce }) => Ok((map, Some(wal_nonce))),
+        _ => Ok((decode_map(bytes)?, None)),
+    }
 }
 
 /// Decodes a map that fills `bytes`.

@@ -8,6 +8,7 @@ use bursa_storage::{HistoryCache, HistoryOptions, MemoryDisk};
 
 use crate::NodeOptions;
 use crate::context::NodeContext;
+use crate::node_map::{MapState, NodeMap};
 use crate::raft_group::RaftGroup;
 use crate::raft_types::{GENESIS, Membership, ReplicaId};
 use crate::router::Router;
@@ -57,6 +58,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         limits: Default::default(),
         options,
         initial_map: map.clone(),
+        node_map: NodeMap::new(map.clone(), MapState::Verified),
         map,
     }
 }

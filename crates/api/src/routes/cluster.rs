@@ -40,7 +40,7 @@ struct Node {
     host: String,
     client_port: u16,
     zone: Option<String>,
-    #[schema(value_type = String, pattern = "^(active|draining)$")]
+    #[schema(value_type = String, pattern = "^(active|draining|removing)$")]
     state: NodeState,
 }
 

@@ -308,7 +308,9 @@ fn a_lost_payer_that_no_peer_had_counted_is_recreated() {
     assert_reconciled(&mut cluster, 20);
     assert_eq!(execute_transfer(&mut cluster, create_transfer(2, payer, 1, 20)), "credited");
     assert_eq!(execute_transfer(&mut cluster, create_transfer(3, 1, payer, 5)), "credited");
-    assert_eq!([payer, 1].map(|id| cluster.get_balance(id)), [5, BALANCE + 15]);
+    cluster.run_blocks(2);
+    assert_eq!([payer, 1].map(|id| cluster.get_balance(id)), [0, BALANCE + 15]);
+    assert_eq!(cluster.get_ledger(0).get_account(payer).unwrap().debt, 15);
 }
 
 #[test]

@@ -1,10 +1,8 @@
 //! Gives each term of leadership a [`ShardPipeline`], and connects it to the replica's other parts.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{Leader, RequestId};
-use bursa_protocol::ClusterMap;
 
 use super::ShardExecutor;
 use crate::context::NodeContext;
@@ -178,10 +176,5 @@ impl ShardExecutor {
                 });
             }
         }
-    }
-
-    /// Returns the newest cluster map, which the node may not have taken from the output yet.
-    pub(super) fn get_map<'a>(&'a self, context: &'a NodeContext) -> &'a Arc<ClusterMap> {
-        self.machine.as_ref().map_or(&context.map, |machine| machine.get_newer_map(&context.map))
     }
 }

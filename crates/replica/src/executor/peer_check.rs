@@ -43,7 +43,10 @@ impl ShardExecutor {
         // No answer of a peer could make a revoked token valid.
         if let ShardInput::CallerRequest { caller, .. } = &input
             && self.get_leader().is_some()
-            && self.get_map(context).authenticate_caller(caller).is_err()
+            && self
+                .machine
+                .as_ref()
+                .is_some_and(|it| it.authenticate_caller(caller, context).is_err())
         {
             return Some(input);
         }
@@ -54,7 +57,7 @@ impl ShardExecutor {
         None
     }
 
-    fn is_awaiting_peers(&self) -> bool {
+    pub(super) fn is_awaiting_peers(&self) -> bool {
         self.is_leading() && !self.peer_check.is_complete
     }
 

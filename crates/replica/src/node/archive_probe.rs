@@ -13,7 +13,7 @@ use crate::JobClass;
 use crate::context::NodeContext;
 use crate::host::Host;
 use crate::io::{ArchiveProbeOutcome, Outcome};
-use crate::raft_types::get_recovery_epoch;
+use crate::node_map::MapSource;
 
 const PROBE_INTERVAL_MIN: Duration = Duration::from_secs(2);
 
@@ -101,13 +101,17 @@ impl ArchiveProbe {
 /// of a later one is that of an unfinished command, or of a clone, whose store must get no uploads.
 fn adopt_reverted_moves(mut moves: Vec<ArchiveMove>, host: &mut Host) {
     let map = &host.context.map;
-    moves.retain(|it| get_recovery_epoch(it.map_version) < get_recovery_epoch(map.version));
+    moves.retain(|it| it.map_version < map.recovered_version);
     if let Some(archive) = map.archive.as_ref().filter(|_| !moves.is_empty()) {
         let archive = archive.with_moves(moves);
         tracing::warn!(
             url = archive.url,
             "following a move of the archive that a recovery has reverted"
         );
-        host.adopt_map(&Arc::new(ClusterMap { archive: Some(archive), ..ClusterMap::clone(map) }));
+        let map = ClusterMap {
+            archive: Some(archive),
+            ..ClusterMap::clone(host.context.node_map.get_own())
+        };
+        host.adopt_map(&Arc::new(map), MapSource::Local);
     }
 }

@@ -2,14 +2,11 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{
-    CLUSTER_MAP_SHARD, IdIndexState, MapRevision, NodeId, NodeState, ReplicaStatus,
-};
+use bursa_protocol::{CLUSTER_MAP_SHARD, IdIndexState, NodeId, NodeState, ReplicaStatus};
 use bursa_storage::adjust_reserved_space;
 use rand::seq::IteratorRandom;
 
 use super::Node;
-use super::open::write_map;
 use crate::JobClass;
 use crate::executor::{ExecutorSummary, ShardInput, TICK_INTERVAL};
 use crate::host::Host;
@@ -91,11 +88,7 @@ impl Node {
             .filter(|&(_, state)| state != IdIndexState::Complete);
         let health = Health {
             process_nonce: self.process_nonce,
-            map_revision: if host.is_map_unverified {
-                MapRevision::default()
-            } else {
-                host.context.map.get_revision()
-            },
+            map: host.context.node_map.get_summary(),
             disk_full: host.context.is_disk_full(),
             is_awaiting_replication: host.context.is_missing_appends
                 || summaries.iter().any(|summary| summary.is_receiving_snapshot),
@@ -135,7 +128,7 @@ impl Node {
             // A drained node has no peers, and would start a restored first state unless it is told.
             if self.replicas.contains_key(&CLUSTER_MAP_SHARD) {
                 let members = self.host.context.map.get_members();
-                let drained = members.filter(|(_, info)| info.state == NodeState::Draining);
+                let drained = members.filter(|(_, info)| info.state != NodeState::Active);
                 others.extend(drained.map(|(node, _)| node));
             }
             others.into_iter().for_each(|node| self.send_map_if_silent(node));
@@ -151,6 +144,7 @@ impl Node {
             is_congested: host.congestion.is_congested(),
             disk_full: host.context.is_disk_full(),
             disk_stalled: host.context.wal.is_stalled(host.get_time()),
+            has_state: !summaries.is_empty() || !self.history.retained.ids.is_empty(),
             shards,
         };
         host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
@@ -167,21 +161,6 @@ impl Node {
                 let share_bytes = log_bytes as u128 * budget_bytes as u128 / total_bytes as u128;
                 self.dispatch(shard, ShardInput::TrimLog { size_bytes: share_bytes as usize });
             }
-        }
-    }
-
-    /// A restart trusts a stored map.
-    fn store_map(&mut self) {
-        if self.stored_map_revision < self.host.context.map.get_revision()
-            && !self.host.is_map_unverified
-            && !self.is_writing_map
-        {
-            self.is_writing_map = true;
-            let (disk, map) = (self.host.context.store.disk.clone(), self.host.context.map.clone());
-            self.host.run_job(JobClass::Background, move || Outcome::MapFileWritten {
-                revision: map.get_revision(),
-                result: write_map(&*disk, &map),
-            });
         }
     }
 

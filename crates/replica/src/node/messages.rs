@@ -1,8 +1,6 @@
 //! Dispatches what other nodes send.
 
-use std::time::Duration;
-
-use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, MapRevision, NodeId, ShardId};
+use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
 
 use super::Node;
 use crate::context::NodeContext;
@@ -10,11 +8,10 @@ use crate::executor::{ShardInput, get_placement};
 use crate::message::{
     Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage, ShardMessage,
 };
+use crate::node_map::MapSource;
 use crate::raft_types::{get_first_term, get_recovery_epoch};
 use crate::slot::ExecutorSlot;
 use crate::{Lane, Packet};
-
-const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Node {
     pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
@@ -27,7 +24,7 @@ impl Node {
         for message in packet.messages {
             // No address can have vouched for the process of a node that the map does not list.
             let is_listed = (peer as usize) < self.host.context.map.nodes.len();
-            if is_listed || matches!(message, Message::ClusterMap(_)) {
+            if is_listed || matches!(message, Message::ClusterMap { .. }) {
                 self.receive_message(peer, message);
             }
         }
@@ -69,9 +66,10 @@ impl Node {
                 self.update_archive();
                 self.history.probe.peers.receive_message(peer, message, &mut self.host)
             }
-            Message::ClusterMap(map) => {
-                self.host.adopt_map(&map);
-                self.host.is_map_unverified = false;
+            Message::ClusterMap { map, is_verified } => {
+                let source =
+                    if is_verified { MapSource::Verified } else { MapSource::UnverifiedPeer };
+                self.host.adopt_map(&map, source)
             }
         }
     }
@@ -81,45 +79,8 @@ impl Node {
         if self.host.context.peers.get(peer).process_nonce != Some(health.process_nonce) {
             self.broadcast(|| ShardInput::PeerRestart(peer));
         }
-        self.send_map_if_newer(peer, health.map_revision);
+        self.send_map_if_needed(peer, health.map);
         self.host.context.peers.record_health(peer, health, now);
-    }
-
-    /// A node that was added before this one may run on a map that does not list this node, as after
-    /// the loss of its disk. It then receives this node's packets, but has no address to answer to.
-    pub(super) fn send_map_if_silent(&mut self, peer: NodeId) {
-        let context = &self.host.context;
-        if peer < context.node && !context.peers.get(peer).is_reachable(context.get_time()) {
-            self.send_map_if_newer(peer, MapRevision::default());
-        }
-    }
-
-    /// Passes a new map on at once, so that a token works everywhere as soon as it is created.
-    pub(super) fn push_map(&mut self) {
-        if self.pushed_map_revision < self.host.context.map.get_revision() {
-            self.pushed_map_revision = self.host.context.map.get_revision();
-            let map = self.host.context.map.clone();
-            // A large cluster has its grid to reach the nodes that share no shard with this one.
-            let is_broadcast = self.replicas.contains_key(&CLUSTER_MAP_SHARD)
-                && map.get_members().count() <= DIRECT_NODE_COUNT_MAX;
-            for (peer, _) in map.get_members() {
-                if is_broadcast || self.raft_peers.contains(&peer) {
-                    self.host.send(peer, Message::ClusterMap(map.clone()));
-                }
-            }
-        }
-    }
-
-    pub(super) fn send_map_if_newer(&mut self, peer: NodeId, peer_revision: MapRevision) {
-        let (now, host) = (self.host.get_time(), &mut self.host);
-        if !host.is_map_unverified
-            && peer_revision < host.context.map.get_revision()
-            && host.context.map.is_member(peer)
-            && now >= host.context.peers.get(peer).next_map_send
-        {
-            host.context.peers.get_mut(peer).next_map_send = now + MAP_SEND_INTERVAL;
-            host.send(peer, Message::ClusterMap(host.context.map.clone()));
-        }
     }
 
     pub(super) fn handle_peer_down(&mut self, peer: NodeId) {

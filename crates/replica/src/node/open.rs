@@ -19,11 +19,13 @@ use uuid::Uuid;
 use super::Node;
 use super::file_writer::NodeFileWriter;
 use super::load::load_replicas;
+use super::map_gossip::MapGossip;
 use crate::bulk::BulkPacer;
 use crate::context::{NodeContext, SharedLimits};
 use crate::executor::StoredReplica;
 use crate::host::Host;
 use crate::node_file::NodeFile;
+use crate::node_map::{MapState, NodeMap};
 use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
@@ -33,7 +35,7 @@ use crate::retained::list_retained_histories;
 use crate::router::Router;
 use crate::snapshot::{SnapshotHeader, parse_snapshot_name, write_snapshot};
 use crate::state_machine::StateStore;
-use crate::stored_map::{decode_map, encode_map};
+use crate::stored_map::{MapFile, decode_map_file, encode_map_file};
 use crate::wal_queue::WalQueue;
 use crate::wal_record::{
     DurableState, ReplicaValidity, append_records, encode_genesis, encode_state,
@@ -63,13 +65,17 @@ pub fn create_state(
         records.push(encode_state(shard, DurableState::for_genesis(replica), Bytes::new()));
     }
     append_records(&mut wal, &records)?;
-    write_map(&*disk, map)?;
+    write_map(&*disk, Arc::new(map.clone()), None)?;
     NodeFile::for_first_state(map.cluster_id, node).write(&*disk, wal.get_position())
 }
 
 /// The file also names the cluster, in case the node file is damaged.
-pub fn write_map(disk: &dyn Disk, map: &ClusterMap) -> Result<(), StorageError> {
-    write_file(disk, MAP_FILE, &encode_map(map))
+pub fn write_map(
+    disk: &dyn Disk,
+    map: Arc<ClusterMap>,
+    verified_nonce: Option<u64>,
+) -> Result<(), StorageError> {
+    write_file(disk, MAP_FILE, &encode_map_file(map, verified_nonce))
 }
 
 /// `state` is an encoded state machine, or empty for the genesis state.
@@ -102,11 +108,7 @@ impl Node {
         // Nothing is written before the directory is known to be this node's.
         let file = NodeFile::read(&*disk)?;
         file.iter().try_for_each(|file| file.check_owner(initial_map.cluster_id, node))?;
-        let stored_map = read_map(&*disk, initial_map.cluster_id)?;
-        let stored_map_revision = stored_map.as_ref().map(|map| map.get_revision());
-        let map = stored_map
-            .filter(|map| map.version > initial_map.version)
-            .unwrap_or_else(|| initial_map.clone());
+        let map_file = read_map(&*disk, initial_map.cluster_id)?;
         remove_temporary_files(&*disk)?;
         let (mut wal, recovery) = open_wal(&disk, &options)?;
         let is_restored = detect_restore(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
@@ -122,6 +124,14 @@ impl Node {
         let retained_ids = list_retained_histories(&*disk)?;
         let cache = Arc::new(HistoryCache::new(options.history_cache_bytes).with_hash_seed(seed));
         let bulk_pacer = BulkPacer::new(options.bulk_bytes_per_second_min);
+        let stored_map = map_file.map(|(map, verified_nonce)| {
+            let is_verified = verified_nonce == Some(wal_nonce);
+            NodeMap::new(map, if is_verified { MapState::Verified } else { MapState::Unverified })
+        });
+        let node_map = (stored_map.clone())
+            .filter(|it| it.get_own().version > initial_map.version || *it.get_own() == initial_map)
+            .unwrap_or_else(|| NodeMap::new(initial_map.clone(), MapState::Unverified));
+        let map = node_map.get_own().clone();
         let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
         let wal = WalQueue::new(wal, recovery.damage_end);
         let context = NodeContext {
@@ -146,6 +156,7 @@ impl Node {
             limits: SharedLimits::default(),
             options,
             map: map.clone(),
+            node_map,
             initial_map,
         };
         let mut host = Host {
@@ -161,7 +172,6 @@ impl Node {
             bulk_pacer,
             credit_latency: LatencyHistogram::default(),
             rng: SmallRng::seed_from_u64(seed),
-            is_map_unverified: false,
         };
 
         let validity = match (recover, continuity) {
@@ -173,16 +183,18 @@ impl Node {
         let mut replicas = load_replicas(recovery, validity, &mut host)?;
         restore_commits(&mut replicas, &host.context)?;
         // An erased node has only the map of its configuration, however often it restarts.
-        host.is_map_unverified = stored_map_revision.is_none()
+        let is_erased = stored_map.is_none()
             && replicas
                 .values()
                 .flatten()
                 .all(|replica| replica.machine.is_none() && replica.entries.is_empty());
+        if is_erased {
+            host.context.node_map = NodeMap::new(host.context.map.clone(), MapState::Initial);
+        }
         let mut node = Self {
             file_writer: NodeFileWriter::new(file.unwrap_or_default(), &mut host),
             process_nonce: host.rng.random(),
-            stored_map_revision: stored_map_revision.unwrap_or_default(),
-            pushed_map_revision: Default::default(),
+            map_gossip: MapGossip::new(&host.context.node_map, stored_map),
             host,
             replicas: BTreeMap::new(),
             pacer,
@@ -192,8 +204,6 @@ impl Node {
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,
-            is_writing_map: false,
-            map_write_failures: Default::default(),
             is_measuring_disk: false,
             fatal_error: None,
         };
@@ -201,7 +211,6 @@ impl Node {
         for (shard, stored) in replicas {
             node.add_replica(shard, stored);
         }
-        node.pushed_map_revision = node.get_map().get_revision();
         node.update_replica_set();
         node.file_writer.wait_for_wal(&node.host);
         Ok(node)
@@ -246,15 +255,15 @@ fn detect_restore(
     Ok(is_restored)
 }
 
-fn read_map(disk: &dyn Disk, cluster_id: Uuid) -> Result<Option<Arc<ClusterMap>>, StorageError> {
-    let stored_map: Option<Arc<ClusterMap>> = match read_file(disk, MAP_FILE) {
-        Ok(payload) => decode_map(&payload).ok(),
+fn read_map(disk: &dyn Disk, cluster_id: Uuid) -> Result<Option<MapFile>, StorageError> {
+    let stored_map = match read_file(disk, MAP_FILE) {
+        Ok(payload) => decode_map_file(&payload).ok(),
         // It is a cache, which the peers refill.
         Err(error) if error.is_not_found() || error.is_damage() => None,
         Err(error) => return Err(error),
     };
     match stored_map {
-        Some(map) if map.cluster_id != cluster_id => Err(io::Error::other(format!(
+        Some((map, _)) if map.cluster_id != cluster_id => Err(io::Error::other(format!(
             "the state directory belongs to cluster {}, not {cluster_id}",
             map.cluster_id
         ))

@@ -57,12 +57,12 @@ impl Rewind {
         if let Some(node_map) = &self.node_map {
             // An unreachable node may hold a map that this replica never saw. The jump keeps
             // that map from sharing a version with, or replacing, the maps that follow.
-            let map = machine.get_newer_map(node_map);
-            let version = get_first_term(match get_recovery_epoch(map.version) {
-                map_epoch if map_epoch < self.epoch => self.epoch,
-                map_epoch => draw_next_epoch(map_epoch, rng.random()),
+            machine.recover_map(node_map, |version| {
+                get_first_term(match get_recovery_epoch(version) {
+                    map_epoch if map_epoch < self.epoch => self.epoch,
+                    map_epoch => draw_next_epoch(map_epoch, rng.random()),
+                })
             });
-            machine.map = Some(Arc::new(ClusterMap { version, ..ClusterMap::clone(map) }));
         }
         Ok(end)
     }

@@ -1,22 +1,27 @@
 //! Orders the changes to the cluster map, from clients and from the placement controller.
+//!
+//! The log of the map's shard is the only source of maps. Its leader supersedes any other map that a
+//! node has, and takes only permanent changes from it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{ClusterMap, RequestError};
+use bursa_protocol::{ClusterMap, RecoveryPhase, RequestError};
 
 use super::{PipelineContext, ShardPipeline};
 use crate::message::Report;
+use crate::node_map::MapSource;
+use crate::output::Action;
 use crate::stored_map::encode_map;
 
 impl PipelineContext<'_> {
     pub(super) fn get_map(&self) -> &Arc<ClusterMap> {
-        self.machine.get_newer_map(&self.node.map)
+        self.machine.get_committed_map(self.node)
     }
 
     /// Returns the entry's index. A leader that is handing over proposes nothing.
-    pub(super) fn propose_map(&mut self, map: &Arc<ClusterMap>) -> Option<u64> {
+    pub(super) fn propose_map(&mut self, map: &ClusterMap) -> Option<u64> {
         self.raft.propose_cluster_map(encode_map(map))
     }
 }
@@ -28,36 +33,54 @@ impl ShardPipeline {
         }
     }
 
-    /// Commits the changes that this node has merged into the committed map. Otherwise the successor
-    /// of a refused map would lack them.
-    fn propose_merged_map(&mut self, context: &mut PipelineContext) {
-        let current = &context.node.map;
-        let is_merged = context.machine.map.as_ref().is_some_and(|committed| {
-            committed.version == current.version
-                && committed.get_revision() < current.get_revision()
-        });
-        if is_merged {
-            let map = ClusterMap { version: current.version + 1, ..ClusterMap::clone(current) };
-            if let Err(error) = self.propose_next_map(&Arc::new(map), None, context) {
-                tracing::debug!(%error, "the merged map was not proposed");
-            }
+    /// Reconciles the committed map with the node's. A rewound shard leaves that to its recovery.
+    pub fn poll_map(&mut self, context: &mut PipelineContext) {
+        let phase = context.machine.ledger.get_recovery_phase();
+        if self.leader.is_none()
+            || self.map_proposal.is_some()
+            || matches!(phase, RecoveryPhase::Rewound { .. })
+        {
+            return;
+        }
+        let (committed, node_map) = (context.get_map().clone(), &context.node.node_map);
+        let maps = Some((committed.version, node_map.get_summary()));
+        let has_changed = self.compared_maps != maps;
+        self.compared_maps = maps;
+        // Another shard's log has no map until the first change, and the initial one is unverified.
+        if has_changed && (self.controller.is_some() || context.machine.map.is_some()) {
+            context.output.push(Action::AdoptMap(committed.clone(), MapSource::Verified));
+        }
+        let Some(controller) = &self.controller else { return };
+        let highest_version = controller.get_highest_map_version().max(node_map.get_own().version);
+        if !has_changed && highest_version <= committed.version {
+            return;
+        }
+        let verified = node_map.get_verified();
+        let merged = verified.and_then(|map| committed.merge_permanent_changes(map));
+        let is_foreign = highest_version > committed.version
+            || verified.is_some_and(|map| map.version == committed.version && *map != committed);
+        if is_foreign || merged.is_some() {
+            let version = highest_version.max(committed.version) + 1;
+            tracing::info!(version, "superseding a cluster map that the log lacks");
+            let map = ClusterMap { version, ..merged.unwrap_or_else(|| (*committed).clone()) };
+            self.map_proposal = context.propose_map(&map).map(|index| (index, None));
+            self.compared_maps = None;
         }
     }
 
     pub fn plan_placement(&mut self, context: &mut PipelineContext) {
-        self.propose_merged_map(context);
         if let Some(controller) = &mut self.controller
-            && let Some(map) = controller.plan_map(context.node)
-            && let Err(error) = self.propose_next_map(&Arc::new(map), None, context)
+            && let Some(map) = controller.plan_map(context.get_map(), context.node)
+            && let Err(error) = self.propose_next_map(&map, None, context)
         {
             tracing::debug!(%error, "a placement change was not proposed");
         }
     }
 
-    /// Proposes `map` as the successor of the current one, for `request` or for the controller.
+    /// Proposes `map` as the successor of the committed one, for `request` or for the controller.
     pub(super) fn propose_next_map(
         &mut self,
-        map: &Arc<ClusterMap>,
+        map: &ClusterMap,
         request: Option<RequestId>,
         context: &mut PipelineContext,
     ) -> Result<(), RequestError> {
@@ -70,11 +93,6 @@ impl ShardPipeline {
             return Err(RequestError::VersionConflict);
         }
         map.validate_change(current).map_err(RequestError::Invalid)?;
-        if context.machine.is_before_epoch_of(current) {
-            // A separate entry lets a later refusal distinguish the adopted changes from this one.
-            let adopted = current.clone();
-            context.propose_map(&adopted).ok_or(not_serving.clone())?;
-        }
         self.map_proposal = Some((context.propose_map(map).ok_or(not_serving)?, request));
         Ok(())
     }

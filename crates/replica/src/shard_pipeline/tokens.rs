@@ -68,7 +68,7 @@ impl ShardPipeline {
                 push_bounded(&mut self.tokens.deferred, (id, caller, operation), HELD_REQUESTS_MAX);
             return result.unwrap_or_else(|error| context.output.fail_request(id, error));
         }
-        if let Err(error) = self.authorize_caller(&caller, &operation, context.get_map()) {
+        if let Err(error) = self.authorize_caller(&caller, &operation, context) {
             return context.output.fail_request(id, error);
         }
         if let Operation::Ledger(_) = operation {
@@ -81,9 +81,10 @@ impl ShardPipeline {
         &self,
         caller: &Caller,
         operation: &Operation,
-        map: &ClusterMap,
+        context: &PipelineContext,
     ) -> Result<(), RequestError> {
-        let token = map.authenticate_caller(caller)?;
+        let (token, map) =
+            (context.machine.authenticate_caller(caller, context.node)?, context.get_map());
         token.authorize_operation(operation)?;
         // An update for a later version could otherwise follow, and undo, its sender's revocation.
         if let Operation::UpdateClusterMap(update) = operation
@@ -111,10 +112,12 @@ impl ShardPipeline {
         self.answer_confirmations(context);
     }
 
-    /// Commits the node's map if its tokens differ from the committed ones.
+    /// Commits the node's verified map if its tokens differ from the committed ones.
     fn propose_tokens(&mut self, context: &mut PipelineContext) {
         let machine = &*context.machine;
-        let (tokens, map) = (&mut self.tokens, &context.node.map);
+        let (tokens, Some(map)) = (&mut self.tokens, context.node.node_map.get_verified()) else {
+            return;
+        };
         let logged_version = tokens.proposed_version.max(get_version(machine.map.as_deref()));
         // The shard that orders the maps has committed each of them already.
         if self.shard == CLUSTER_MAP_SHARD || map.version <= logged_version {
@@ -123,7 +126,9 @@ impl ShardPipeline {
         let has_changed = tokens.compared_version < map.version
             && machine.map.as_ref().is_none_or(|committed| committed.tokens != map.tokens);
         if has_changed {
-            let Some(_) = context.propose_map(map) else { return };
+            // The node's map can come from a recovery that lost a revocation of this log.
+            let merged = machine.map.as_ref().and_then(|it| map.merge_permanent_changes(it));
+            let Some(_) = context.propose_map(merged.as_ref().unwrap_or(map)) else { return };
             tokens.proposed_version = map.version;
         }
         tokens.compared_version = map.version;
@@ -136,14 +141,11 @@ impl ShardPipeline {
             return;
         }
         self.forget_finished_callers();
-        let map = context.get_map().clone();
-        let machine = &*context.machine;
+        let map = context.machine.map.clone();
+        let is_revoked = |digest: &_| map.as_ref().is_some_and(|map| map.is_revoked(digest));
         let TokenState { callers, confirmations, .. } = &mut self.tokens;
         confirmations.retain(|&Confirmation { request, digest, deadline }| {
-            let is_revoked =
-                |(_, caller): &(_, Caller)| map.find_token(&caller.token_digest).is_none();
-            let is_committed = machine.map.as_ref().is_some_and(|map| map.is_revoked(&digest));
-            if is_committed && !callers.iter().any(is_revoked) {
+            if is_revoked(&digest) && !callers.iter().any(|(_, it)| is_revoked(&it.token_digest)) {
                 context.output.respond(request, Response::RevocationConfirmed);
             } else if context.node.get_time() >= deadline {
                 let message = "the revocation is not committed yet".into();

@@ -32,7 +32,7 @@ pub fn apply_drain(
     node: NodeId,
 ) -> Result<(), CheckError> {
     check_member(map, node)?;
-    if map.nodes[node as usize].state == NodeState::Draining {
+    if map.nodes[node as usize].state != NodeState::Active {
         return Ok(());
     }
     // A drain replaces one voter of each shard, so the others must be healthy.
@@ -51,7 +51,7 @@ pub fn apply_drain(
 
     // This node may be the only target of a drain that is still running.
     let (mut drained_map, down_nodes) = (map.clone(), find_down_nodes(overview));
-    for (other, _) in map.get_members().filter(|(_, info)| info.state == NodeState::Draining) {
+    for (other, _) in map.get_members().filter(|(_, info)| info.state != NodeState::Active) {
         drained_map.placement = evacuate_node(&drained_map, other, &down_nodes, &BTreeSet::new())?;
     }
     Ok(())
