@@ -72,7 +72,8 @@ impl ShardExecutor {
             log_end,
             is_lossless: plan.is_lossless,
             is_forked,
-            node_map: (self.machine.as_ref().filter(|_| self.shard == CLUSTER_MAP_SHARD)).map(|machine| machine.choose_recovery_map(context)),
+            node_map: (self.machine.as_ref().filter(|_| self.shard == CLUSTER_MAP_SHARD))
+                .map(|machine| machine.choose_recovery_map(context)),
             epoch: plan.epoch,
             seed: self.rng.random(),
         };

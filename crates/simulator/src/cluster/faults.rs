@@ -33,6 +33,13 @@ impl Cluster {
         }
     }
 
+    /// Stops `node`, and gives it the empty directory that `add-node` would write now.
+    pub fn reinstall_node(&mut self, node: NodeId) {
+        self.stop_node(node, Stop::Reboot);
+        self.get_disk(node).wipe();
+        self.machines[node as usize].initial_map = self.map.clone();
+    }
+
     /// Does nothing if the node is running. It stays down if its disk is too full to start.
     pub fn start_node(&mut self, node: NodeId) {
         self.start_process(node, false);

@@ -14,6 +14,7 @@ mod history;
 mod ids;
 mod interrupted_recoveries;
 mod membership;
+mod one_map;
 mod overload;
 mod past;
 mod planted_bugs;

@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeInfo, NodeState, Scope, TokenInfo,
+    CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeInfo, NodeState, Operation, Response, Scope,
+    TokenInfo,
 };
-use bursa_simulator::{Harness, Loss, RecoveredClone, Stop, create_archive_config};
+use bursa_simulator::{
+    Harness, Loss, RecoveredClone, Stop, create_archive_config, create_node_info,
+};
+use bursa_storage::Disk;
 
 use crate::membership::update_map;
 use crate::rewinds::assert_recovery;
@@ -57,7 +61,7 @@ pub fn wait_for_maps(scenario: &mut Scenario, condition: impl Fn(&ClusterMap) ->
 }
 
 #[test]
-fn a_removed_node_stays_a_member_if_the_map_shard_is_recovered_from_it() {
+fn a_removed_node_drains_before_its_removal_if_the_map_shard_is_recovered_from_it() {
     for state in [NodeState::Active, NodeState::Draining] {
         let mut scenario = Scenario::new(1, 5);
         scenario.advance(Duration::from_secs(1));
@@ -84,13 +88,24 @@ fn a_removed_node_stays_a_member_if_the_map_shard_is_recovered_from_it() {
         let is_member = scenario.cluster.get_node(survivor).unwrap().get_map().is_member(survivor);
         assert!(is_member, "the only replica's node was removed in state {state:?}");
         start_nodes(&mut scenario, [leader, follower, replacement]);
+        wait_for_removal(&mut scenario, survivor);
         assert_recovery(&mut scenario);
     }
 }
 
+#[track_caller]
+fn wait_for_removal(scenario: &mut Scenario, node: NodeId) {
+    scenario
+        .wait_until_resolved("liveness", 6 * TIMEOUT, |harness| {
+            harness.cluster.get_map().is_member(node).then(|| format!("node {node} is a member"))
+        })
+        .unwrap();
+    scenario.cluster.stop_node(node, Stop::Kill);
+    wait_for_maps(scenario, |map| !map.is_member(node));
+}
+
 #[test]
-#[should_panic(expected = "the recovery reverted the removal")]
-fn known_issue_a_recovery_reverts_the_removal_of_an_unassigned_node() {
+fn a_recovery_keeps_the_removal_of_an_unassigned_node() {
     let mut scenario = Scenario::new(1, 5);
     let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     let other_nodes = Vec::from_iter((0..5).filter(|node| !replicas.contains(node)));
@@ -108,8 +123,7 @@ fn known_issue_a_recovery_reverts_the_removal_of_an_unassigned_node() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery reverted the removal")]
-fn known_issue_a_recovery_reverts_the_removal_of_a_node_that_it_assigns_a_shard() {
+fn a_recovery_keeps_the_removal_of_a_node_that_it_assigns_a_shard() {
     let mut scenario = Scenario::new(2, 6);
     let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     let [witness, other_witness, removed_node] = scenario.get_replica_nodes(1);
@@ -120,13 +134,15 @@ fn known_issue_a_recovery_reverts_the_removal_of_a_node_that_it_assigns_a_shard(
     });
     recover_map_shard(&mut scenario, survivor, [leader, follower]);
     start_nodes(&mut scenario, [witness, other_witness]);
-    let is_member = scenario.cluster.get_map().is_member(removed_node);
-    assert!(!is_member, "the recovery reverted the removal of node {removed_node}");
+    let state = scenario.cluster.get_map().nodes[removed_node as usize].state;
+    assert!(state.has_removal(), "the recovery reverted the removal of node {removed_node}");
+    wait_for_removal(&mut scenario, removed_node);
+    assert_recovery(&mut scenario);
 }
 
 /// No command lists the retained histories of a removed node.
 #[test]
-fn a_reverted_removal_does_not_hide_a_retained_history() {
+fn a_merged_removal_does_not_hide_a_retained_history() {
     let mut scenario = Scenario::new(1, 5);
     scenario.advance(Duration::from_secs(1));
     let replicas @ [leader, removed_node, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
@@ -156,184 +172,74 @@ fn a_reverted_removal_does_not_hide_a_retained_history() {
     assert!(is_member, "node {removed_node} was removed with a retained history");
 }
 
+/// Peers know a node by the id in its certificate, which the removed node still has.
 #[test]
-fn a_reverted_removal_does_not_apply_to_a_new_node_with_the_same_id() {
+fn a_new_node_with_the_id_of_a_removed_one_drains_before_it_is_removed() {
     let mut scenario = Scenario::new(1, 5);
-    let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
-    let witness = (0..5).find(|node| !replicas.contains(node)).unwrap();
-    let info = NodeInfo { host: "new".into(), ..scenario.cluster.get_map().nodes[0].clone() };
-    let removed = NodeInfo { state: NodeState::Removed, ..info.clone() };
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let removed = NodeInfo { state: NodeState::Removed, ..create_node_info(5) };
     update_map_without_survivor(&mut scenario, |map| map.nodes.push(removed));
     recover_map_shard(&mut scenario, survivor, [leader, follower]);
-    update_map(&mut scenario, |map| map.nodes.push(info));
-    start_nodes(&mut scenario, [witness]);
-    scenario.advance(Duration::from_secs(60));
-    assert!(
-        scenario.cluster.get_map().is_member(5),
-        "a node that was added after the recovery was removed"
-    );
-}
-
-#[test]
-fn a_merged_change_survives_the_late_refusal_of_a_drills_map() {
-    for is_merged_before_drill in [true, false] {
-        let mut scenario = Scenario::new(2, 8);
-        let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
-        let other_nodes = scenario.get_replica_nodes(1);
-        let map = scenario.cluster.get_map();
-        let spare_nodes = (0..8).filter(|&node| map.get_assigned_shards(node).next().is_none());
-        let [witness, spare] = Vec::from_iter(spare_nodes).try_into().unwrap();
-        scenario.advance(Duration::from_secs(1));
-
-        // Only `witness` keeps the archive.
-        let uninformed_nodes = [&other_nodes[..], &[spare]].concat();
-        uninformed_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
-        let archive = Some(create_archive_config(1));
-        update_map_without_survivor(&mut scenario, |map| map.archive = archive.clone());
-        let expected_tokens = scenario.cluster.get_map().tokens.clone();
-        recover_map_shard(&mut scenario, survivor, [leader, follower]);
-        start_nodes(&mut scenario, uninformed_nodes);
-        assert!(list_maps(&scenario).iter().all(|map| map.archive.is_none()));
-        start_nodes(&mut scenario, is_merged_before_drill.then_some(witness));
-        wait_for_maps(&mut scenario, |map| (map.archive == archive) == is_merged_before_drill);
-        // The leader commits the merged map meanwhile.
-        scenario.advance(Duration::from_secs(2));
-
-        // A clone without replicas is not recognized, so its map is adopted while `follower` is down.
-        scenario.cluster.stop_node(follower, Stop::Kill);
-        let clone = scenario.cluster.recover_clone_with_map(spare, |map| {
-            map.tokens.push(TokenInfo::new("drill".into(), Scope::Admin, [2; 32]))
-        });
-        replace_after_drill(&mut scenario, clone);
-        scenario.advance(Duration::from_secs(25));
-        start_nodes(&mut scenario, [witness, follower]);
-        for map in list_maps(&scenario) {
-            assert!(map.archive == archive && map.tokens.len() > expected_tokens.len(), "{map:?}");
-        }
-
-        // The refusal of another clone ends the drill's map.
-        let clone = scenario.cluster.recover_clone(other_nodes[0]);
-        replace_after_drill(&mut scenario, clone);
-        scenario.advance(Duration::from_secs(10));
-        for map in list_maps(&scenario) {
-            assert_eq!((&map.archive, &map.tokens), (&archive, &expected_tokens));
-        }
-    }
-}
-
-/// A node keeps the revocations from before its map's epoch only in memory.
-#[test]
-#[should_panic(expected = "the revoked token is valid; has_restarts is true")]
-fn known_issue_a_late_refusal_drops_a_merged_revocation_after_every_node_has_restarted() {
-    for has_restarts in [false, true] {
-        let mut scenario = Scenario::new(2, 8);
-        update_map(&mut scenario, |map| map.tokens.push(create_admin_token(1)));
-        let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
-        let other_nodes = scenario.get_replica_nodes(1);
-        let map = scenario.cluster.get_map();
-        let spare_nodes = (0..8).filter(|&node| map.get_assigned_shards(node).next().is_none());
-        let [witness, spare] = Vec::from_iter(spare_nodes).try_into().unwrap();
-        let is_valid = |map: &ClusterMap, byte| map.find_token(&[byte; 32]).is_some();
-        wait_for_maps(&mut scenario, |map| is_valid(map, 1));
-
-        // Only `witness` keeps the revocation.
-        let uninformed_nodes = [&other_nodes[..], &[spare]].concat();
-        uninformed_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
-        update_map_without_survivor(&mut scenario, |map| map.tokens[1].is_revoked = true);
-        wait_for_maps(&mut scenario, |map| !is_valid(map, 1));
-        recover_map_shard(&mut scenario, survivor, [leader, follower]);
-        start_nodes(&mut scenario, uninformed_nodes);
-
-        scenario.cluster.stop_node(follower, Stop::Kill);
-        let add_token = |map: &mut ClusterMap| map.tokens.push(create_admin_token(9));
-        let clone = scenario.cluster.recover_clone_with_map(spare, add_token);
-        replace_after_drill(&mut scenario, clone);
-        scenario.advance(Duration::from_secs(25));
-        start_nodes(&mut scenario, [witness, follower]);
-        wait_for_maps(&mut scenario, |map| is_valid(map, 9) && !is_valid(map, 1));
-        for node in scenario.cluster.get_node_ids().filter(|_| has_restarts) {
-            scenario.cluster.stop_node(node, Stop::Kill);
-            start_nodes(&mut scenario, [node]);
-        }
-
-        let clone = scenario.cluster.recover_clone(other_nodes[0]);
-        replace_after_drill(&mut scenario, clone);
-        wait_for_maps(&mut scenario, |map| !is_valid(map, 9));
-        scenario.advance(TIMEOUT);
-        let is_revoked = list_maps(&scenario).iter().all(|map| !is_valid(map, 1));
-        assert!(is_revoked, "the revoked token is valid; has_restarts is {has_restarts}");
-    }
-}
-
-/// Has the cluster adopt the map of a drill, which adds admin token 9 and revokes the tokens `revoked_names`.
-fn adopt_drill_map(scenario: &mut Scenario, revoked_names: &[&str]) {
-    scenario.advance(Duration::from_secs(2));
-    let map = scenario.cluster.get_map();
-    let spare = (0..7).find(|&node| map.get_assigned_shards(node).next().is_none()).unwrap();
-    let [.., follower] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
-    scenario.cluster.stop_node(follower, Stop::Kill);
-    let clone = scenario.cluster.recover_clone_with_map(spare, |map| {
-        map.tokens.iter_mut().for_each(|it| it.is_revoked |= revoked_names.contains(&&*it.name));
-        map.tokens.push(create_admin_token(9));
+    update_map(&mut scenario, |map| {
+        map.nodes.push(create_node_info(5));
+        map.placement[0] = vec![5, follower, survivor];
     });
-    replace_after_drill(scenario, clone);
-    scenario.advance(Duration::from_secs(25));
-    start_nodes(scenario, [follower]);
-    assert!(list_maps(scenario).iter().all(|map| map.find_token(&[9; 32]).is_some()));
+    scenario.cluster.reinstall_node(5);
+    start_nodes(&mut scenario, [5]);
+    assert!(scenario.get_replicas(0).iter().any(|&(node, _)| node == 5));
+    start_nodes(&mut scenario, 0..5);
+    wait_for_removal(&mut scenario, 5);
+    assert_recovery(&mut scenario);
 }
 
-fn create_admin_token(byte: u8) -> TokenInfo {
+#[test]
+fn a_witness_restores_the_permanent_changes_that_a_recovery_lost_also_after_a_reboot() {
+    for stop in [Stop::Kill, Stop::Reboot] {
+        let mut scenario = Scenario::new(1, 4);
+        update_map(&mut scenario, |map| map.tokens.push(create_admin_token(1)));
+        let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+        let witness = (0..4).find(|node| !replicas.contains(node)).unwrap();
+        update_map_without_survivor(&mut scenario, |map| {
+            map.tokens[1].is_revoked = true;
+            map.tokens.push(create_admin_token(2));
+            map.nodes.push(NodeInfo { state: NodeState::Draining, ..create_node_info(4) });
+            map.archive = Some(create_archive_config(0));
+        });
+        let lost_map = scenario.cluster.get_map().clone();
+        scenario.cluster.stop_node(witness, stop);
+        recover_map_shard(&mut scenario, survivor, [leader, follower]);
+        assert!(list_maps(&scenario).iter().all(|map| map.find_token(&[1; 32]).is_some()));
+
+        start_nodes(&mut scenario, [witness]);
+        let is_restored = |map: &ClusterMap| {
+            (&map.tokens[..], &map.nodes, &map.archive)
+                == (&lost_map.tokens[..2], &lost_map.nodes, &lost_map.archive)
+        };
+        wait_for_maps(&mut scenario, is_restored);
+        scenario.advance(Duration::from_secs(1));
+        let response = scenario.execute(CLUSTER_MAP_SHARD, Operation::GetClusterMap);
+        assert!(matches!(&response, Response::ClusterMap(map) if is_restored(map)), "{response:?}");
+    }
+}
+
+#[test]
+fn the_log_of_another_shard_restores_a_revocation_that_every_map_file_has_lost() {
+    let mut scenario = Scenario::new(2, 6);
+    update_map(&mut scenario, |map| map.tokens.push(create_admin_token(1)));
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let other_nodes = scenario.get_replica_nodes(1);
+    update_map_without_survivor(&mut scenario, |map| map.tokens[1].is_revoked = true);
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    for node in other_nodes {
+        scenario.cluster.get_disk(node).remove_file("cluster-map").unwrap();
+    }
+    start_nodes(&mut scenario, other_nodes);
+    wait_for_maps(&mut scenario, |map| map.is_revoked(&[1; 32]));
+    assert_recovery(&mut scenario);
+}
+
+pub fn create_admin_token(byte: u8) -> TokenInfo {
     TokenInfo::new(format!("token-{byte}"), Scope::Admin, [byte; 32])
-}
-
-/// Has another clone refused, and requires the valid tokens whose digests repeat `expected_bytes`.
-#[track_caller]
-fn assert_tokens_after_refusal(scenario: &mut Scenario, expected_bytes: &[u8]) {
-    let [node, ..] = scenario.get_replica_nodes(1);
-    let clone = scenario.cluster.recover_clone(node);
-    replace_after_drill(scenario, clone);
-    scenario.advance(Duration::from_secs(10));
-    for map in list_maps(scenario) {
-        let bytes = Vec::from_iter((0..10).filter(|&byte| map.find_token(&[byte; 32]).is_some()));
-        assert_eq!(bytes, expected_bytes, "the valid tokens differ after the refusal");
-    }
-}
-
-#[test]
-fn a_late_refusal_drops_the_drills_token_from_a_map_that_had_never_changed() {
-    for is_changed_later in [false, true] {
-        let mut scenario = Scenario::new(2, 7);
-        adopt_drill_map(&mut scenario, &[]);
-        if is_changed_later {
-            update_map(&mut scenario, |_| {});
-        }
-        assert_tokens_after_refusal(&mut scenario, &[0]);
-    }
-}
-
-#[test]
-fn a_late_refusal_reverts_the_drills_token_changes_and_keeps_later_ones() {
-    let mut scenario = Scenario::new(2, 7);
-    update_map(&mut scenario, |map| map.tokens.extend([1, 2].map(create_admin_token)));
-    adopt_drill_map(&mut scenario, &["token-1"]);
-    update_map(&mut scenario, |map| map.tokens[2].is_revoked = true);
-    update_map(&mut scenario, |map| map.tokens.push(create_admin_token(3)));
-    assert_tokens_after_refusal(&mut scenario, &[0, 1, 3]);
-}
-
-/// A snapshot does not hold the map from before the adoption.
-#[test]
-#[should_panic(expected = "the valid tokens differ after the refusal")]
-fn known_issue_a_late_refusal_keeps_the_drills_token_after_a_map_change_and_a_rebuild() {
-    let mut scenario = Scenario::new(2, 7);
-    adopt_drill_map(&mut scenario, &[]);
-    update_map(&mut scenario, |_| {});
-    for node in scenario.get_replica_nodes(CLUSTER_MAP_SHARD) {
-        scenario.cluster.stop_node(node, Stop::Kill);
-        scenario.cluster.recover_node(node);
-        scenario.assert_convergence();
-    }
-    assert_tokens_after_refusal(&mut scenario, &[0]);
 }
 
 pub fn replace_after_drill(scenario: &mut Scenario, clone: RecoveredClone) {
