@@ -52,3 +52,5 @@ The files of 0.3.0 were valid, but were only checked with DuckDB.
 
 Reinterpreting system ids as negative numbers would have avoided the nulls, but gives ids that the API does not know. pandas turns an integer column with
 a null into floats, so the Parquet files carry its metadata, which selects nullable integers.
+
+The cost is size: the 2 million events of a payroll run grew from 43 to 93 MiB, and a million balances from 4 to 6 MiB. The time was not measured.

@@ -3,9 +3,7 @@
 use std::io::Write;
 use std::sync::LazyLock;
 
-pub use bursa_client::{
-    format_csv_cell, strip_leading_escape, strip_leading_escape as unescape_cell,
-};
+pub use bursa_client::{format_csv_cell, strip_leading_escape};
 use bursa_protocol::{EXTERNAL_ID_BYTES_MAX, is_padding};
 use compact_str::CompactString;
 use regex::Regex;

@@ -150,7 +150,7 @@ fn resend_reads_an_export_and_raw_references_but_no_statement() {
     let [exported, raw] = [(); 2].map(|()| create_transfer_id());
     let closure =
         ["account_closing", "account_closed"].map(|kind| format!("0,1,{kind},{raw},9,8,0,\n"));
-    let rows = format!("{}0,1,transfer,{exported},0,1,1,'=x\n", closure.concat());
+    let rows = format!("{}0,1,transfer,{exported},0,1,1,'=x;'=y\n", closure.concat());
     cluster
         .directory
         .write_file("export.csv", format!("shard,event,kind,id,from,to,amount,reference\n{rows}"));
@@ -160,7 +160,7 @@ fn resend_reads_an_export_and_raw_references_but_no_statement() {
     );
     cluster.run_json("resend export.csv sent.csv", 0);
     let lines = cluster.run_json("statement 1", 0)["lines"].take();
-    assert_eq!([&lines[0]["reference"], &lines[1]["reference"]], ["=x", "'=x"]);
+    assert_eq!([&lines[0]["reference"], &lines[1]["reference"]], ["=x;=y", "'=x"]);
 
     cluster.directory.write_file("lines.csv", fetch_page(&cluster, "/v1/accounts/1/statement.csv"));
     cluster.run_command("resend lines.csv").assert_code(2).assert_contains("minor units");

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
+use bursa_client::unescape_cell;
 use bursa_payroll::RowId;
-use bursa_payroll::spreadsheet::unescape_cell;
 use bursa_protocol::{
     AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, Leg, LegPosition, RecordKind,
     Transfer, TransferId, is_payroll_id, is_system_account, parse_account,
@@ -156,7 +156,8 @@ fn is_exported_kind(name: &str) -> bool {
 
 fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
     // Only an export is escaped for spreadsheets.
-    let parse_reference = |cell| if row.is_exported() { unescape_cell(cell) } else { cell }.parse();
+    let parse_reference =
+        |cell| if row.is_exported() { unescape_cell(cell) } else { cell.into() }.parse();
     let reference = row.reference.as_deref().map(parse_reference).transpose()?;
     let leg = match (row.leg_index, row.leg_count) {
         (None, None) => None,
@@ -218,7 +219,7 @@ pub fn read_accounts(path: &Path) -> anyhow::Result<BTreeMap<AccountId, String>>
     let (mut external_ids, mut accounts) = (BTreeMap::new(), HashMap::new());
     visit_rows(path, &["external_id", "account"], &[], |row: AccountRow| {
         let account = parse_cell("account", &row.account)?;
-        let external_id = unescape_cell(&row.external_id).to_owned();
+        let external_id = unescape_cell(&row.external_id).into_owned();
         ensure!(
             *accounts.entry(external_id.clone()).or_insert(account) == account
                 && *external_ids.entry(account).or_insert(external_id.clone()) == external_id,
