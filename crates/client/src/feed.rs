@@ -4,6 +4,7 @@
 //! and a failover changes nothing. A page reads only the shards whose heads are past the cursor.
 
 mod cursor;
+mod failed_reads;
 mod heads;
 mod shares;
 mod survey;
@@ -91,8 +92,8 @@ impl Client {
                 ClientError::from_invalid_argument(message.into())
             })?,
         };
-        let surveyor = Surveyor { client: self, cursor: &cursor, called_at };
-        let survey = surveyor.wait_for_backlog(limit, wait).await?;
+        let surveyor = Surveyor { client: self, cursor: &cursor, called_at, limit };
+        let survey = surveyor.wait_for_backlog(wait).await?;
         // Each read has room for the event before the position, too.
         let shares = shares::divide_page(&survey.backlogs, limit.min(PAGE_LENGTH_MAX - 1));
         Ok(FeedPlan { cursor, shares, unavailable_shards: survey.unavailable_shards })
@@ -132,18 +133,16 @@ impl Client {
         length: u32,
         timeout: Duration,
     ) -> Result<Vec<Event>, ClientError> {
-        // One read covers the anchor and the share, so no rewind can come between them.
         let position = cursor.get_event_count(shard);
         let overlap = u32::from(position > 0);
-        let client = self.with_timeout(timeout);
-        let result =
-            client.get_events(shard, position - u64::from(overlap), length + overlap).await;
+        let result = self.with_timeout(timeout).get_share_events(shard, position, length).await;
         let mut events = match result {
             Ok(events) => events,
             Err(error) if is_denial(&error) => return Err(error),
             Err(_) => {
                 let entry = &mut self.feed_heads.lock_table().shards[shard as usize];
-                (entry.observation, entry.failed_read) = (None, Some((position, Instant::now())));
+                entry.observation = None;
+                entry.failed_reads.record_failure(self, shard, position, length);
                 return Ok(Vec::new());
             }
         };
@@ -157,6 +156,17 @@ impl Client {
         }
         events.drain(..overlap as usize);
         Ok(events)
+    }
+
+    /// One read covers the event before `position` and the share, so no rewind can come between them.
+    async fn get_share_events(
+        &self,
+        shard: ShardId,
+        position: u64,
+        length: u32,
+    ) -> Result<Vec<Event>, ClientError> {
+        let overlap = u32::from(position > 0);
+        self.get_events(shard, position - u64::from(overlap), length + overlap).await
     }
 
     /// Resolves [`LATEST_FEED_CURSOR`] without a deadline, and calls `report_timeout` before each
@@ -182,7 +192,9 @@ impl Client {
     async fn get_latest_cursor(&self) -> Result<FeedCursor, ClientError> {
         let (mut cursor, called_at) =
             (FeedCursor::at_start(self.get_shard_count()), Instant::now());
-        Surveyor { client: self, cursor: &cursor, called_at }.confirm_heads(|_| false).await?;
+        Surveyor { client: self, cursor: &cursor, called_at, limit: 0 }
+            .confirm_heads(|_| false)
+            .await?;
         for (shard, entry) in (0..).zip(&self.feed_heads.lock_table().shards) {
             let observation = entry.observation.filter(|it| it.sent_at >= called_at);
             cursor.move_to(shard, observation.ok_or_else(|| create_unavailable_error(shard))?.head);

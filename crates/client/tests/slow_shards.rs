@@ -43,6 +43,8 @@ struct Shards {
     /// Statement pages end after `SHORT_PAGE_LENGTH` lines, as archived ones can.
     has_short_pages: bool,
     closed_shard: Option<ShardId>,
+    /// It does not answer a read of its first event.
+    shard_with_hung_archive: Option<ShardId>,
     /// Added to the latency of each `GetStatementBefore`.
     backward_delay_ms: u64,
     /// The history queries that the nodes have received.
@@ -107,6 +109,11 @@ impl Shards {
                 members: Vec::new(),
                 pairs: Vec::new(),
             })),
+            Operation::History(HistoryQuery::GetEvents { first_index: 0, .. })
+                if self.shard_with_hung_archive == Some(shard) =>
+            {
+                return (NO_RESPONSE_MS, Response::Events(Vec::new()));
+            }
             Operation::History(ref query) => return self.handle_query(query, latency_ms),
             _ => Response::Blocks(Vec::new()),
         };
@@ -681,6 +688,36 @@ async fn feed_measures_latency_again_after_a_failed_read() {
     };
     futures::future::join(run_outage(&shards, 9), reads).await;
     assert_outage_is_listed_after_three_seconds(&shards, &client).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_waits_for_a_hung_archive_only_once_and_resumes_when_it_answers() {
+    let events = create_events(200, 1);
+    let (shards, client) =
+        Shards { events: events[..3].into(), ..Shards::with_latency(2) }.start_cluster();
+    let page = client.get_feed_page(LATEST_FEED_CURSOR, 100, Duration::ZERO).await.unwrap();
+    let mut recent_cursor = page.next_cursor;
+    shards.lock().shard_with_hung_archive = Some(2);
+    let mut cursor = client.get_feed_page("", 100, Duration::ZERO).await.unwrap().next_cursor;
+    for &event in &events[3..] {
+        shards.lock().events.push(event);
+        let start = Instant::now();
+        let page = client.get_feed_page(&cursor, 100, Duration::ZERO).await.unwrap();
+        assert_eq!((page.events.len(), page.unavailable_shards), (3, vec![2]));
+        assert!(start.elapsed() < Duration::from_millis(100), "took {:?}", start.elapsed());
+        cursor = page.next_cursor;
+        // A reader that needs no archive still gets that shard's events.
+        let page = client.get_feed_page(&recent_cursor, 100, Duration::ZERO).await.unwrap();
+        assert_eq!((page.events.len(), page.unavailable_shards), (4, vec![]));
+        recent_cursor = page.next_cursor;
+        tokio::time::sleep(Duration::from_millis(400)).await;
+    }
+
+    shards.lock().shard_with_hung_archive = None;
+    let start = Instant::now();
+    let page = client.get_feed_page(&cursor, 1000, Duration::from_secs(20)).await.unwrap();
+    assert_eq!((page.events.len(), page.unavailable_shards), (200, vec![]));
+    assert!(start.elapsed() < Duration::from_secs(4), "took {:?}", start.elapsed());
 }
 
 #[tokio::test(start_paused = true)]

@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::failed_reads::FailedReads;
 use crate::error::match_response;
 use crate::{Client, ClientError, DEFAULT_TIMEOUT};
 
@@ -26,7 +27,7 @@ pub const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// An unavailable shard is tried for this long after the last reader, so that the next one
 /// neither waits for it nor gets an outdated verdict.
-const CONFIRMATION_LINGER: Duration = Duration::from_secs(30);
+pub const CONFIRMATION_LINGER: Duration = Duration::from_secs(30);
 
 pub struct FeedHeads {
     state: Mutex<HeadTable>,
@@ -52,8 +53,7 @@ pub struct ShardHead {
     is_watched: bool,
     /// Of the last answered request that the leader did not hold.
     latency: Option<Duration>,
-    /// The position and time of the last read that failed.
-    pub failed_read: Option<(u64, Instant)>,
+    pub failed_reads: FailedReads,
 }
 
 /// The shard had `head` at some time from `sent_at` to `received_at`.

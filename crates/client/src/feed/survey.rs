@@ -13,9 +13,6 @@ use crate::{Client, ClientError};
 /// empty one does.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// After a read has failed, as in an archive's outage, pages do without it for this long.
-const FAILED_READ_DELAY: Duration = Duration::from_secs(3);
-
 /// What is known of the shards, relative to a cursor. Each list is in turn order.
 #[derive(Default)]
 pub struct Survey {
@@ -28,8 +25,6 @@ pub struct Survey {
     confirming_since: Option<Instant>,
     /// When all of their confirmations are overdue.
     overdue_at: Option<Instant>,
-    /// When a shard whose read has failed may be read again.
-    retry_time: Option<Instant>,
     /// A head that is not confirmed yet contradicts the cursor.
     has_mismatch: bool,
 }
@@ -39,6 +34,8 @@ pub struct Surveyor<'a> {
     pub client: &'a Client,
     pub cursor: &'a FeedCursor,
     pub called_at: Instant,
+    /// The most events that the page may have.
+    pub limit: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,17 +50,13 @@ enum Action {
 impl Surveyor<'_> {
     /// Returns once there are events, or after `wait`. Without a backlog, the result names every
     /// shard that may have unread events from before the call.
-    pub async fn wait_for_backlog(
-        &self,
-        limit: u32,
-        wait: Duration,
-    ) -> Result<Survey, ClientError> {
+    pub async fn wait_for_backlog(&self, wait: Duration) -> Result<Survey, ClientError> {
         let heads = &self.client.feed_heads;
         let (mut changes, mut confirmations) =
             (heads.changes.subscribe(), heads.confirmations.subscribe());
         if wait.is_zero() {
             let backlogs = self.survey_shards(Action::None)?.backlogs;
-            if backlogs.iter().map(|&(_, backlog)| backlog).sum::<u64>() >= limit.into() {
+            if backlogs.iter().map(|&(_, backlog)| backlog).sum::<u64>() >= self.limit.into() {
                 // The watches bring the other shards' new events into the next pages.
                 let survey = self.survey_shards(Action::Watch)?;
                 if !survey.backlogs.is_empty() {
@@ -83,8 +76,7 @@ impl Surveyor<'_> {
                     _ = confirmations.changed(), if survey.has_mismatch => {}
                 }
             };
-            let _ =
-                timeout_at(survey.retry_time.unwrap_or(deadline).min(deadline), next_signal).await;
+            let _ = timeout_at(deadline, next_signal).await;
         }
         self.confirm_heads(|survey| !survey.backlogs.is_empty()).await
     }
@@ -117,7 +109,7 @@ impl Surveyor<'_> {
     }
 
     fn survey_shards(&self, action: Action) -> Result<Survey, ClientError> {
-        let Self { client, cursor, called_at } = *self;
+        let Self { client, cursor, called_at, limit } = *self;
         let (mut table, mut survey, now) =
             (client.feed_heads.lock_table(), Survey::default(), Instant::now());
         table.used_at = now;
@@ -148,14 +140,10 @@ impl Surveyor<'_> {
                 survey.confirming_since = survey.confirming_since.max(entry.confirming_since);
             }
 
-            let retry_time = (entry.failed_read)
-                .filter(|&(failed_position, _)| backlog > 0 && position <= failed_position)
-                .map(|(_, time)| time + FAILED_READ_DELAY)
-                .filter(|&time| time > now);
+            let is_failing = backlog > 0 && entry.failed_reads.is_failing(position, limit);
             let is_overdue = overdue_at.is_some_and(|time| now >= time);
-            if retry_time.is_some() || is_overdue && !is_confirmed {
+            if is_failing || is_overdue && !is_confirmed {
                 survey.unavailable_shards.push(shard);
-                survey.retry_time = survey.retry_time.max(retry_time);
             } else if backlog > 0 {
                 survey.backlogs.push((shard, backlog));
             }
