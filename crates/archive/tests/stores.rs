@@ -29,6 +29,19 @@ fn check_store(store: &dyn ObjectStore) {
     assert_eq!(ranges, [Ok("234".into()), Err(ErrorKind::NotFound), Ok(Bytes::from("89"))]);
     assert_eq!(store.get_ranges(&[("a/b", 10..20)]).remove(0).unwrap(), "");
 
+    // Of concurrent moves of the archive, only one may create the record.
+    for name in (0..20).map(|index| format!("races/{index}")) {
+        let (name, contents) = (&name, ["0", "1", "2", "3", "4", "5", "6", "7"]);
+        let results = thread::scope(|scope| {
+            let writers = contents.map(|it| scope.spawn(move || store.create(name, it.into())));
+            writers.map(|writer| writer.join().unwrap().map_err(|error| error.kind()))
+        });
+        let winner = store.get(name).unwrap();
+        let expected =
+            contents.map(|it| (winner == it).then_some(()).ok_or(ErrorKind::AlreadyExists));
+        assert_eq!(results, expected);
+    }
+
     // S3 lists 1,000 objects per response, and matches a prefix in the middle of a name too.
     let names: Vec<_> = (0..1010).map(|index| format!("many/{}/{index:04}", index / 500)).collect();
     thread::scope(|scope| {

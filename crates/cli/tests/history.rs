@@ -316,7 +316,9 @@ fn history_in_a_directory_gives_the_same_answers_and_a_backup_repairs_it() {
     let output = cluster.run_command(&format!("cluster set-archive {backup_url}"));
     output.assert_code(1).assert_contains("not the store that the cluster shares");
     fs::rename(&path, &moved_path).unwrap();
-    cluster.run_command(&format!("cluster set-archive {moved_url}")).assert_code(0);
+    let command = format!("cluster set-archive {moved_url}");
+    cluster.run_command(&command).assert_code(1).assert_contains("--old-store-lost");
+    cluster.run_command(&format!("{command} --old-store-lost")).assert_code(0);
     assert_credited(&cluster, &samples, true);
 }
 

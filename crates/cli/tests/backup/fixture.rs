@@ -1,14 +1,19 @@
-//! The backup and the archive that version 0.2.0 wrote, with ../fixtures/create_backup_fixture.py.
+//! The backups and archives that versions 0.2.0 and 0.3.0 wrote, with ../fixtures/create_backup_fixture.py.
 
 use std::process::Command;
 
 use bursa_protocol::TransferId;
 
+use crate::archive::assert_history;
 use crate::restore::assert_restore_refused;
 use crate::*;
 
 /// Never regenerate it: a failure here means that existing backups no longer restore.
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-format-1.tar.gz");
+
+/// Its archive was moved after the backup. Never regenerate it either.
+const MOVED_FIXTURE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-format-6.tar.gz");
 
 const BACKUP_TRANSFER_COUNT: u64 = 132_000;
 const ARCHIVED_TRANSFER_COUNT: u64 = 2 * 131_072;
@@ -20,8 +25,12 @@ fn create_transfer(index: u64) -> Transfer {
 }
 
 fn unpack_store(name: &str) -> Store {
+    unpack_store_of(FIXTURE, name)
+}
+
+fn unpack_store_of(fixture: &str, name: &str) -> Store {
     let (store, mut command) = (Store::create(), Command::new("tar"));
-    command.args(["-xzf", FIXTURE, "--strip-components=1", "-C"]).arg(store.0.path()).arg(name);
+    command.args(["-xzf", fixture, "--strip-components=1", "-C"]).arg(store.0.path()).arg(name);
     assert!(command.status().unwrap().success());
     store
 }
@@ -54,6 +63,34 @@ fn a_format_1_backup_verifies_and_restores_with_and_without_its_archive() {
     assert_eq!(cluster.get_balance(0), BALANCE - ARCHIVED_TRANSFER_COUNT);
     create_backup(&cluster, &store);
     cluster.run_command(&verify).assert_code(0);
+}
+
+#[test]
+fn a_format_6_backup_restores_with_the_history_of_its_moved_archive() {
+    let [store, archive, moved_archive] =
+        ["backup", "archive", "moved"].map(|name| unpack_store_of(MOVED_FIXTURE, name));
+    // The retired marker names the directory in which the fixture was made.
+    let marker = &archive.list_objects("markers")[0];
+    let text = fs::read_to_string(marker).unwrap();
+    let (head, _) = text.split_once("\nTo: ").unwrap();
+    fs::write(marker, format!("{head}\nTo: {}\n", moved_archive.get_url())).unwrap();
+    let verify = format!("backup verify {}", store.get_url());
+    TestDirectory::create().run_command(&verify).assert_code(0);
+
+    let (url, moved_url) = (archive.get_url(), moved_archive.get_url());
+    let flags = format!("--old-archive {url} --archive {moved_url} --export later.csv");
+    let (cluster, report) = restore_cluster(&store, 3, &flags);
+    assert_eq!(report["old_archive"]["next_url"], moved_url);
+    assert_eq!(cluster.get_balance(0), BALANCE - BACKUP_TRANSFER_COUNT);
+    let later_count = ARCHIVED_TRANSFER_COUNT - BACKUP_TRANSFER_COUNT;
+    assert_eq!(cluster.run_json("resend later.csv", 0)["paid_count"], later_count);
+    assert_eq!(cluster.get_balance(0), BALANCE - ARCHIVED_TRANSFER_COUNT);
+    assert_history(&cluster, &Vec::from_iter((0..ARCHIVED_TRANSFER_COUNT).map(create_transfer)));
+    cluster.assert_audit(4 * BALANCE);
+
+    drop((cluster, moved_archive));
+    let flags = format!("--old-archive {url} --export later.csv");
+    assert_restore_refused(&store, &flags, &[&moved_url, "--allow-incomplete"]);
 }
 
 #[test]

@@ -66,6 +66,16 @@ impl MockS3 {
         format!("s3://bucket/{prefix}?endpoint=http://{}", self.address)
     }
 
+    /// Copies each object whose name starts with `prefix` to that name with `new_prefix`.
+    pub fn copy_objects(&self, prefix: &str, new_prefix: &str) {
+        let objects = &mut self.state.lock().unwrap().objects;
+        for (name, contents) in objects.clone() {
+            objects.extend(
+                name.strip_prefix(prefix).map(|it| (format!("{new_prefix}{it}"), contents)),
+            );
+        }
+    }
+
     /// `choose_fault` gets each request's method and object name.
     pub fn set_faults(&self, choose_fault: impl Fn(&str, &str) -> Option<Fault> + Send + 'static) {
         let mut state = self.state.lock().unwrap();

@@ -151,7 +151,9 @@ fn a_recovered_map_shard_opens_by_itself_with_the_store_that_other_nodes_know() 
     scenario.recover_map_shard();
     paused_nodes.iter().for_each(|&node| scenario.cluster.nodes.resume_node(node).unwrap());
     scenario.assert_recovery();
-    assert_eq!(fetch_archive_url(&scenario.cluster), store.get_url());
+    wait_until("every map has the move", || {
+        fetch_archive_url(&scenario.cluster) == store.get_url()
+    });
     assert!(former_store.list_objects("segments").is_empty());
 }
 

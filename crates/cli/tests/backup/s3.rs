@@ -127,6 +127,39 @@ fn set_archive_refuses_a_store_without_conditional_uploads_or_listings() {
 }
 
 #[test]
+fn a_move_between_buckets_waits_for_its_record_and_an_export_follows_it() {
+    let (cluster, server, store) = (start_s3_cluster(), MockS3::start(), Store::create());
+    let [url, new_url] = ["a", "b"].map(|prefix| server.get_url(prefix));
+    cluster.run_command(&format!("cluster set-archive {url} --local-history-mib 0")).assert_code(0);
+    send_credited_transfers(&cluster, 1000);
+    create_backup(&cluster, &store);
+    server.copy_objects("a/markers/", "b/markers/");
+    let command = format!("cluster set-archive {new_url}");
+    let refuse_records = |prefix: &'static str| {
+        server.set_faults(move |method, name| {
+            (method == "PUT" && name.starts_with(prefix)).then_some(Fault::EchoRequest(403))
+        })
+    };
+    refuse_records("a/clusters/");
+    cluster.run_command(&command).assert_code(1).assert_contains("--old-store-lost");
+    // Only the former store gets the record, as if the command were killed.
+    refuse_records("b/clusters/");
+    cluster.run_command(&command).assert_code(1).assert_contains("repeat this command");
+    assert_eq!(fetch_archive_url(&cluster), url);
+    wait_until("every node reports the move", || count_archive_errors(&cluster) == 3);
+
+    server.set_faults(|_, _| None);
+    cluster.run_command(&command).assert_code(0);
+    let transfers = send_credited_transfers(&cluster, 140_000);
+    cluster.wait_for_eviction(1);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_eq!(find_known_transfers(&cluster, &transfers[..100]).len(), 100);
+    let command = format!("restore {} --dry-run --export later.csv", store.get_url());
+    run_command(&cluster.directory, &command).assert_code(0).assert_contains(&new_url);
+    assert_eq!(cluster.directory.read_file("later.csv").lines().skip(1).count(), 131_072 - 1000);
+}
+
+#[test]
 fn an_idle_archive_that_refuses_writes_is_failing() {
     let (cluster, server) = (start_s3_cluster(), MockS3::start());
     cluster.run_command(&format!("cluster set-archive {}", server.get_url("a"))).assert_code(0);

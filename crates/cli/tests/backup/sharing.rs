@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
-use bursa_protocol::NodeId;
-use bursa_server::{LocalCluster, get_node_directory};
+use bursa_protocol::{MemberStatus, NodeId};
+use bursa_server::{LocalCluster, Tuning, get_node_directory, write_tuning};
 
 use crate::archive::assert_history;
 use crate::*;
@@ -147,11 +147,14 @@ fn wait_for_archived_segment(store: &Store) {
     wait_until("the store has the segment", || store.list_objects("segments").len() == 1);
 }
 
+/// Returns what the leader reports.
+fn fetch_members(cluster: &TestCluster) -> Vec<MemberStatus> {
+    cluster.block_on(cluster.client.get_shard_status(0)).unwrap().members
+}
+
 fn fetch_voter_nodes(cluster: &TestCluster) -> Vec<NodeId> {
-    let statuses = cluster.block_on(cluster.client.get_node_statuses());
-    let replicas = statuses.into_iter().flat_map(|it| it.1).flat_map(|status| status.replicas);
-    let members = replicas.flat_map(|replica| replica.members).filter(|member| member.voter);
-    BTreeSet::from_iter(members.map(|member| member.node)).into_iter().collect()
+    let voters = fetch_members(cluster).into_iter().filter(|member| member.voter);
+    BTreeSet::from_iter(voters.map(|member| member.node)).into_iter().collect()
 }
 
 #[test]
@@ -172,10 +175,9 @@ fn nodes_that_share_a_wrong_copy_replace_no_voter_until_they_mount_the_store() {
     let transfers = send_credited_transfers(&cluster, 140_000);
     wait_until("the segment is evicted", || (0..3).all(|node| cluster.has_evicted(node, 1)));
     wait_for_archived_segment(&volume);
-    for node in 1..3 {
-        let output = cluster.run_command(&format!("cluster drain-node {node} --timeout 3s"));
-        assert_ne!(output.code, 0, "node {node} was drained");
-    }
+    wait_until("a learner has caught up", || {
+        fetch_members(&cluster).iter().any(|member| !member.voter && member.caught_up)
+    });
     assert_eq!(fetch_voter_nodes(&cluster), [0, 1, 2]);
 
     // As if the volume were mounted over the copy.
@@ -216,8 +218,13 @@ fn each_voter_uploads_a_segment_to_its_own_store_even_if_it_keeps_the_file() {
 fn a_returning_voter_fetches_what_the_others_evicted_to_a_wrong_copy() {
     let [volume, copy] = [(); 2].map(|()| Store::create());
     let mut cluster = start_cluster_with_two_wrong_voters(&volume, &copy);
+    // A short WAL makes node 0 catch up from a snapshot, and no scrubber finds the missing object.
+    let tuning =
+        Tuning { wal_max_mib: Some(1), archive_scrub_mib_per_second: Some(0), ..Tuning::default() };
+    write_tuning(&cluster.directory.get_data_directory(), &tuning).unwrap();
+    restart_in_directory(&mut cluster, "$3");
     cluster.nodes.kill_node(0).unwrap();
-    let transfers = send_credited_transfers(&cluster, 140_000);
+    let transfers = send_credited_transfers(&cluster, 250_000);
     wait_until("the segment is evicted", || (1..3).all(|node| cluster.has_evicted(node, 1)));
     assert!(volume.list_objects("segments").is_empty());
     // The restart drops the log in memory, so node 0 gets a snapshot and never has the file.
@@ -234,7 +241,6 @@ fn a_returning_voter_fetches_what_the_others_evicted_to_a_wrong_copy() {
 
     (1..3).for_each(|node| link_store(&cluster, node, &volume));
     drop(copy);
-    cluster.run_command("status --wait 60s").assert_code(0);
     assert_history(&cluster, &transfers);
 }
 

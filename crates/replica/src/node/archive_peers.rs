@@ -176,6 +176,8 @@ impl ArchivePeers {
             ArchiveMessage::ProbeReply { is_found: false, .. } => {
                 if !context.archive_handovers.readers.contains(&peer) {
                     self.denying_peers.insert(peer);
+                    // The operator may correct this node's mount, which hides the probe.
+                    self.is_written = false;
                 }
             }
             ArchiveMessage::Successors { shard, nodes } => {

@@ -178,10 +178,11 @@ async fn move_archive(
         if let Err(error) = result
             && !is_old_store_lost
         {
-            return Err(error.context(format!(
+            let advice = format!(
                 "{former_url} must record the move, so the archive was not changed. Repeat this \
                  command, with --old-store-lost if that store is gone"
-            )));
+            );
+            return Err(add_advice(error, advice));
         }
     }
     let finish_move = async {
@@ -198,7 +199,16 @@ async fn move_archive(
         store.write_records(&config, true).await?;
         anyhow::Ok(copied_bytes + late_bytes)
     };
-    finish_move.await.context("keep any former store, and repeat this command")
+    let advice = "keep any former store, and repeat this command";
+    finish_move.await.map_err(|error| add_advice(error, advice.into()))
+}
+
+/// A refusal is printed without its causes, so it takes `advice` into its own text.
+fn add_advice(error: anyhow::Error, advice: String) -> anyhow::Error {
+    match error.is::<Refusal>() {
+        true => Refusal(format!("{error}; {advice}")).into(),
+        false => error.context(advice),
+    }
 }
 
 /// Until a node has the map, it may upload to the former archive.
