@@ -61,7 +61,10 @@ fn derive_row_id(name: &str, reference: &str, generation: u32) -> TransferId {
 /// Starts a cluster in which version 0.1.0 has just paid the batches of `scenario`, which
 /// `create_payroll_fixtures.py` lists.
 fn start_upgraded_cluster(scenario: &str) -> TestCluster {
-    launch_copy(unpack_fixture(&format!("payroll-format-1-{scenario}"), 1, "."))
+    let cluster = launch_copy(unpack_fixture(&format!("payroll-format-1-{scenario}"), 1, "."));
+    // Unlike upgraded files, copied ones have needed a recovery.
+    release_payroll(&cluster);
+    cluster
 }
 
 #[test]

@@ -353,6 +353,8 @@ fn a_payroll_that_is_run_again_after_a_recovery_pays_each_row_once() {
     let command = "payroll run pay.csv --from 1 --batch january";
     lose_work(&mut cluster, nodes, |cluster| cluster.run_command(command).assert_code(0));
     cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0);
+    cluster.run_command(command).assert_code(1).assert_contains("release-payroll");
+    cluster.run_json("cluster release-payroll 1", 0);
     cluster.run_command(command).assert_code(0);
     let balances = [0, 1, 2, 3].map(|account| cluster.get_balance(account));
     assert_eq!(balances, [BALANCE + 100, BALANCE - 700, BALANCE + 200, BALANCE + 400]);

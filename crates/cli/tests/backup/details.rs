@@ -37,6 +37,10 @@ fn details_survive_the_archive_a_restore_and_a_resend() {
     cluster.run_json(&create_refund(early_id), 0);
     cluster.run_json(&create_split(late_id), 0);
     cluster.run_json(&create_refund(late_id), 0);
+    let version_8_id = uuid::Builder::from_custom_bytes([7; 16]).into_uuid();
+    cluster.run_json(&format!("transfer --from 3 --to 4 --amount 1 --id {version_8_id}"), 0);
+    cluster.directory.write_file("pay.csv", "reference,account,amount\na,6,1\n");
+    cluster.run_json("payroll run pay.csv --from 5 --batch jan", 0);
     archive_history(&cluster, 4);
     assert_refundable(&cluster, 1, early_id, 4);
     drop(cluster);
@@ -45,10 +49,13 @@ fn details_survive_the_archive_a_restore_and_a_resend() {
     let (restored, _) = restore_cluster(&store, 1, &flags);
     // In reverse, each refund precedes its original and each split's legs are out of order.
     let export = restored.directory.read_file("later.csv");
-    let rows = export.lines().skip(1).filter(|row| !row.ends_with(",,,,"));
+    let rows = export.lines().skip(1).filter(|row| !row.ends_with(",,,,,"));
     let rows = export.lines().take(1).chain(Vec::from_iter(rows).into_iter().rev());
     restored.directory.write_file("details.csv", Vec::from_iter(rows).join("\n"));
-    assert_eq!(restored.run_json("resend details.csv", 0)["paid_count"], 3);
+    let report = restored.run_json("resend details.csv", 1);
+    let [unpaid] = &report["unpaid"].as_array().unwrap()[..] else { panic!("{report}") };
+    assert_eq!([&report["paid_count"], &unpaid["from"]], [4, 5]);
+    assert_eq!(unpaid["reason"], "possible_payroll_row");
     for (id, amount) in [(early_id, 4), (late_id, 7)] {
         assert_eq!(restored.run_json(&create_split(id), 0)["replayed"], true);
         assert_refundable(&restored, 1, id, amount);

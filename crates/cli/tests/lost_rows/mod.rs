@@ -100,15 +100,18 @@ fn resend_pays_retried_rows_once_after_a_recovery_from_a_replica_that_missed_a_r
     drop(original);
     let port = find_free_base_port(6).unwrap();
     directory.run_command(&format!("restore {url} --nodes 6 --base-port {port}")).assert_code(0);
-    // A node without its directory is not started.
-    let node_directory = get_node_directory(&directory.get_data_directory(), survivor);
+    // A first start needs an answer from every voter, so the survivor runs on an empty disk.
+    let state_directory =
+        get_node_directory(&directory.get_data_directory(), survivor).join("state");
     let moved_directory = directory.get_path().join("survivor");
-    std::fs::rename(&node_directory, &moved_directory).unwrap();
+    std::fs::rename(&state_directory, &moved_directory).unwrap();
     let mut cluster = TestCluster::launch(directory);
     assert_eq!(cluster.client.get_map().get_replica_nodes(0)[2], survivor);
     cluster.run_json("mint --to 0 --amount 10000 --timeout 60s", 0);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.nodes.wipe_node(survivor).unwrap();
     pay_and_list_rows(&cluster, "jan", "a,1,100\nb,2,200\n", "rerun.csv");
-    std::fs::rename(&moved_directory, &node_directory).unwrap();
+    std::fs::rename(&moved_directory, &state_directory).unwrap();
     recover_from_last_replica(&mut cluster);
 
     // The recovery has restored the rerun's debit to account 1, and lost that to account 2.

@@ -113,6 +113,21 @@ fn a_resend_that_sets_the_price() {
 }
 
 #[test]
+fn a_payroll_batch_that_pays_a_payee_twice() {
+    assert_detected(Some(PlantedBug::PayeeClaimIgnored), None, &["payroll"]);
+}
+
+#[test]
+fn a_payroll_run_that_completes_another_file() {
+    assert_detected(Some(PlantedBug::CompletionOfAnyFile), None, &["payroll"]);
+}
+
+#[test]
+fn a_payroll_row_that_is_paid_without_a_release() {
+    assert_detected_in(PlantedBug::ReleaseNotRequired, DataLoss(LoseTwoNodes), 2, &["payroll"]);
+}
+
+#[test]
 fn a_partial_split() {
     assert_detected(Some(PlantedBug::PartialSplit), None, &["splits"]);
 }

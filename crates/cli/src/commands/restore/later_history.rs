@@ -8,7 +8,7 @@ use anyhow::{Context as _, ensure};
 use bursa_backup::{LaterHistory, LaterSummary};
 use bursa_client::Currency;
 use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
-use bursa_protocol::{Event, RecordKind, format_account};
+use bursa_protocol::{Event, RecordKind, format_account, is_payroll_id};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -93,6 +93,7 @@ pub fn export_events(
         "leg_index",
         "leg_count",
         "reference",
+        "is_payroll",
     ])?;
     history.visit_events(|shard, Event { index, stamp, record, details }| {
         let (time, kind) = (format_time(stamp.unix_ms), get_kind_name(record.kind));
@@ -105,8 +106,11 @@ pub fn export_events(
         let (leg, leg_count) = details.leg.map(|leg| (leg.index, leg.count)).unzip();
         let reference =
             details.reference.as_ref().map(|reference| format_csv_cell(reference.as_str()));
+        // Unlike `is_payroll_debit`, this covers credits, which `resend` pays too.
+        let is_payroll = is_payroll_id(record.id)
+            .then_some(!details.is_non_payroll && details.refund_of.is_none() && leg.is_none());
         let fields = (shard, index, time, kind, record.id, from, to, amount, fee, reason);
-        Ok(writer.serialize((fields, details.refund_of, leg, leg_count, reference))?)
+        Ok(writer.serialize((fields, details.refund_of, leg, leg_count, reference, is_payroll))?)
     })?;
     writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
     Ok(file)
