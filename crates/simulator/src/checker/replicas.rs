@@ -1,14 +1,9 @@
 //! Follows what each replica applies, and compares the replicas with each other and the model.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bursa_ledger::{Ledger, Limits};
-use bursa_protocol::{
-    ArchiveConfig, ClusterMap, Event, MapRevision, NodeId, ReplicaStatus, Role, ShardId,
-    ShardSummary,
-};
-use bursa_replica::get_recovery_epoch;
+use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
 use bursa_storage::{Disk, HistoryView, StorageError};
 
 use super::Checker;
@@ -44,75 +39,6 @@ impl ShardTrace {
     }
 }
 
-/// The cluster maps that nodes have held so far.
-#[derive(Default)]
-pub struct MapTrace {
-    /// By version. A map with an archive replaces one without.
-    maps: BTreeMap<u64, Arc<ClusterMap>>,
-    /// Each archive, with the lowest version of a map that had it.
-    archives: Vec<(ArchiveConfig, u64)>,
-    /// By node, the boot count and the map version at which it last had an archive.
-    archive_holders: BTreeMap<NodeId, (u64, u64)>,
-    /// By node and boot count, the revision of the last map.
-    revisions: BTreeMap<(NodeId, u64), MapRevision>,
-}
-
-impl MapTrace {
-    /// Keeps the archives, since a node can merge one from a forgotten map.
-    pub fn forget_maps(&mut self) {
-        self.maps.clear();
-    }
-
-    /// Requires that maps of one version are equal, except for a merged archive, which a node keeps
-    /// until it restarts, and for the revocations of an earlier recovery epoch.
-    fn observe_map(&mut self, node: NodeId, boot_count: u64, map: &Arc<ClusterMap>) -> Verdict {
-        let had_archive = self.archive_holders.get(&node) == Some(&(boot_count, map.version));
-        let is_kept = map.archive.is_some() || !had_archive;
-        require!(is_kept, "replica equality", "node {node} dropped the archive from {map:?}");
-        let previous = self.revisions.insert((node, boot_count), map.get_revision());
-        let is_monotonic = previous.is_none_or(|revision| revision <= map.get_revision());
-        require!(is_monotonic, "replica equality", "node {node} went from {previous:?} to {map:?}");
-        let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();
-        let is_equal = *map == expected
-            || self.is_archive_merge(map, &expected)
-            || self.is_archive_merge(&expected, map)
-            || self.is_revocation_merge(&expected, map);
-        require!(is_equal, "replica equality", "node {node} has {map:?}, not {expected:?}");
-        if let Some(archive) = &map.archive {
-            self.maps.insert(map.version, map.clone());
-            self.archive_holders.insert(node, (boot_count, map.version));
-            match self.archives.iter_mut().find(|(known, _)| known == archive) {
-                Some((_, version)) => *version = map.version.min(*version),
-                None => self.archives.push((archive.clone(), map.version)),
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether `merged` is `original`, a map of a recovery epoch, plus the archive of an earlier map.
-    fn is_archive_merge(&self, original: &ClusterMap, merged: &ClusterMap) -> bool {
-        let is_earlier_archive = self.archives.iter().any(|(archive, version)| {
-            merged.archive.as_ref() == Some(archive) && *version < merged.version
-        });
-        get_recovery_epoch(merged.version) > 0
-            && is_earlier_archive
-            && *original == ClusterMap { archive: None, ..merged.clone() }
-    }
-
-    /// Whether `merged` is `original` plus exactly the revocations of a map of an earlier epoch.
-    fn is_revocation_merge(&self, original: &ClusterMap, merged: &ClusterMap) -> bool {
-        let epoch = get_recovery_epoch(original.version);
-        self.maps.values().filter(|it| get_recovery_epoch(it.version) < epoch).any(|source| {
-            let mut expected = original.clone();
-            for token in &mut expected.tokens {
-                token.is_revoked |=
-                    source.tokens.iter().any(|it| it.is_revoked && it.digest == token.digest);
-            }
-            expected == *merged
-        })
-    }
-}
-
 impl Checker {
     /// Checks the replicas of `node` whose ledgers changed since the last call.
     pub fn observe_node(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
@@ -125,7 +51,10 @@ impl Checker {
         }
         let new_nodes = cluster.get_node_ids().skip(self.disks.len());
         self.disks.extend(new_nodes.map(|node| cluster.get_disk(node).clone()));
-        self.map_trace.observe_map(node, boot_count, process.get_map())?;
+        self.map_trace.observe_version(node, boot_count, process.get_map().version)?;
+        if let Some(map) = process.get_verified_map() {
+            self.map_trace.observe_verified_map(node, boot_count, map)?;
+        }
         if self.is_expecting_loss() {
             return self.observe_timelines(cluster, node);
         }
@@ -301,96 +230,5 @@ impl Checker {
             );
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bursa_protocol::{LedgerConfig, NodeState, Scope, TokenInfo};
-
-    use super::*;
-    use crate::{ClusterOptions, create_archive_config};
-
-    const RECOVERED_VERSION: u64 = 1 << 62;
-
-    fn create_map(version: u64, local_history_mib: Option<u64>) -> ClusterMap {
-        let cluster = Cluster::new(ClusterOptions::new(LedgerConfig::new(1, 100), 4, 1));
-        let archive = local_history_mib.map(create_archive_config);
-        ClusterMap { version, archive, ..ClusterMap::clone(cluster.get_map()) }
-    }
-
-    /// Observes the archives 1 and 2 in earlier maps, and returns the index of the first violation.
-    fn find_violation<const COUNT: usize>(maps: [ClusterMap; COUNT]) -> Option<usize> {
-        let mut trace = MapTrace::default();
-        for version in [1, 2] {
-            trace.observe_map(0, 0, &Arc::new(create_map(version, Some(version)))).unwrap();
-        }
-        trace.forget_maps();
-        (0..).zip(maps).position(|(node, map)| trace.observe_map(node, 0, &Arc::new(map)).is_err())
-    }
-
-    #[test]
-    fn a_node_may_drop_a_merged_archive_only_in_a_restart() {
-        for (boot_count, is_accepted) in [(0, false), (1, true)] {
-            let mut trace = MapTrace::default();
-            for version in [1, RECOVERED_VERSION] {
-                trace.observe_map(0, 0, &Arc::new(create_map(version, Some(1)))).unwrap();
-            }
-            let map = Arc::new(create_map(RECOVERED_VERSION, None));
-            assert_eq!(trace.observe_map(0, boot_count, &map).is_ok(), is_accepted);
-        }
-    }
-
-    #[test]
-    fn maps_of_one_version_may_differ_only_in_one_earlier_archive_after_a_recovery() {
-        let create_recovered_map = |archive| create_map(RECOVERED_VERSION, archive);
-        assert_eq!(find_violation([None, Some(1), None].map(create_recovered_map)), None);
-        assert_eq!(find_violation([None, Some(1), Some(2)].map(create_recovered_map)), Some(2));
-        assert_eq!(find_violation([None, Some(3)].map(create_recovered_map)), Some(1));
-        assert_eq!(find_violation([Some(3), None].map(create_recovered_map)), Some(1));
-        assert_eq!(find_violation([create_map(3, None), create_map(3, Some(1))]), Some(1));
-
-        let mut map_with_removal = create_recovered_map(None);
-        map_with_removal.nodes[3].state = NodeState::Removed;
-        assert_eq!(find_violation([create_recovered_map(None), map_with_removal]), Some(1));
-    }
-
-    /// Returns a map with two more tokens, whose `is_revoked` fields are `revocations`.
-    fn create_token_map(version: u64, revocations: [bool; 2]) -> ClusterMap {
-        let mut map = create_map(version, None);
-        map.tokens.extend((1..).zip(revocations).map(|(byte, is_revoked)| TokenInfo {
-            is_revoked,
-            ..TokenInfo::new(byte.to_string(), Scope::Read, [byte; 32])
-        }));
-        map
-    }
-
-    #[test]
-    fn maps_of_one_version_may_differ_only_in_the_revocations_of_an_earlier_epoch() {
-        for (source_version, version, revocations, violation_index) in [
-            (3, RECOVERED_VERSION, [true, false], None),
-            (3, RECOVERED_VERSION, [true, true], Some(2)),
-            (3, 4, [true, false], Some(2)),
-            (RECOVERED_VERSION, 3, [true, false], Some(2)),
-        ] {
-            let source = create_token_map(source_version, [true, false]);
-            let [original, merged] =
-                [[false; 2], revocations].map(|it| create_token_map(version, it));
-            assert_eq!(find_violation([source, original, merged]), violation_index);
-        }
-    }
-
-    #[test]
-    fn a_node_may_drop_a_merged_revocation_only_in_a_restart() {
-        for (boot_count, is_accepted) in [(0, false), (1, true)] {
-            let mut trace = MapTrace::default();
-            let maps = [(1, 3, true), (2, RECOVERED_VERSION, false), (0, RECOVERED_VERSION, true)];
-            for (node, version, is_revoked) in maps {
-                let map = Arc::new(create_token_map(version, [is_revoked, false]));
-                trace.observe_map(node, 0, &map).unwrap();
-            }
-            let map = Arc::new(create_token_map(RECOVERED_VERSION, [false; 2]));
-            assert_eq!(trace.observe_map(0, boot_count, &map).is_ok(), is_accepted);
-        }
     }
 }
