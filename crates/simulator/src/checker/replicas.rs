@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
+use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
 
 use super::Checker;
