@@ -127,10 +127,8 @@ impl SeedRun {
         let files = disk.list_files().expect("a memory disk lists its files");
         let (segments, mut others): (Vec<_>, Vec<_>) =
             files.into_iter().partition(|file| split_segment_name(file).is_some());
-        // The last writes matter most, but those are always to markers, which hold no data.
-        others.sort_by_key(|file| {
-            disk.get_last_write(file).ok().filter(|_| !file.starts_with("marker-"))
-        });
+        // The last writes matter most.
+        others.sort_by_key(|file| disk.get_last_write(file).ok());
         let recent = &others[others.len().saturating_sub(2)..];
         let Some(file) =
             pick(&mut self.rng, &[&segments[..], &others, recent]).iter().choose(&mut self.rng)

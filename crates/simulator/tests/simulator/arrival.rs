@@ -148,9 +148,10 @@ fn a_commit_notice_counts_even_if_the_loss_of_its_leader_is_noticed_first() {
 }
 
 #[test]
-fn a_source_replica_remembers_a_commit_through_a_power_loss() {
+fn a_trusted_source_replica_remembers_a_commit_through_a_power_loss() {
     for survivor_index in 0..3 {
         let mut options = create_options(2, 6);
+        options.node.trusts_rebooted_disks = true;
         // No seal follows the save, so no entry carries its commit to disk.
         options.ledger.block_interval_ms = 5_000;
         let mut scenario = Scenario::with_options(options);

@@ -239,7 +239,7 @@ fn a_slow_voter_that_restarts_on_a_fast_disk_is_asked_for_its_vote_again() {
         // Node 2 misses entries, so that only node 1 can win.
         scenario.cluster.stop_node(0, Stop::PowerLoss);
         scenario.advance(Duration::from_secs(outage_s));
-        scenario.cluster.stop_node(2, Stop::PowerLoss);
+        scenario.cluster.stop_node(2, Stop::Kill);
         scenario.cluster.set_append_delay(2, Duration::ZERO);
         scenario.cluster.start_node(2);
         scenario.advance(Duration::from_secs(8));

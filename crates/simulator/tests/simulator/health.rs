@@ -58,20 +58,20 @@ fn a_follower_that_restarts_within_a_term_is_not_ready_until_it_has_caught_up() 
 
 /// A replica on copied files votes only with all others, until it has persisted that it is valid.
 #[test]
-fn a_moved_node_forms_a_majority_after_a_power_loss_as_soon_as_the_cluster_is_healthy() {
+fn a_moved_node_forms_a_majority_after_a_restart_as_soon_as_the_cluster_is_healthy() {
     for seed in 0..20 {
         let mut options = ClusterOptions { seed, ..create_options(1, 3) };
         options.wal_latency = Duration::from_millis(2)..=Duration::from_millis(40);
         let mut scenario = Scenario::with_options(options);
         let transfers = scenario.settle_new_transfers(0, 1, 8);
         let [leader, moved_node, _] = scenario.get_replica_nodes(0);
-        scenario.cluster.stop_node(moved_node, Stop::Kill);
+        scenario.cluster.stop_node(moved_node, Stop::Reboot);
         let disk = scenario.cluster.get_disk(moved_node);
         disk.copy_image(disk.get_image());
         scenario.cluster.start_node(moved_node);
         scenario.step_until(Harness::is_healthy);
 
-        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
         [leader, moved_node].into_iter().for_each(|node| scenario.cluster.start_node(node));
         scenario.assert_replayed(&transfers);
     }

@@ -342,7 +342,7 @@ fn an_early_report_of_health() {
 /// How the loss of a committed entry shows.
 const LOST_COMMIT: &[&str] = &["replica equality", "linearizability", "P1"];
 
-/// Never syncs the file that records the WAL's end, so that an append is acknowledged early. The node
+/// Never syncs the WAL, so that an append is acknowledged early. The node
 /// file, which would reveal the loss and stop the shard, is never replaced.
 #[derive(Debug)]
 struct FaultyDisk(MemoryDisk);
@@ -352,7 +352,7 @@ struct UnsyncedFile(Box<dyn DiskFile>);
 impl Disk for FaultyDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let file = self.0.open_file(name, mode)?;
-        let is_unsynced = name == "wal-bounds";
+        let is_unsynced = name.starts_with("wal-");
         Ok(if is_unsynced { Box::new(UnsyncedFile(file)) } else { file })
     }
 

@@ -233,7 +233,7 @@ fn assert_recovery_refused_during_election(
 fn a_compared_copy_completes_a_majority_that_needs_no_recovery() {
     let mut scenario = Scenario::new(1, 3);
     let [leader, voter, _] = scenario.get_replica_nodes(0);
-    scenario.cluster.stop_node(voter, Stop::Kill);
+    scenario.cluster.stop_node(voter, Stop::Reboot);
     scenario.settle_new_transfers(0, 1, 8);
     let disk = scenario.cluster.get_disk(voter);
     disk.copy_image(disk.get_image());
@@ -443,9 +443,9 @@ fn ids_survive_snapshots_and_a_power_loss_of_all_nodes() {
         assert!(scenario.cluster.get_node_status(node).unwrap().counters.snapshots_written > 0);
         scenario.cluster.stop_node(node, Stop::PowerLoss);
     }
-    // Any two replicas suffice.
-    scenario.cluster.start_node(1);
-    scenario.cluster.start_node(2);
+    // Any two replicas suffice, once the third node has answered.
+    scenario.cluster.get_disk(0).wipe();
+    (0..3).for_each(|node| scenario.cluster.start_node(node));
     scenario.assert_replayed(&transfers);
     assert_eq!(scenario.get_balance(0), INITIAL_BALANCE - 400);
 }
@@ -543,8 +543,8 @@ fn repeated_crashes_without_a_majority_keep_an_unapplied_entry() {
             scenario.advance(Duration::from_millis(1500));
         }
         scenario.cluster.stop_node(b, Stop::Kill);
-        scenario.cluster.start_node(b);
-        scenario.cluster.start_node(c);
+        scenario.cluster.get_disk(a).wipe();
+        [a, b, c].into_iter().for_each(|node| scenario.cluster.start_node(node));
         scenario.assert_replayed(&[transfer]);
     }
 }
@@ -596,7 +596,7 @@ fn the_entries_beyond_a_gap_outlast_the_wal_files_that_held_them() {
     let disk = scenario.cluster.get_disk(0).clone();
     disk.lose_file("snapshot-0");
     // The first record of the first append says that shard 0 began empty.
-    disk.corrupt_file("wal-000000", |bytes| bytes[84..88].fill(0xFF)).unwrap();
+    disk.corrupt_file("wal-000000", |bytes| bytes[100..104].fill(0xFF)).unwrap();
     scenario.cluster.start_node(0);
     // Shard 1 turns the WAL over several times, while the harness counts the copies.
     scenario.advance(Duration::from_secs(60));

@@ -1,8 +1,10 @@
-//! Files and disk images that are restored while the replica that could tell is absent.
+//! Restored files, and rollbacks that no verification covers: of several disks, or of trusted ones.
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, NodeState, Operation, Response, Role, ShardHealth, Transfer, Wait};
+use bursa_protocol::{
+    NodeId, NodeState, Operation, Response, Role, ShardHealth, ShardId, Transfer, Wait,
+};
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
 };
@@ -10,9 +12,17 @@ use bursa_storage::{CopyMode, DiskImage, MemoryDisk, read_file, write_file};
 
 use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
+use crate::verification::{assert_no_leader, move_files, start_nodes, stop_nodes};
 
 const IN_PLACE: CopyMode =
     CopyMode { is_in_place: true, skips_unchanged: true, deletes_others: true };
+
+/// With `trust_rebooted_disks`, one image does what otherwise takes a majority of them.
+fn create_trusting_options(node_count: u32) -> ClusterOptions {
+    let mut options = create_options(1, node_count);
+    options.node.trusts_rebooted_disks = true;
+    options
+}
 
 /// A has restarted from `restore`, and C with it. Only B, which is down, has seen A commit.
 struct UnseenCommit {
@@ -27,7 +37,16 @@ impl UnseenCommit {
         stop: Stop,
         restore: impl FnOnce(&MemoryDisk, DiskImage),
     ) -> Self {
-        let mut scenario = Scenario::new(1, 3);
+        Self::with_options(create_options(1, 3), transfer_count, stop, restore)
+    }
+
+    fn with_options(
+        options: ClusterOptions,
+        transfer_count: usize,
+        stop: Stop,
+        restore: impl FnOnce(&MemoryDisk, DiskImage),
+    ) -> Self {
+        let mut scenario = Scenario::with_options(options);
         let nodes @ [a, b, c] = scenario.get_replica_nodes(0);
         scenario.settle_new_transfers(0, 1, 40);
         scenario.cluster.stop_node(c, Stop::Kill);
@@ -58,7 +77,9 @@ impl UnseenCommit {
 #[test]
 fn no_tool_restores_files_unnoticed() {
     for mode in CopyMode::list_all() {
-        for (transfer_count, stop) in [(1, Stop::Kill), (100, Stop::Kill), (100, Stop::PowerLoss)] {
+        for (transfer_count, stop) in
+            [(1, Stop::Kill), (100, Stop::Kill), (1, Stop::PowerLoss), (100, Stop::PowerLoss)]
+        {
             let commit = UnseenCommit::new(transfer_count, stop, |disk, image| {
                 disk.copy_files(&image, mode, |_| true)
             });
@@ -70,7 +91,7 @@ fn no_tool_restores_files_unnoticed() {
 
 #[test]
 fn no_subset_of_files_is_restored_at_a_loss() {
-    let prefixes = ["wal-bounds", "wal-0", "marker-", "node", "snapshot-"];
+    let prefixes = ["wal-bounds", "wal-0", "node", "snapshot-"];
     for subset in 1..1 << prefixes.len() {
         let is_selected = |file: &str| {
             (0..)
@@ -89,8 +110,12 @@ fn no_subset_of_files_is_restored_at_a_loss() {
 fn a_peer_that_returns_with_lost_commits_stops_the_shard_until_it_is_recovered() {
     // The more that A and C commit, the less of B's history is left in their logs.
     for later_count in [0, 8, 1_000] {
-        let UnseenCommit { mut scenario, nodes: [_, b, _], transfers } =
-            UnseenCommit::new(100, Stop::Kill, |disk, image| disk.restore_image(image));
+        let UnseenCommit { mut scenario, nodes: [_, b, _], transfers } = UnseenCommit::with_options(
+            create_trusting_options(3),
+            100,
+            Stop::Reboot,
+            MemoryDisk::restore_image,
+        );
         scenario.expect_loss([0], Loss::Unnoticed).unwrap();
         assert_eq!(scenario.get_balance(2), INITIAL_BALANCE);
         scenario.settle_new_transfers(0, 3, later_count);
@@ -113,7 +138,7 @@ fn a_peer_that_returns_with_lost_commits_stops_the_shard_until_it_is_recovered()
     }
 }
 
-/// Only B holds the transfers, and its reply to A's watermark query is later than an election with C.
+/// Only B holds the transfers, and its reply to A's verification is later than an election with C.
 #[test]
 fn a_rolled_back_node_does_not_vote_before_a_slow_peer_has_answered() {
     let mut scenario = Scenario::new(1, 3);
@@ -137,7 +162,7 @@ fn a_rolled_back_node_does_not_vote_before_a_slow_peer_has_answered() {
 #[test]
 fn lost_commits_are_detected_in_a_term_that_is_led_twice() {
     for (log_cache_bytes, later_count) in [(1 << 20, 200), (1 << 10, 200), (1 << 20, 0)] {
-        let mut options = create_options(1, 3);
+        let mut options = create_trusting_options(3);
         options.node.log_cache_bytes = log_cache_bytes;
         let mut scenario = Scenario::with_options(options);
         let [a, b, c] = scenario.get_replica_nodes(0);
@@ -151,7 +176,7 @@ fn lost_commits_are_detected_in_a_term_that_is_led_twice() {
         let lost_term = scenario.get_replica(a, 0).term;
         scenario.cluster.set_isolated(b, true);
 
-        scenario.cluster.stop_node(a, Stop::Kill);
+        scenario.cluster.stop_node(a, Stop::Reboot);
         scenario.cluster.get_disk(a).restore_image(image);
         scenario.expect_loss([0], Loss::Unnoticed).unwrap();
         [a, c].into_iter().for_each(|node| scenario.cluster.start_node(node));
@@ -163,13 +188,13 @@ fn lost_commits_are_detected_in_a_term_that_is_led_twice() {
 }
 
 /// B has confirmed A as leader, and A wins the same term again before that confirmation expires.
-/// Returns `None` if the term does not repeat, as when a watermark exposes the rollback.
+/// Returns `None` if the term does not repeat.
 fn repeat_term_after_rollback(
     image_delay: Duration,
     entry_count: usize,
     is_close_reported: bool,
 ) -> Option<Scenario> {
-    let mut scenario = Scenario::new(1, 3);
+    let mut scenario = Scenario::with_options(create_trusting_options(3));
     let [a, b, c] = scenario.get_replica_nodes(0);
     scenario.cluster.stop_node(a, Stop::Kill);
     scenario.settle_new_transfers(0, 1, 8);
@@ -256,11 +281,10 @@ fn a_lost_commit_of_a_repeated_term_is_detected_after_the_leader_has_trimmed_its
 
 #[test]
 fn a_peer_that_was_replaced_while_absent_still_reports_lost_commits() {
-    let mut options = create_options(1, 4);
+    let mut options = create_trusting_options(4);
     options.node.dead_node_timeout = Duration::from_secs(8);
     let mut scenario = Scenario::with_options(options);
     let [a, b, _] = scenario.get_replica_nodes(0);
-    // The fourth node is a witness too.
     let absent_nodes = Vec::from_iter((0..4).filter(|node| ![a, b].contains(node)));
     absent_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
     let image = scenario.cluster.get_disk(a).get_image();
@@ -281,13 +305,13 @@ fn a_peer_that_was_replaced_while_absent_still_reports_lost_commits() {
 }
 
 fn restart_with(scenario: &mut Scenario, node: NodeId, change: impl FnOnce(&MemoryDisk)) {
-    scenario.cluster.stop_node(node, Stop::Kill);
+    scenario.cluster.stop_node(node, Stop::Reboot);
     change(scenario.cluster.get_disk(node));
     scenario.cluster.start_node(node);
 }
 
 #[test]
-fn the_watermarks_of_a_restored_node_do_not_disqualify_an_intact_one() {
+fn a_restored_node_does_not_disqualify_an_intact_one() {
     let mut scenario = Scenario::new(2, 3);
     let transfers = scenario.settle_new_transfers(0, 1, 10);
     let restart_node_1 = |scenario: &mut Scenario, count, change: &dyn Fn(&MemoryDisk)| {
@@ -485,7 +509,11 @@ fn known_issue_the_state_of_another_cluster_from_0_2_0_stops_the_shard() {
 
 /// Stops every node once a move has caused `change_count` changes of a replica's voters. Returns
 /// the confirmed transfers, or `None` if the move causes fewer changes.
-fn stop_during_move(scenario: &mut Scenario, change_count: usize) -> Option<Vec<Transfer>> {
+pub fn stop_during_move(
+    scenario: &mut Scenario,
+    change_count: usize,
+    stop: Stop,
+) -> Option<Vec<Transfer>> {
     let voters = scenario.get_replica_nodes(0);
     let incoming = scenario.cluster.get_node_ids().find(|node| !voters.contains(node)).unwrap();
     let mut transfers = scenario.settle_new_transfers(0, 1, 8);
@@ -513,7 +541,7 @@ fn stop_during_move(scenario: &mut Scenario, change_count: usize) -> Option<Vec<
             }
         }
     }
-    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.stop_node(node, stop));
     Some(transfers)
 }
 
@@ -521,7 +549,7 @@ fn stop_during_move(scenario: &mut Scenario, change_count: usize) -> Option<Vec<
 fn complete_copies_resume_without_loss_at_every_step_of_a_replica_move() {
     for change_count in 1.. {
         let mut scenario = Scenario::new(1, 4);
-        let Some(transfers) = stop_during_move(&mut scenario, change_count) else {
+        let Some(transfers) = stop_during_move(&mut scenario, change_count, Stop::Reboot) else {
             assert!(change_count > 6, "the move ended at change_count {change_count}");
             break;
         };
@@ -546,7 +574,7 @@ fn a_recovery_during_a_replica_move_keeps_the_entries_of_a_majority() {
         let [leader, _, outgoing] = scenario.get_replica_nodes(0);
         // The other voters then acknowledge every confirmed entry.
         scenario.cluster.stop_node(outgoing, Stop::Kill);
-        let Some(transfers) = stop_during_move(&mut scenario, change_count) else {
+        let Some(transfers) = stop_during_move(&mut scenario, change_count, Stop::Reboot) else {
             assert!(change_count > 6, "the move ended at change_count {change_count}");
             break;
         };
@@ -561,5 +589,147 @@ fn a_recovery_during_a_replica_move_keeps_the_entries_of_a_majority() {
         scenario.cluster.start_node(outgoing);
         scenario.verify_recovery(TIMEOUT).unwrap();
         scenario.assert_replayed(&transfers);
+    }
+}
+
+/// Runs for 10 s, and requires that `shard` has no leader or has stopped on a rewind.
+#[track_caller]
+fn assert_shard_stops(scenario: &mut Scenario, shard: ShardId) {
+    scenario.advance(Duration::from_secs(10));
+    assert!(scenario.needs_recovery(shard), "shard {shard} serves an old state");
+}
+
+/// No receipt holds a trace of transfers within the shard. A full disk cannot store the first start.
+#[test]
+fn another_shard_exposes_a_rollback_of_all_disks() {
+    for (restored_count, capacity_bytes) in [(2, None), (3, None), (3, Some(0))] {
+        let mut scenario = Scenario::new(2, 6);
+        let nodes = scenario.get_replica_nodes(1);
+        let images = nodes.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+        scenario.settle_new_transfers(1, 3, 8);
+        scenario.advance(Duration::from_secs(2));
+        scenario.expect_loss([1], Loss::Noticed).unwrap();
+        stop_nodes(&mut scenario, &nodes, Stop::Reboot);
+        for (node, image) in images.into_iter().take(restored_count) {
+            scenario.cluster.get_disk(node).restore_image(image);
+            scenario.cluster.get_disk(node).set_capacity(capacity_bytes);
+            scenario.cluster.start_node(node);
+        }
+        assert_shard_stops(&mut scenario, 1);
+        stop_nodes(&mut scenario, &nodes, Stop::Kill);
+        nodes.into_iter().for_each(|node| scenario.cluster.get_disk(node).set_capacity(None));
+        start_nodes(&mut scenario, &nodes);
+        assert_shard_stops(&mut scenario, 1);
+        scenario.verify_recovery(TIMEOUT).unwrap();
+    }
+}
+
+/// The other shard's nodes restart too, or are rebuilt first, so that only its ledger remembers.
+#[test]
+fn a_redeployed_first_state_does_not_serve() {
+    for are_disks_replaced in [false, true] {
+        let mut scenario = Scenario::without_waiting(create_options(2, 6));
+        let all_nodes = Vec::from_iter(0..6);
+        let first_states = Vec::from_iter((0..6).map(|node| move_files(&mut scenario, node)));
+        scenario.settle_new_transfers(1, 3, 8);
+        scenario.advance(Duration::from_secs(2));
+        for node in (0..6).filter(|_| are_disks_replaced) {
+            restart_with(&mut scenario, node, MemoryDisk::wipe);
+            scenario.assert_convergence();
+        }
+        let nodes = scenario.cluster.get_map().get_replica_nodes(1).to_vec();
+        scenario.expect_loss([1], Loss::Noticed).unwrap();
+        for _ in 0..2 {
+            stop_nodes(&mut scenario, &all_nodes, Stop::Reboot);
+            for &node in &nodes {
+                scenario.cluster.get_disk(node).copy_image(first_states[node as usize].clone());
+            }
+            start_nodes(&mut scenario, &all_nodes);
+            assert_shard_stops(&mut scenario, 1);
+        }
+        scenario.verify_recovery(TIMEOUT).unwrap();
+    }
+}
+
+#[test]
+fn redeployed_first_states_wait_for_the_third_voter_and_do_not_outvote_it() {
+    let mut scenario = Scenario::without_waiting(create_options(1, 3));
+    let first_states = [0, 1].map(|node| (node, move_files(&mut scenario, node)));
+    scenario.cluster.stop_node(1, Stop::Kill);
+    assert_no_leader(&mut scenario, 0);
+    scenario.cluster.start_node(1);
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2], Stop::Reboot);
+    for (node, image) in first_states {
+        restart_with(&mut scenario, node, |disk| disk.copy_image(image));
+    }
+    assert_no_leader(&mut scenario, 0);
+    scenario.cluster.start_node(2);
+    assert_no_leader(&mut scenario, 0);
+    assert_eq!(scenario.recover_shard(0).unwrap(), 2);
+}
+
+/// Its three disks then hold what a new cluster's do, and no other shard can object.
+#[test]
+#[should_panic(expected = "the shard serves its initial balances")]
+fn known_issue_a_first_state_that_is_redeployed_on_every_voter_of_the_only_shard_serves() {
+    let mut scenario = Scenario::without_waiting(create_options(1, 3));
+    let first_states = [0, 1, 2].map(|node| (node, move_files(&mut scenario, node)));
+    scenario.settle_new_transfers(0, 1, 1);
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    for (node, image) in first_states {
+        restart_with(&mut scenario, node, |disk| disk.copy_image(image));
+    }
+    let balance = scenario.get_balance(1);
+    assert_eq!(balance, INITIAL_BALANCE + 1, "the shard serves its initial balances");
+}
+
+/// The documented start after a restore of images of all nodes.
+#[test]
+fn a_start_with_recover_on_three_images_keeps_what_they_hold() {
+    let mut scenario = Scenario::new(2, 3);
+    let transfers = scenario.settle_new_transfers(1, 3, 100);
+    scenario.advance(Duration::from_secs(2));
+    let images = [0, 1, 2].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(1, 5, 8);
+    scenario.expect_loss([0, 1], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2], Stop::Reboot);
+    for (node, image) in images {
+        scenario.cluster.get_disk(node).restore_image(image);
+        scenario.cluster.recover_node(node);
+    }
+    assert_no_leader(&mut scenario, 1);
+    scenario.verify_recovery(TIMEOUT).unwrap();
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn a_move_that_was_never_resumed_can_be_undone() {
+    let mut scenario = Scenario::new(2, 6);
+    let transfers = scenario.settle_new_transfers(1, 3, 8);
+    let nodes = scenario.get_replica_nodes(1);
+    stop_nodes(&mut scenario, &nodes, Stop::Kill);
+    let originals = nodes.map(|node| (node, move_files(&mut scenario, node)));
+    assert_no_leader(&mut scenario, 1);
+    stop_nodes(&mut scenario, &nodes, Stop::Reboot);
+    for (node, original) in originals {
+        scenario.cluster.get_disk(node).restore_image(original);
+    }
+    start_nodes(&mut scenario, &nodes);
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn no_restarts_make_a_majority_of_copies_serve() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.settle_new_transfers(0, 1, 8);
+    stop_nodes(&mut scenario, &[0, 1, 2], Stop::Reboot);
+    (0..3).for_each(|node| drop(move_files(&mut scenario, node)));
+    for stop in [Stop::Kill, Stop::PowerLoss, Stop::Kill] {
+        stop_nodes(&mut scenario, &[0, 1, 2], stop);
+        start_nodes(&mut scenario, &[0, 1, 2]);
+        assert_no_leader(&mut scenario, 0);
     }
 }

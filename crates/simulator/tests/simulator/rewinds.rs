@@ -43,7 +43,7 @@ fn restore_images(
     images: &[(NodeId, DiskImage)],
     restore: fn(&MemoryDisk, DiskImage),
 ) {
-    images.iter().for_each(|&(node, _)| scenario.cluster.stop_node(node, Stop::Kill));
+    images.iter().for_each(|&(node, _)| scenario.cluster.stop_node(node, Stop::Reboot));
     for (node, image) in images {
         restore(scenario.cluster.get_disk(*node), image.clone());
         scenario.cluster.start_node(*node);
