@@ -233,6 +233,27 @@ fn an_admin_can_revoke_its_own_token() {
 }
 
 #[test]
+fn the_recovery_key_creates_an_admin_token_without_a_valid_one() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    create_token(&cluster, "lost", "--scope admin");
+    cluster.run_command("token revoke admin --config lost.toml --timeout 60").assert_code(0);
+    cluster.run_command("token list").assert_code(2);
+    for (name, flags) in [("first", ""), ("second", "--data-dir bursa-data/node-1")] {
+        let output = cluster.run_json(&format!("cluster create-admin-token {name} {flags}"), 0);
+        let token = output["token"].as_str().unwrap();
+        assert_eq!(call_node(&cluster, 2, token, "GET /v1/tokens", Value::Null), 200);
+    }
+    cluster
+        .run_command("cluster create-admin-token first")
+        .assert_code(2)
+        .assert_contains("exists");
+    cluster
+        .run_command("cluster create-admin-token third --config lost.toml")
+        .assert_code(2)
+        .assert_contains("ca.key");
+}
+
+#[test]
 fn both_protocols_enforce_scopes_and_accounts() {
     let cluster = TestCluster::start(INIT_FLAGS);
     let employer = create_token(&cluster, "employer", "--scope transfer --account 1 --account 6");

@@ -40,6 +40,9 @@ pub struct ClusterMap {
     /// The version that the latest recovery of its shard gave the map, or 0.
     #[serde(default)]
     pub recovered_version: u64,
+    /// The `recovered_version` of the map that this recovery continued.
+    #[serde(default)]
+    pub previous_recovered_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,6 +87,7 @@ impl ClusterMap {
             last_backup_unix_ms: None,
             cluster_version: ClusterVersion::LATEST,
             recovered_version: 0,
+            previous_recovered_version: 0,
         }
     }
 

@@ -31,10 +31,12 @@ impl ClusterMap {
         MapRevision { version: self.version, permanent_change_count, checksum }
     }
 
-    /// Whether `other` can be from a history that a recovery of this map has lost. Otherwise, what it
-    /// adds to this map was never committed by this cluster.
+    /// Whether `other` is of a history that this map continues after a recovery. A drill starts a
+    /// history of its own.
     pub fn may_have_lost_changes_of(&self, other: &Self) -> bool {
-        self.recovered_version > 0 && other.recovered_version <= self.recovered_version
+        self.recovered_version > 0
+            && (other.recovered_version == self.recovered_version
+                || other.recovered_version <= self.previous_recovered_version)
     }
 
     /// Returns this map with the permanent changes of `other`, if it lacks any.

@@ -1,6 +1,6 @@
 //! Gathers the nodes' reports on the leader of the cluster map's shard, and plans placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bursa_placement::{Observation, plan_placement};
@@ -145,9 +145,14 @@ impl Controller {
         let is_converged = |(shard, (_, version)): (Option<ShardObservation>, &(_, u64))| {
             shard.is_some_and(|shard| shard.report.is_converged && shard.map_version >= *version)
         };
+        let silent_nodes: BTreeSet<_> = find_silent_nodes(REPORT_TIMEOUT);
+        let mut dead_nodes = find_silent_nodes(context.options.dead_node_timeout);
+        // A node that was removed once will not return.
+        dead_nodes
+            .extend(silent_nodes.iter().filter(|&&it| map.nodes[it as usize].state.has_removal()));
         let observation = Observation {
-            dead_nodes: find_silent_nodes(context.options.dead_node_timeout),
-            silent_nodes: find_silent_nodes(REPORT_TIMEOUT),
+            dead_nodes,
+            silent_nodes,
             full_nodes: find_nodes(&|node| node.disk_full),
             stalled_nodes: find_nodes(&|node| node.disk_stalled),
             silent_shards: (0..)

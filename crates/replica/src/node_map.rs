@@ -167,9 +167,14 @@ mod tests {
 
     #[test]
     fn an_unverified_map_keeps_its_revocation_only_if_a_recovery_can_have_lost_it() {
-        for (own_recovered_version, recovered_version, is_kept) in
-            [(0, 0, false), (100, 0, false), (100, 50, false), (0, 50, true), (50, 50, true)]
-        {
+        for (own_recovered_version, recovered_version, is_kept) in [
+            (0, 0, false),
+            (100, 0, false),
+            (100, 50, false),
+            (20, 50, false),
+            (0, 50, true),
+            (50, 50, true),
+        ] {
             let own = create_map(200, own_recovered_version, true);
             let mut map = NodeMap::new(own, MapState::Unverified);
             map.receive_map(&create_map(199, recovered_version, false), MapSource::Verified);

@@ -179,7 +179,12 @@ impl StateMachine {
         };
         let map = newer.merge_permanent_changes(older).unwrap_or_else(|| newer.clone());
         let version = get_version(map.version);
-        self.map = Some(Arc::new(ClusterMap { version, recovered_version: version, ..map }));
+        self.map = Some(Arc::new(ClusterMap {
+            version,
+            recovered_version: version,
+            previous_recovered_version: map.recovered_version,
+            ..map
+        }));
     }
 
     pub fn get_end(&self) -> HistoryPoint {

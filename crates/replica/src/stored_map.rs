@@ -70,6 +70,7 @@ impl Format6Map {
         let Self(Format2Map(map, archive), last_backup_unix_ms) = self;
         let Format1Map(cluster_id, version, ledger, currency_decimals, nodes, placement, tokens) =
             map;
+        let recovered_version = get_first_term(get_recovery_epoch(version));
         Arc::new(ClusterMap {
             version,
             currency_decimals,
@@ -79,7 +80,8 @@ impl Format6Map {
             archive: archive.map(|Format2Archive(url, id, mib)| ArchiveConfig::new(url, id, mib)),
             last_backup_unix_ms,
             cluster_version: ClusterVersion::FIRST,
-            recovered_version: get_first_term(get_recovery_epoch(version)),
+            recovered_version,
+            previous_recovered_version: recovered_version,
             ..ClusterMap::new(cluster_id, ledger)
         })
     }

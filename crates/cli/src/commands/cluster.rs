@@ -12,7 +12,7 @@ mod tls_names;
 
 use std::path::Path;
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{NodeId, Scope};
 use bursa_server::Host;
 
 pub use self::archive::create_archive_config;
@@ -67,6 +67,12 @@ enum Action {
     ResumeShard(recovery::ShardSelection),
     /// List, show or delete the histories that lost to a recovery
     Retained(retained::Arguments),
+    /// Create an admin token with the recovery key, as when no admin token is left
+    CreateAdminToken {
+        name: String,
+        #[command(flatten)]
+        key: key::KeyOptions,
+    },
     /// Show what the latest recovery or restore of a shard could and could not restore
     RecoveryReport(recovery_report::ReportArguments),
     /// Let payroll pay pending rows again after a recovery or a restore. Repeat the lost cancels first
@@ -86,6 +92,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::RecoverShard(arguments) => recovery::recover_shards(&client, arguments).await,
         Action::ResumeShard(selection) => recovery::resume_shards(&client, selection).await,
         Action::Retained(arguments) => retained::run(&client, arguments).await,
+        Action::CreateAdminToken { name, key } => create_admin_token(&client, &name, &key).await,
         action => run_action(&client.connect().await?, Arguments { action, client }).await,
     };
     match result {
@@ -118,7 +125,10 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         }
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,
-        Action::RecoverShard(_) | Action::ResumeShard(_) | Action::Retained(_) => {
+        Action::RecoverShard(_)
+        | Action::ResumeShard(_)
+        | Action::Retained(_)
+        | Action::CreateAdminToken { .. } => {
             unreachable!("these connect with a key")
         }
         Action::RecoveryReport(arguments) => {
@@ -128,6 +138,17 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         Action::ResumePair(arguments) => recovery::resume_pairs(context, arguments).await,
     };
     result.map(|()| Exit::Done)
+}
+
+async fn create_admin_token(
+    options: &ClientOptions,
+    name: &str,
+    key: &key::KeyOptions,
+) -> anyhow::Result<Exit> {
+    let context = key.connect(options, |_| false).await?.context;
+    let token = context.client.create_token(name, Scope::Admin).await?;
+    super::token::print_created_token(&context, name, Scope::Admin, token)?;
+    Ok(Exit::Done)
 }
 
 /// Returns the state of the cluster under the latest committed map.

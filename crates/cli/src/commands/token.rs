@@ -5,7 +5,7 @@ use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::account_argument::AccountArgument;
-use crate::context::ClientOptions;
+use crate::context::{ClientOptions, Context};
 use crate::exit::{Exit, NotFound};
 use crate::table::format_table;
 
@@ -48,8 +48,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
                 true => client.create_token(&name, scope).await?,
                 false => client.create_account_token(&name, scope, ids).await?,
             };
-            context
-                .print_result(&json!({"name": name, "scope": scope, "token": token}), || token)?;
+            print_created_token(&context, &name, scope, token)?;
         }
         Action::List => {
             let tokens = context.client.list_tokens().await?;
@@ -94,6 +93,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         }
     }
     Ok(Exit::Done)
+}
+
+pub fn print_created_token(
+    context: &Context,
+    name: &str,
+    scope: Scope,
+    token: String,
+) -> anyhow::Result<()> {
+    Ok(context.print_result(&json!({"name": name, "scope": scope, "token": token}), || token)?)
 }
 
 fn describe_pending_revocation(name: &str, shards: &[ShardId], nodes: &[NodeId]) -> String {

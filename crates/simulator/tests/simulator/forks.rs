@@ -645,16 +645,23 @@ fn known_issue_the_loss_of_two_disks_loses_what_only_they_held() {
 }
 
 #[test]
-#[should_panic(expected = "the recovery account paid a shortfall")]
-fn known_issue_the_recovery_account_replaces_funds_that_two_lost_disks_held() {
+fn a_resend_returns_the_funds_that_the_recovery_account_replaced() {
     let mut scenario = Scenario::new(2, 6);
     let [leader, follower, survivor] = scenario.get_replica_nodes(0);
     scenario.cluster.set_isolated(survivor, true);
-    scenario.settle_new_transfers(2, 0, 1);
+    let lost_transfers = scenario.settle_new_transfers(2, 0, 1);
     let transfer = scenario.create_transfer(0, 1, INITIAL_BALANCE + 1);
     scenario.settle_transfers(&[transfer]);
     recover_from_survivor(&mut scenario, 0, survivor, [leader, follower]);
     scenario.assert_replayed(&[transfer]);
-    let shortfall = scenario.get_replica(survivor, 0).summary.unwrap().recovery.shortfall;
-    assert_eq!(shortfall, 0, "the recovery account paid a shortfall");
+    let get_state = |scenario: &Scenario| {
+        let ledger = scenario.cluster.get_node(survivor).unwrap().get_ledger(0).unwrap();
+        (ledger.get_account(0).unwrap().debt, ledger.capture_audit().unwrap().recovery_adjustment)
+    };
+    assert_eq!(get_state(&scenario), (1, 1));
+    scenario.settle_transfers(&lost_transfers);
+    scenario.advance(Duration::from_secs(1));
+    assert_eq!(get_state(&scenario), (0, 0));
+    let balances = [0, 1, 2].map(|account| scenario.get_balance(account));
+    assert_eq!(balances, [0, 2 * INITIAL_BALANCE + 1, INITIAL_BALANCE - 1]);
 }

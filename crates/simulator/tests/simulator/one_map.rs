@@ -13,6 +13,7 @@ use crate::membership::update_map;
 use crate::recovered_map::{
     create_admin_token, list_maps, replace_after_drill, start_nodes, wait_for_maps,
 };
+use crate::rewinds::assert_recovery;
 use crate::scenario::{Scenario, TIMEOUT};
 
 const LIVE_DIGEST: [u8; 32] = [1; 32];
@@ -48,26 +49,49 @@ fn recover_drill_clone(scenario: &mut Scenario, node: NodeId) -> RecoveredClone 
 }
 
 /// Requires that after `connect_clone` no live node ever has a change of the drill, that `clone_node`
-/// loses them, and that the cluster ends with one map.
+/// loses them, and that the cluster ends with one map. The clone's recovered replicas stop their
+/// shards, which the operator then recovers from a live node.
 fn assert_drill_map_ignored(
     scenario: &mut Scenario,
     clone_node: NodeId,
     connect_clone: impl FnOnce(&mut Scenario),
 ) {
     let expected = scenario.cluster.get_map().clone();
-    connect_clone(scenario);
-    for step in 0..1500 {
-        scenario.advance(Duration::from_millis(10));
-        for node in scenario.cluster.get_node_ids().filter(|&it| it != clone_node || step > 1200) {
-            let Some(map) = scenario.cluster.get_node(node).map(Node::get_map) else { continue };
-            assert!(
-                map.tokens == expected.tokens && map.archive == expected.archive,
-                "node {node} has a change of the drill, from node {clone_node}: {map:?}"
-            );
-        }
+    let shards = Vec::from_iter(expected.get_assigned_shards(clone_node));
+    if !shards.is_empty() {
+        scenario.expect_loss(shards.clone(), Loss::Overridden).unwrap();
     }
+    let observe_maps = |scenario: &mut Scenario, exempt_node| {
+        for _ in 0..500 {
+            scenario.advance(Duration::from_millis(10));
+            for node in scenario.cluster.get_node_ids().filter(|&it| Some(it) != exempt_node) {
+                let Some(map) = scenario.cluster.get_node(node).map(Node::get_map) else {
+                    continue;
+                };
+                assert!(
+                    map.tokens == expected.tokens && map.archive == expected.archive,
+                    "node {node} has a change of the drill, from node {clone_node}: {map:?}"
+                );
+            }
+        }
+    };
+    connect_clone(scenario);
+    (0..2).for_each(|_| observe_maps(scenario, Some(clone_node)));
     scenario.cluster.get_node_ids().for_each(|node| scenario.cluster.start_node(node));
-    scenario.assert_convergence();
+    observe_maps(scenario, Some(clone_node));
+    for &shard in &shards {
+        if !scenario.needs_recovery(shard) {
+            continue;
+        }
+        let live_node = scenario.find_best_log(shard, |epoch| epoch == 0).unwrap();
+        scenario.recover_shard_from(shard, live_node).unwrap();
+    }
+    observe_maps(scenario, Some(clone_node));
+    observe_maps(scenario, None);
+    match shards.is_empty() {
+        true => scenario.assert_convergence(),
+        false => assert_recovery(scenario),
+    }
     assert_one_map(scenario);
 }
 
@@ -269,7 +293,9 @@ fn a_majority_merges_the_revocation_of_a_recovery_whose_node_is_lost() {
     });
     scenario.advance(REPLACEMENT_DURATION);
     scenario.expect_loss([CLUSTER_MAP_SHARD], Loss::Overridden).unwrap();
-    scenario.recover_shard_from(CLUSTER_MAP_SHARD, survivor).unwrap();
+    let command = scenario.plan_recovery(CLUSTER_MAP_SHARD, &[survivor]).unwrap();
+    let response = scenario.run_recovery_command(&command).unwrap();
+    assert!(matches!(response, Response::ShardRecovered(_)), "{response:?}");
     scenario.advance(Duration::from_secs(1));
     let mut map = ClusterMap::clone(scenario.cluster.get_node(survivor).unwrap().get_map());
     map.version += 1;
