@@ -448,6 +448,7 @@ class Client:
     def revoke_token(self, name: str) -> None:
         """Return once every shard refuses the token. Repeat it after `UnavailableError`.
 
+        For an `admin` or `metrics` token, every node must refuse it too.
         Raise `ApiError` with status 404 if there is no such token.
         """
         # httpx would resolve the names "." and ".." as relative paths.
