@@ -12,7 +12,7 @@ use bursa_protocol::{
     TransferId, TransferResult, Wait, get_shard,
 };
 use bursa_server::LocalCluster;
-use bursa_storage::{Disk, OsDisk, read_file, write_file};
+use bursa_storage::{Disk, OsDisk, read_file, write_file_with_identity};
 use support::fixtures::{get_node_path, launch_copy, unpack_fixture};
 use support::{EXECUTABLE, TestCluster, TestDirectory};
 
@@ -54,19 +54,30 @@ const PAYROLL_TRANSFER: Transfer = Transfer {
     max_fee: 0,
 };
 
-/// Unpacked files count as restored, unlike those of an upgrade. So each node file gets the
-/// identity that version 0.1.0 would have recorded for them.
-fn unpack_three_node_fixture() -> TestDirectory {
-    let directory = unpack_fixture("format-1-three-nodes", 3, ".");
-    for node in 0..3 {
-        let disk = OsDisk::open(get_node_path(&directory, node, "state")).unwrap();
+/// Unpacked files count as restored, unlike those of an upgrade. So each file that records an identity
+/// gets the one that the fixture's version would have recorded for it.
+fn unpack_upgraded_fixture(name: &str, node_count: usize) -> TestDirectory {
+    let directory = unpack_fixture(name, node_count, ".");
+    for node in 0..node_count {
+        let path = get_node_path(&directory, node, "state");
+        let disk = OsDisk::open(&path).unwrap();
         let payload = read_file(&disk, "node").unwrap();
         let mut rest = &payload[..];
         let (disk_incarnation, epoch, _): (u64, u64, u128) = take_value(&mut rest).unwrap();
-        let mut payload = Vec::new();
-        let identity = disk.get_file_identity("identity").unwrap();
-        encode_value(&(disk_incarnation, epoch, identity), &mut payload);
-        write_file(&disk, "node", &[&payload, rest].concat()).unwrap();
+        write_file_with_identity(&disk, "node", |own_identity| {
+            let mut payload = Vec::new();
+            let identity = disk.get_file_identity("identity").unwrap_or(own_identity);
+            encode_value(&(disk_incarnation, epoch, identity), &mut payload);
+            [&payload, rest].concat()
+        })
+        .unwrap();
+        for name in ["marker-0", "marker-1"] {
+            let Ok(mut marker) = fs::read(path.join(name)) else { continue };
+            marker[..16].copy_from_slice(&disk.get_file_identity(name).unwrap().to_le_bytes());
+            let checksum = crc32fast::hash(&marker[..36]);
+            marker[36..40].copy_from_slice(&checksum.to_le_bytes());
+            fs::write(path.join(name), marker).unwrap();
+        }
     }
     directory
 }
@@ -194,7 +205,7 @@ fn a_format_1_directory_keeps_its_balances_history_and_ids() {
 
 #[test]
 fn a_format_1_cluster_opens_whole_and_rebuilds_a_wiped_node() {
-    let mut cluster = TestCluster::launch(unpack_three_node_fixture());
+    let mut cluster = TestCluster::launch(unpack_upgraded_fixture("format-1-three-nodes", 3));
     for node in 0..3 {
         let log = fs::read_to_string(cluster.nodes.get_log_path(node)).unwrap();
         assert!(!log.contains("does not vote"), "node {node} distrusts its files:\n{log}");
@@ -207,21 +218,57 @@ fn a_format_1_cluster_opens_whole_and_rebuilds_a_wiped_node() {
     assert_fixture_with_payroll(&cluster);
 }
 
-#[test]
-fn a_format_1_cluster_opens_whole_after_kills_throughout_its_first_start() {
-    let directory = unpack_three_node_fixture();
+/// Every other kill is also a reboot.
+fn assert_upgrade_survives_kills(name: &str, node_count: usize) {
+    let directory = unpack_upgraded_fixture(name, node_count);
     // The delays grow from before a node's first write to after the first elections.
     let delays = std::iter::successors(Some(2.0), |ms: &f64| Some(ms * 1.3));
-    for delay in delays.take_while(|&ms| ms < 2000.0).map(|ms| Duration::from_secs_f64(ms / 1e3)) {
+    let delays = delays.take_while(|&ms| ms < 2000.0).map(|ms| Duration::from_secs_f64(ms / 1e3));
+    for (index, delay) in delays.enumerate() {
         let mut nodes =
             LocalCluster::start(EXECUTABLE.as_ref(), &directory.get_data_directory()).unwrap();
         std::thread::sleep(delay);
         nodes.check_nodes().unwrap();
-        (0..3).for_each(|node| nodes.kill_node(node).unwrap());
+        for node in 0..node_count as u32 {
+            nodes.kill_node(node).unwrap();
+            if index % 2 == 1 {
+                nodes.erase_runtime_record(node).unwrap();
+            }
+        }
     }
     let cluster = TestCluster::launch(directory);
     cluster.run_command("status --wait 60s").assert_code(0);
     assert_fixture_with_payroll(&cluster);
+}
+
+#[test]
+fn a_format_1_cluster_opens_whole_after_kills_throughout_its_first_start() {
+    assert_upgrade_survives_kills("format-1-three-nodes", 3);
+}
+
+#[test]
+fn a_format_2_directory_opens_whole_after_kills_throughout_its_first_start() {
+    assert_upgrade_survives_kills("format-2", 1);
+}
+
+#[test]
+fn a_format_6_directory_opens_whole_after_kills_throughout_its_first_start() {
+    assert_upgrade_survives_kills("format-6", 1);
+}
+
+#[test]
+fn a_format_6_cluster_opens_whole_after_kills_throughout_its_first_start() {
+    assert_upgrade_survives_kills("format-6-three-nodes", 3);
+}
+
+#[test]
+fn a_format_6_marker_in_another_inode_makes_the_directory_stale() {
+    let directory = unpack_upgraded_fixture("format-6", 1);
+    let [marker, copy] = ["state/marker-0", "copy"].map(|name| get_node_path(&directory, 0, name));
+    fs::copy(&marker, &copy).and_then(|_| fs::rename(&copy, &marker)).unwrap();
+    let cluster = launch_copy(directory);
+    let log = fs::read_to_string(cluster.nodes.get_log_path(0)).unwrap();
+    assert!(log.contains("continuity=Stale") && !marker.exists(), "{log}");
 }
 
 fn assert_fixture_with_batch(name: &str) {

@@ -37,6 +37,13 @@ fn restart_with(cluster: &mut TestCluster, node: NodeId, script: &str) {
     cluster.nodes.start_node(node).unwrap();
 }
 
+fn reboot_with(cluster: &mut TestCluster, node: NodeId, script: &str) {
+    cluster.nodes.kill_node(node).unwrap();
+    run_script(cluster, node, script);
+    cluster.nodes.erase_runtime_record(node).unwrap();
+    cluster.nodes.start_node(node).unwrap();
+}
+
 /// Has 100 transfers of 1 credited from account 0 to account 1.
 fn send_credited_transfers(cluster: &TestCluster) {
     let create_transfer =
@@ -59,14 +66,17 @@ fn get_roles(cluster: &TestCluster, node: NodeId) -> Vec<Role> {
 }
 
 /// Commits on nodes 0 and 1 after `copy`, and restarts node 0 after `restore` with node 2 only.
-fn restore_behind_absent_peer(copy: &str, restore: &str, delay: Duration) -> TestCluster {
+fn restore_behind_absent_peer(
+    copy: &str,
+    restore: &str,
+    restart: fn(&mut TestCluster, NodeId, &str),
+) -> TestCluster {
     let mut cluster = TestCluster::start(FLAGS);
     cluster.nodes.kill_node(2).unwrap();
     run_paused(&mut cluster, 0, copy);
     send_credited_transfers(&cluster);
-    std::thread::sleep(delay);
     cluster.nodes.kill_node(1).unwrap();
-    restart_with(&mut cluster, 0, restore);
+    restart(&mut cluster, 0, restore);
     cluster.nodes.start_node(2).unwrap();
     cluster
 }
@@ -83,42 +93,48 @@ fn restored_files_wait_for_the_absent_peer() {
         "cp -p copy/wal-* state",
     ];
     for restore in restores {
-        let mut cluster = restore_behind_absent_peer("cp -a state copy", restore, Duration::ZERO);
-        wait_until("node 2 campaigns", || get_roles(&cluster, 2) == [Role::Candidate; 2]);
-        wait_until("node 0 answers", || !get_roles(&cluster, 0).is_empty());
-        assert_eq!(get_roles(&cluster, 0), [Role::Recovering; 2], "{restore}");
-        cluster.nodes.start_node(1).unwrap();
-        wait_until_healthy(&cluster);
-        assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [900, 1100], "{restore}");
+        let cluster = restore_behind_absent_peer("cp -a state copy", restore, restart_with);
+        assert_waits_for_absent_peer(cluster, restore);
     }
+}
+
+fn assert_waits_for_absent_peer(mut cluster: TestCluster, restore: &str) {
+    wait_until("node 2 campaigns", || get_roles(&cluster, 2) == [Role::Candidate; 2]);
+    wait_until("node 0 answers", || !get_roles(&cluster, 0).is_empty());
+    cluster.run_command("balance 0 --timeout 2s").assert_code(4);
+    assert_eq!(get_roles(&cluster, 0), [Role::Recovering; 2], "{restore}");
+    cluster.nodes.start_node(1).unwrap();
+    wait_until_healthy(&cluster);
+    assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [900, 1100], "{restore}");
+    cluster.assert_audit(4000);
 }
 
 #[test]
 fn a_change_of_owner_or_mode_keeps_the_majority() {
     let script = "chown -R $(id -u) .; chmod -R g+r state";
-    let cluster = restore_behind_absent_peer("true", script, Duration::ZERO);
+    let cluster = restore_behind_absent_peer("true", script, restart_with);
     assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [900, 1100]);
 }
 
 #[test]
-fn a_disk_image_that_lost_commits_stops_the_shard_when_the_absent_peer_returns() {
-    // Hard links keep the inodes of the files that record their own, as an image would.
-    let copy = "cp -a state copy; ln -f state/node state/marker-* copy";
-    // Node 1 persists that the transfers are committed with the next block.
-    let delay = Duration::from_secs(2);
-    let mut cluster = restore_behind_absent_peer(copy, "rm -r state; mv copy state", delay);
-    assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [1000, 1000]);
+fn a_disk_image_waits_for_the_absent_peer_after_a_restart_or_a_reboot() {
+    // A hard link keeps the inode of the file that records its own, as an image would.
+    let (copy, restore) = ("cp -a state copy; ln -f state/node copy", "rm -r state; mv copy state");
+    for restart in [restart_with, reboot_with] {
+        assert_waits_for_absent_peer(restore_behind_absent_peer(copy, restore, restart), restore);
+    }
+}
 
-    cluster.nodes.start_node(1).unwrap();
-    wait_until("both shards have stopped", || get_roles(&cluster, 1) == [Role::Diverged; 2]);
-    wait_until("node 2 knows", || get_roles(&cluster, 2) == [Role::Diverged; 2]);
-    wait_until("no shard has a leader", || !get_roles(&cluster, 0).contains(&Role::Leader));
-    let status = cluster.run_command("status").assert_code(1);
-    status.assert_contains("conflicting commits").assert_contains("bursa cluster recover-shard 1");
-    cluster.run_json("cluster recover-shard --all --node 1 --accept-data-loss", 0);
+#[test]
+fn files_that_are_copied_on_their_own_machines_need_no_operator() {
+    let mut cluster = TestCluster::start(FLAGS);
+    send_credited_transfers(&cluster);
+    (0..3).for_each(|node| cluster.nodes.pause_node(node).unwrap());
+    for node in 0..3 {
+        restart_with(&mut cluster, node, "cp -r state copy; rm -r state; mv copy state");
+    }
     wait_until_healthy(&cluster);
     assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [900, 1100]);
-    cluster.assert_audit(4000);
 }
 
 #[test]
@@ -127,7 +143,7 @@ fn a_cluster_that_is_moved_as_a_whole_resumes_by_one_command() {
     send_credited_transfers(&cluster);
     (0..3).for_each(|node| cluster.nodes.pause_node(node).unwrap());
     for node in 0..3 {
-        restart_with(&mut cluster, node, "cp -r state copy; rm -r state; mv copy state");
+        reboot_with(&mut cluster, node, "cp -r state copy; rm -r state; mv copy state");
     }
     let command = "cluster resume-shard --all --timeout 60s";
     wait_until("the shards are resumed", || cluster.run_command(command).code == 0);

@@ -157,6 +157,32 @@ fn missing_and_truncated_files_on_every_node_lose_nothing() {
     paid.assert_resumes_without_loss();
 }
 
+/// No verification could notice this loss, so a sole voter syncs the end of each append.
+#[test]
+fn one_node_does_not_take_a_damaged_last_append_for_a_torn_one_after_a_reboot() {
+    let mut paid = PaidCluster::start_and_stop(1);
+    // The very last one may not have been acknowledged.
+    paid.list_appends(0).iter().rev().take(2).for_each(Append::destroy);
+    paid.cluster.nodes.erase_runtime_record(0).unwrap();
+    paid.start_nodes();
+    wait_until("the node answers", || !paid.get_roles(0).is_empty());
+    let log = fs::read_to_string(paid.cluster.nodes.get_log_path(0)).unwrap();
+    assert!(log.contains("the WAL is damaged"), "{log}");
+}
+
+#[test]
+fn damaged_ends_on_two_nodes_lose_nothing_after_a_power_loss() {
+    let mut paid = PaidCluster::start_and_stop(3);
+    // The last transfers must reach the third node too.
+    paid.assert_resumes_without_loss();
+    paid.stop_nodes();
+    for node in 0..3 {
+        paid.cluster.nodes.erase_runtime_record(node).unwrap();
+    }
+    [0, 1].into_iter().for_each(|node| paid.find_append(node, 4).destroy());
+    paid.assert_resumes_without_loss();
+}
+
 #[test]
 fn one_intact_wal_suffices_even_without_its_snapshots() {
     let mut paid = PaidCluster::start_and_stop(3);
@@ -218,6 +244,7 @@ fn a_flipped_bit_in_the_only_snapshot_loses_nothing() {
     let mut paid = PaidCluster::start_and_stop(1);
     // After a resume, the WAL no longer continues the empty shard.
     fs::remove_file(paid.get_path(0, "node")).unwrap();
+    paid.cluster.nodes.erase_runtime_record(0).unwrap();
     paid.start_nodes();
     wait_until("the shards are resumed", || {
         paid.cluster.run_command("cluster resume-shard --all").code == 0

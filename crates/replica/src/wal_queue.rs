@@ -4,7 +4,9 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_protocol::SHARD_COUNT_MAX;
 use bursa_storage::{StorageError, Wal, WalLayout, WalRecord};
+use bytes::Bytes;
 
 use crate::io::Outcome;
 use crate::longest_stall::LongestStall;
@@ -100,7 +102,11 @@ impl WalStatus {
 
 impl WalQueue {
     pub fn new(wal: Wal, damage_end: u64) -> Self {
+        // Only an append ends the verdict, and a node without replicas would have none.
+        let empty_record =
+            WalRecord { group: SHARD_COUNT_MAX, header: Vec::new(), body: Bytes::new() };
         Self {
+            pending: Vec::from_iter(wal.has_pending_verdict().then_some(empty_record)),
             layout: Arc::new(wal.get_layout()),
             damage_end,
             expired_end: 0,
@@ -108,7 +114,6 @@ impl WalQueue {
             durable_position: wal.get_position(),
             file_start: wal.get_file_start(),
             wal: Some(Box::new(wal)),
-            pending: Vec::new(),
             pending_bytes: 0,
             pending_sequence: 1,
             durable_sequence: 0,

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bursa_client::{Client, ClientConfig};
 use bursa_protocol::{NodeId, ProcessUsage};
+use bursa_storage::BLOCK_BYTES;
 use futures::future::try_join_all;
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -202,6 +203,14 @@ impl LocalCluster {
         }
         let path = get_state_directory(&get_node_directory(&self.data_directory, node));
         fs::remove_dir_all(&path).with_context(|| format!("cannot remove {}", path.display()))
+    }
+
+    /// Makes the next start of a stopped node follow a reboot.
+    pub fn erase_runtime_record(&self, node: NodeId) -> anyhow::Result<()> {
+        let directory = NodeDirectory::load(&get_node_directory(&self.data_directory, node))?;
+        directory.acquire_lock()?.unlock()?;
+        let store = directory.open_runtime_store()?;
+        Ok(store.map_or(Ok(()), |store| store.write_at(0, &[0; BLOCK_BYTES]))?)
     }
 
     pub fn pause_node(&mut self, node: NodeId) -> anyhow::Result<()> {

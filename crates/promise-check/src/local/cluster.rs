@@ -97,6 +97,7 @@ impl LocalCluster {
                     File::options().create(true).append(true).open(self.get_log_path(node))?;
                 let mut command = self.cli.build_command(&["node", "--data-dir"]);
                 command.arg(self.get_node_directory(node));
+                command.env("BURSA_RUNTIME_DIR", self.get_runtime_directory(node));
                 self.processes[node] = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
             }
         }
@@ -111,6 +112,17 @@ impl LocalCluster {
             self.processes[node].take().context("the node is down")?.wait()?;
         }
         Ok(())
+    }
+
+    /// Makes the next start of each of `nodes`, which must be down, follow a reboot.
+    pub fn erase_runtime_directories(&self, nodes: &[usize]) -> Result<()> {
+        Ok(nodes
+            .iter()
+            .try_for_each(|&node| fs::remove_dir_all(self.get_runtime_directory(node)))?)
+    }
+
+    fn get_runtime_directory(&self, node: usize) -> PathBuf {
+        self.directory.join(format!("runtime-{node}"))
     }
 
     pub fn pause_node(&self, node: usize) -> Result<()> {

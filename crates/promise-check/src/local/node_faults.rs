@@ -23,6 +23,12 @@ enum Fault {
     KillOne,
     KillTwo,
     KillAll,
+    /// One node reboots, and must then replace another voter, which is killed.
+    RebootOne,
+    /// A power loss, from which every node returns.
+    RebootAll,
+    /// The shard waits for the dead voter, and resumes by itself when that returns.
+    RebootBesideDeadVoter(ShardIndex),
     Pause,
     /// Kills the leader of the flooded shard, again as soon as each restart is complete.
     KillLeaders,
@@ -43,8 +49,10 @@ enum Fault {
 enum StateLoss {
     Wipe,
     Restore(CopyTool),
-    /// Only the peers' watermarks can reveal it.
-    RollBackImage,
+    /// After a reboot, only the peers can reveal it.
+    RollBackImage {
+        is_reboot: bool,
+    },
     DamageFiles,
 }
 
@@ -56,7 +64,10 @@ impl Injector<'_, '_> {
         for loss in [Wipe, DamageFiles] {
             schedule.extend([LoseState(loss), LoseStateOfOnlyWitness(loss)]);
         }
-        schedule.push(LoseStateOfOnlyWitness(RollBackImage));
+        schedule.extend([RebootOne, RebootAll, RebootBesideDeadVoter(self.draw_shard())]);
+        schedule.extend(
+            [false, true].map(|is_reboot| LoseStateOfOnlyWitness(RollBackImage { is_reboot })),
+        );
         schedule.extend(copy_tools.choose(self.rng).map(|&tool| LoseState(Restore(tool))));
         schedule.extend(copy_tools.iter().map(|&tool| LoseStateOfOnlyWitness(Restore(tool))));
         schedule.shuffle(self.rng);
@@ -76,9 +87,9 @@ impl Injector<'_, '_> {
                 let shard = self.draw_shard();
                 self.draw_replicas(shard)?
             }
-            Fault::RecoverIntactShard(shard) | Fault::DamageWalOfAllReplicas(shard) => {
-                self.draw_replicas(shard)?
-            }
+            Fault::RebootBesideDeadVoter(shard)
+            | Fault::RecoverIntactShard(shard)
+            | Fault::DamageWalOfAllReplicas(shard) => self.draw_replicas(shard)?,
             _ => self.draw_nodes(),
         };
         self.record_fault(fault, &nodes);
@@ -97,6 +108,20 @@ impl Injector<'_, '_> {
                 // Any two replicas suffice, so one node stays down until the others have resumed.
                 self.cluster.start_nodes(&nodes[1..])?;
                 self.require_progress(nodes[1], Duration::ZERO)?;
+            }
+            Fault::RebootOne => {
+                self.reboot_nodes(&nodes[..1])?;
+                self.require_progress(nodes[1], Duration::ZERO)?;
+                self.wait_until_healthy()?;
+                self.cluster.kill_nodes(&nodes[1..2])?;
+                self.require_progress(nodes[0], Duration::ZERO)?;
+            }
+            Fault::RebootAll => self.reboot_nodes(&nodes)?,
+            Fault::RebootBesideDeadVoter(_) => {
+                self.cluster.kill_nodes(&nodes[..1])?;
+                self.require_progress(nodes[1], Duration::ZERO)?;
+                self.reboot_nodes(&nodes[1..2])?;
+                thread::sleep(2 * FAULT_DURATION);
             }
             Fault::Pause => {
                 self.cluster.pause_node(nodes[0])?;
@@ -149,8 +174,9 @@ impl Injector<'_, '_> {
                 // If these two elect a leader, the commits of the previous step are lost.
                 self.cluster.start_nodes(&[witness, lagging])?;
                 thread::sleep(2 * FAULT_DURATION);
-                if let StateLoss::RollBackImage = loss {
-                    self.require_detection_by_peer(witness, log_length)?;
+                if let StateLoss::RollBackImage { is_reboot } = loss {
+                    let continuity = if is_reboot { "Unproven" } else { "Stale" };
+                    self.require_continuity(witness, log_length, continuity)?;
                 }
             }
         }
@@ -168,15 +194,20 @@ impl Injector<'_, '_> {
         Ok(())
     }
 
-    /// The fault would no longer test the watermarks if the node noticed it by itself.
-    fn require_detection_by_peer(&mut self, node: usize, log_offset: usize) -> Result<()> {
+    fn reboot_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        self.cluster.kill_nodes(nodes)?;
+        self.cluster.erase_runtime_directories(nodes)?;
+        self.cluster.start_nodes(nodes)
+    }
+
+    /// A rebooted image would no longer test the verification if the node noticed it by itself.
+    fn require_continuity(&mut self, node: usize, log_offset: usize, expected: &str) -> Result<()> {
         let cluster = &self.cluster;
-        let log =
-            self.session.retry_until(&format!("node {node} learns of its rollback"), |_| {
-                let log = cluster.read_log(node).ok()?.split_off(log_offset);
-                log.contains("DiskRollback").then_some(log)
-            })?;
-        ensure!(!log.contains("does not vote"), "node {node} noticed the image by itself:\n{log}");
+        let line = self.session.retry_until(&format!("node {node} opens its WAL"), |_| {
+            let log = cluster.read_log(node).ok()?.split_off(log_offset);
+            log.lines().find(|line| line.contains("opened the WAL")).map(str::to_owned)
+        })?;
+        ensure!(line.contains(expected), "expected node {node} to be {expected}: {line}");
         Ok(())
     }
 
@@ -204,10 +235,9 @@ impl Injector<'_, '_> {
     fn prepare_state_loss(&mut self, loss: StateLoss, node: usize) -> Result<()> {
         match loss {
             StateLoss::Restore(_) => self.save_copies(&[node]),
-            StateLoss::RollBackImage => {
+            StateLoss::RollBackImage { .. } => {
                 self.cluster.kill_nodes(&[node])?;
                 self.cluster.get_state(node).save_image()?;
-                // The peers persist the node's new boot epoch as it starts.
                 self.cluster.start_nodes(&[node])?;
                 self.wait_until_recovered()
             }
@@ -220,7 +250,12 @@ impl Injector<'_, '_> {
         match loss {
             StateLoss::Wipe => state.wipe(),
             StateLoss::Restore(tool) => state.restore_copy(tool, self.rng),
-            StateLoss::RollBackImage => state.restore_image(),
+            StateLoss::RollBackImage { is_reboot } => {
+                if is_reboot {
+                    self.cluster.erase_runtime_directories(&[node])?;
+                }
+                state.restore_image()
+            }
             StateLoss::DamageFiles => {
                 let damage = state.damage_files(self.rng)?;
                 self.session.log_message(&format!("flipped bits at {damage:?}"));

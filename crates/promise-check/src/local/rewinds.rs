@@ -185,6 +185,8 @@ impl Injector<'_, '_> {
             state.save_copy()?;
             state.restore_copy(CopyTool::Cp, self.rng)?;
         }
+        // The files are on other machines now.
+        self.cluster.erase_runtime_directories(nodes)?;
         self.start_copied_nodes(nodes)?;
         let commanded_at = self.session.get_time();
         self.cluster.cli.require_success(&RESUME_ARGUMENTS)?;

@@ -47,15 +47,12 @@ impl StateDirectory {
         run_to_success(Command::new("cp").arg("-aT").args([&self.path, &self.copy_path])).map(drop)
     }
 
-    /// Hard links keep the inodes of the files that record their own, as the image of a block device
+    /// A hard link keeps the inode of the file that records its own, as the image of a block device
     /// would. Nothing on the disk then reveals [`Self::restore_image`].
     pub fn save_image(&self) -> Result<()> {
         self.save_copy()?;
-        for name in [self.list_files("node")?, self.list_files("marker-")?].concat() {
-            fs::remove_file(self.copy_path.join(&name))?;
-            fs::hard_link(self.path.join(&name), self.copy_path.join(&name))?;
-        }
-        Ok(())
+        fs::remove_file(self.copy_path.join("node"))?;
+        Ok(fs::hard_link(self.path.join("node"), self.copy_path.join("node"))?)
     }
 
     pub fn restore_image(&self) -> Result<()> {

@@ -211,6 +211,12 @@ impl Wal {
         }
     }
 
+    /// Whether a restart now would not be [`Continuity::Continued`].
+    pub fn has_pending_verdict(&self) -> bool {
+        let get_verdict = |start: Discontinuity| start.get_pending_verdict(self.position);
+        self.discontinuity.map(get_verdict) != Some(Continuity::Continued)
+    }
+
     /// Returns a value that changes at every start that is not [`Continuity::Continued`].
     pub fn get_nonce(&self) -> u64 {
         self.discontinuity.map_or(0, |discontinuity| discontinuity.nonce.get())

@@ -1,0 +1,149 @@
+//! Real nodes restart and reboot under load. A reboot empties the node's runtime directory.
+
+mod load;
+mod support;
+
+use std::fs;
+use std::path::PathBuf;
+
+use bursa_protocol::{NodeId, Role};
+use bursa_server::{Tuning, get_node_directory};
+use load::{Load, start_cluster, start_load};
+use support::{TestCluster, wait_until};
+
+const NODES: [NodeId; 3] = [0, 1, 2];
+
+fn get_runtime_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
+    cluster.directory.get_path().join(format!("runtime-{node}"))
+}
+
+/// Gives each node a runtime directory of its own.
+fn start_loaded_cluster() -> (TestCluster, Load) {
+    let mut cluster = start_cluster(NODES.len(), &Tuning::default());
+    for node in NODES {
+        cluster.nodes.kill_node(node).unwrap();
+        let path =
+            get_node_directory(&cluster.directory.get_data_directory(), node).join("node.toml");
+        let setting = format!("runtime_directory = {:?}\n", get_runtime_directory(&cluster, node));
+        fs::write(&path, setting + &fs::read_to_string(&path).unwrap()).unwrap();
+    }
+    start_nodes(&mut cluster, &NODES, "Unproven");
+    wait_until_healthy(&cluster);
+    let load = start_load(&cluster);
+    (cluster, load)
+}
+
+fn kill_nodes(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.nodes.pause_node(node).unwrap());
+    nodes.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+}
+
+fn power_off_nodes(cluster: &mut TestCluster, nodes: &[NodeId]) {
+    kill_nodes(cluster, nodes);
+    nodes
+        .iter()
+        .for_each(|&node| fs::remove_dir_all(get_runtime_directory(cluster, node)).unwrap());
+}
+
+/// Requires each node to log the verdict `continuity`.
+#[track_caller]
+fn start_nodes(cluster: &mut TestCluster, nodes: &[NodeId], continuity: &str) {
+    for &node in nodes {
+        let path = cluster.nodes.get_log_path(node);
+        fs::remove_file(&path).unwrap();
+        cluster.nodes.start_node(node).unwrap();
+        let read_log = || fs::read_to_string(&path).unwrap();
+        wait_until("the node has started", || read_log().contains("node started"));
+        assert!(read_log().contains(&format!("continuity={continuity}")), "{}", read_log());
+    }
+}
+
+#[track_caller]
+fn wait_until_healthy(cluster: &TestCluster) {
+    cluster.run_command("status --wait 60s").assert_code(0);
+}
+
+#[track_caller]
+fn assert_waits_for_node_2(cluster: &TestCluster) {
+    wait_until("the status names the awaited node", || {
+        cluster.run_command("status").stdout.contains("waiting for node 2 to verify node 0")
+    });
+    cluster.run_command("balance 0 --timeout 3s").assert_code(4);
+    let status = cluster.block_on(cluster.client.get_node_status(0)).unwrap();
+    assert!(status.replicas.iter().all(|replica| replica.role == Role::Recovering));
+}
+
+#[test]
+fn any_majority_serves_after_a_restart_of_all_processes() {
+    let (mut cluster, load) = start_loaded_cluster();
+    for absent_node in NODES {
+        kill_nodes(&mut cluster, &NODES);
+        start_nodes(&mut cluster, &[(absent_node + 1) % 3, (absent_node + 2) % 3], "Continued");
+        load.wait_for_progress();
+        start_nodes(&mut cluster, &[absent_node], "Continued");
+    }
+    load.assert_no_failure(&cluster);
+}
+
+#[test]
+fn each_node_reboots_in_turn_and_then_replaces_another_voter() {
+    let (mut cluster, load) = start_loaded_cluster();
+    for node in NODES {
+        power_off_nodes(&mut cluster, &[node]);
+        load.wait_for_progress();
+        start_nodes(&mut cluster, &[node], "Unproven");
+        wait_until_healthy(&cluster);
+    }
+    kill_nodes(&mut cluster, &[0]);
+    load.assert_no_failure(&cluster);
+}
+
+#[test]
+fn a_power_loss_from_which_all_nodes_return_needs_no_operator() {
+    let (mut cluster, load) = start_loaded_cluster();
+    for _ in 0..3 {
+        power_off_nodes(&mut cluster, &NODES);
+        start_nodes(&mut cluster, &NODES, "Unproven");
+        load.wait_for_progress();
+    }
+    load.assert_no_failure(&cluster);
+}
+
+#[test]
+fn a_power_loss_from_which_one_node_returns_empty_needs_no_operator() {
+    let (mut cluster, load) = start_loaded_cluster();
+    power_off_nodes(&mut cluster, &NODES);
+    cluster.nodes.wipe_node(2).unwrap();
+    start_nodes(&mut cluster, &[0, 1], "Unproven");
+    assert_waits_for_node_2(&cluster);
+    start_nodes(&mut cluster, &[2], "Stale");
+    wait_until_healthy(&cluster);
+    load.assert_no_failure(&cluster);
+}
+
+#[test]
+fn a_reboot_beside_a_dead_voter_waits_for_it_through_further_restarts() {
+    let (mut cluster, load) = start_loaded_cluster();
+    kill_nodes(&mut cluster, &[2]);
+    load.wait_for_progress();
+    power_off_nodes(&mut cluster, &[0]);
+    start_nodes(&mut cluster, &[0], "Unproven");
+    assert_waits_for_node_2(&cluster);
+    kill_nodes(&mut cluster, &[0, 1]);
+    start_nodes(&mut cluster, &[0, 1], "Continued");
+    assert_waits_for_node_2(&cluster);
+    start_nodes(&mut cluster, &[2], "Continued");
+    load.assert_no_failure(&cluster);
+}
+
+#[test]
+fn a_reboot_beside_a_lost_voter_resumes_by_one_command_and_loses_nothing() {
+    let (mut cluster, load) = start_loaded_cluster();
+    kill_nodes(&mut cluster, &[2]);
+    load.wait_for_progress();
+    power_off_nodes(&mut cluster, &[0]);
+    start_nodes(&mut cluster, &[0], "Unproven");
+    assert_waits_for_node_2(&cluster);
+    cluster.run_command("cluster resume-shard --all --lost-nodes 2").assert_code(0);
+    load.assert_no_failure(&cluster);
+}
