@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bursa_protocol::{ClusterMap, NodeId, NodeState, Scope};
+use bursa_protocol::{ArchiveMove, ClusterMap, NodeId, NodeState, Scope};
 
 use crate::violation::{Verdict, require};
 
@@ -13,6 +13,7 @@ enum PermanentChange {
     Addition(NodeId),
     Removal(NodeId),
     Archive(uuid::Uuid),
+    Move(ArchiveMove),
 }
 
 #[derive(Default)]
@@ -107,7 +108,9 @@ fn list_changes(map: &ClusterMap) -> BTreeSet<PermanentChange> {
     use PermanentChange::*;
     let revocations = map.tokens.iter().filter(|it| it.is_revoked).map(|it| Revocation(it.digest));
     let removed = (0..).zip(&map.nodes).filter(|(_, node)| has_removal(node.state));
+    let moves = map.archive.iter().flat_map(|archive| archive.moves.iter().cloned().map(Move));
     revocations
+        .chain(moves)
         .chain((0..map.nodes.len() as NodeId).map(Addition))
         .chain(removed.map(|(node, _)| Removal(node)))
         .chain(map.archive.iter().map(|archive| Archive(archive.id)))

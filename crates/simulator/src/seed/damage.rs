@@ -62,7 +62,16 @@ impl SeedRun {
 
     pub(super) fn set_archive(&mut self, _: NodeId) -> Verdict<bool> {
         Ok(self.update_map(|map, rng| {
-            map.archive = Some(create_archive_config(pick(rng, &[0, 0, 1])));
+            let config = create_archive_config(pick(rng, &[0, 0, 1]));
+            // Every URL names the same store, so a move needs no copy.
+            map.archive = Some(match &map.archive {
+                Some(current) if rng.random() => {
+                    let url = format!("memory:{}", map.version);
+                    config.merge_stores(current).with_move_to(&url, map.version)
+                }
+                Some(current) => config.merge_stores(current),
+                None => config,
+            });
             true
         }))
     }
