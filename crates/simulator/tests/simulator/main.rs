@@ -7,6 +7,7 @@ mod bulk_load;
 mod catch_up;
 mod checker;
 mod disks;
+mod drill_receipts;
 mod duplicates;
 mod failover;
 mod forks;
