@@ -109,10 +109,10 @@ fn copy_state(cluster: &TestCluster, node: NodeId) {
     copy_files(&state, &copy);
 }
 
-/// Copies the state of a stopped node to `image`. Hard links keep the inodes of the files that record
-/// their own, as the image of a block device would.
+/// Copies the state of a stopped node to `image`. A hard link keeps the inode of the file that records
+/// its own, as the image of a block device would.
 fn take_image(directory: &TestDirectory, node: NodeId) {
-    let script = "rm -rf image; cp -a state image; ln -f state/node state/marker-* image";
+    let script = "rm -rf image; cp -a state image; ln -f state/node image";
     let mut command = std::process::Command::new("sh");
     command.args(["-ec", script]).current_dir(get_node_path(directory, node, ""));
     assert!(command.status().unwrap().success());
@@ -126,34 +126,25 @@ fn take_all_images(cluster: &mut TestCluster) {
     start_nodes(cluster, &nodes);
 }
 
-/// Stops `nodes`, and takes the watermarks that they have stored back to their images. They are then
-/// like nodes of a larger cluster that are not witnesses: only their shard can tell a rollback.
-fn stop_and_forget_watermarks(cluster: &mut TestCluster, nodes: &[NodeId]) {
-    stop_nodes(cluster, nodes);
-    for &node in nodes {
-        let [old, current] =
-            ["image/node", "state/node"].map(|name| get_node_path(&cluster.directory, node, name));
-        fs::rename(old, current).unwrap();
-    }
-}
-
 fn restore_images(cluster: &mut TestCluster, nodes: &[NodeId]) {
     for &node in nodes {
         cluster.nodes.wipe_node(node).unwrap();
         let [image, state] =
             ["image", "state"].map(|name| get_node_path(&cluster.directory, node, name));
         fs::rename(image, state).unwrap();
+        cluster.nodes.erase_runtime_record(node).unwrap();
     }
     start_nodes(cluster, nodes);
 }
 
-/// Replaces each node's `state` with a copy of its `copy`.
+/// Replaces each node's `state` with a copy of its `copy`, as on another machine.
 fn restore_copies(cluster: &mut TestCluster, nodes: &[NodeId]) {
     nodes.iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
     for &node in nodes {
         let [copy, state] =
             ["copy", "state"].map(|name| get_node_path(&cluster.directory, node, name));
         copy_files(&copy, &state);
+        cluster.nodes.erase_runtime_record(node).unwrap();
     }
     start_nodes(cluster, nodes);
 }
@@ -326,13 +317,13 @@ fn create_retained_history() -> (TestCluster, String) {
 }
 
 #[test]
-#[should_panic(expected = "a stopped node with a retained history is removed")]
-fn known_issue_a_stopped_node_is_removed_although_it_retains_a_history() {
+fn a_stopped_node_that_retains_a_history_is_removed_only_with_accept_data_loss() {
     let (mut cluster, _) = create_retained_history();
     cluster.run_command("cluster drain-node 0").assert_code(0);
     cluster.nodes.kill_node(0).unwrap();
-    let exit_code = cluster.run_command("cluster remove-node 0").code;
-    assert!(exit_code != 0, "a stopped node with a retained history is removed");
+    let output = cluster.run_command("cluster remove-node 0");
+    output.assert_code(1).assert_contains("retains a history of shard 0");
+    cluster.run_json("cluster remove-node 0 --accept-data-loss", 0);
 }
 
 #[test]
@@ -409,7 +400,7 @@ fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_reco
     let mut transfers = create_transfers(1, 0, 1, 5);
     settle_transfers(&cluster, &transfers);
 
-    stop_and_forget_watermarks(&mut cluster, &other_nodes);
+    stop_nodes(&mut cluster, &other_nodes);
     restore_images(&mut cluster, &nodes);
     transfers.extend(create_transfers(1, 0, 1, 20));
     let results =
@@ -479,7 +470,7 @@ fn a_restore_of_all_nodes_reuses_no_account_id_and_refuses_later_cursors() {
 }
 
 #[test]
-fn the_later_of_two_recoveries_replaces_the_earlier() {
+fn two_recoveries_stop_the_shard_until_the_operator_chooses_one() {
     let (mut cluster, [first, second, third]) = start_cluster(6);
     settle_new_transfer(&cluster, 1, 0, 1);
     stop_nodes(&mut cluster, &[first, second, third]);
@@ -497,11 +488,35 @@ fn the_later_of_two_recoveries_replaces_the_earlier() {
     transfers.extend(settle_new_transfer(&cluster, 1, 3, 300));
 
     start_nodes(&mut cluster, &[first, third]);
+    wait_until("both histories have stopped", || {
+        [first, second].map(|node| get_role(&cluster, node, 1)) == [Some(Role::Diverged); 2]
+    });
+    cluster.run_command("status").assert_code(1).assert_contains("--node");
+    cluster.run_command(RECOVER).assert_code(1).assert_contains("Choose one with --node");
+    cluster.run_json(&format!("{RECOVER} --node {second}"), 0);
     wait_until_healthy(&cluster);
-    let roles = [first, second, third].map(|node| get_role(&cluster, node, 1));
-    assert!(roles.iter().filter(|&&role| role == Some(Role::Leader)).count() <= 1, "{roles:?}");
     assert_replayed(&cluster, &transfers);
     assert_eq!(cluster.get_balance(1), BALANCE - 321);
+}
+
+#[test]
+fn a_lost_node_that_returns_with_its_disk_is_rebuilt_once_the_other_returns_empty() {
+    let (mut cluster, [survivor, returning_node, erased_node]) = start_cluster(6);
+    stop_nodes(&mut cluster, &[survivor]);
+    settle_new_transfer(&cluster, 1, 3, 7);
+    stop_nodes(&mut cluster, &[returning_node, erased_node]);
+    start_candidate(&mut cluster, survivor);
+    cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0);
+    start_nodes(&mut cluster, &[returning_node]);
+    let note = format!("waits for its other voters: shard 1 on node {returning_node}");
+    wait_until("status explains the wait", || cluster.run_command("status").stdout.contains(&note));
+    let transfers = settle_new_transfer(&cluster, 1, 0, 20);
+
+    cluster.nodes.wipe_node(erased_node).unwrap();
+    start_nodes(&mut cluster, &[erased_node]);
+    wait_until_healthy(&cluster);
+    assert_replayed(&cluster, &transfers);
+    assert_eq!(cluster.run_json("cluster retained list", 0)["retained"][0]["node"], returning_node);
 }
 
 #[test]

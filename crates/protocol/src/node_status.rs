@@ -166,6 +166,8 @@ pub struct ReplicaStatus {
     pub fence_epoch: Option<u64>,
     /// While it repairs its log, the nodes that have yet to say that they have nothing to add.
     pub repair_source_nodes: Vec<NodeId>,
+    /// The nodes that retain a history of the shard, according to its log.
+    pub retaining_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -86,7 +86,8 @@ impl Checkpoint {
         let (last_entry, event_count) = (self.ledger.get_stamp(), history.get_event_count());
         self.ledger.mark_recovered(Some(HistoryPoint { last_entry, event_count }));
         let mut state = Vec::new();
-        StateCopy { ledger: self.ledger, history, map: None }.encode(&mut state);
+        StateCopy { ledger: self.ledger, history, map: None, retaining_nodes: Default::default() }
+            .encode(&mut state);
         disks
             .iter()
             .try_for_each(|(node, disk)| write_first_snapshot(&**disk, *node, map, shard, &state))

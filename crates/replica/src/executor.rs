@@ -17,6 +17,7 @@ mod maintenance;
 mod peer_check;
 mod recovery;
 mod rejoin;
+mod retention_log;
 mod standby;
 mod status;
 mod summary;
@@ -81,6 +82,7 @@ pub struct ShardExecutor {
     peer_check: PeerCheck,
     leader_check: Option<LeaderCheck>,
     epoch_check: Option<EpochCheck>,
+    retention_nonce: u64,
     next_retry: Duration,
     standby: Standby,
     files: Files,
@@ -270,6 +272,7 @@ impl ShardExecutor {
             peer_check: PeerCheck::default(),
             leader_check: None,
             epoch_check: None,
+            retention_nonce: rng.random(),
             fence_requests: Vec::new(),
             machine,
             rng,
@@ -398,6 +401,11 @@ impl ShardExecutor {
             ShardMessage::ContainmentReply { nonce, containment } => {
                 self.receive_containment(nonce, containment, context)
             }
+            ShardMessage::Retention { nonce } => self.log_retention(peer, nonce),
+            ShardMessage::RetentionLogged { nonce } => self.receive_retention_logged(nonce),
+            // The node answers it, since it may have no replica.
+            ShardMessage::RetentionQuery { .. } => {}
+            ShardMessage::RetentionEnded { nonce } => self.log_retention_end(peer, nonce),
             ShardMessage::PeersChecked => self.receive_peer_check(peer),
             ShardMessage::CommitProbe(probe) => self.answer_probe(probe),
             ShardMessage::CommitVerdict { probe, verdict } => {
@@ -463,6 +471,7 @@ impl ShardExecutor {
             self.consensus.tick_log_repair(self.machine.is_some(), context, &mut self.output);
             self.announce_divergence(context);
             self.tick_epoch_check(context);
+            self.send_retention_queries(context);
             self.announce_peer_check();
             self.consensus.invite_placed_nodes(context, &mut self.output);
             self.tick_snapshot_sender(context);

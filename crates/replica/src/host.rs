@@ -1,11 +1,12 @@
 //! The part of a node that its replicas share, and that acts on their output.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{
-    ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response, ShardId,
+    ClusterMap, LatencyHistogram, NodeCounters, NodeId, RequestError, Response, RetainedId, ShardId,
 };
 use rand::rngs::SmallRng;
 
@@ -35,6 +36,8 @@ pub struct Host {
     pub congestion: CongestionDetector,
     pub bulk_pacer: BulkPacer,
     pub rng: SmallRng,
+    /// The retained histories on the node's disk.
+    pub retained_ids: BTreeSet<RetainedId>,
 }
 
 impl Host {
@@ -95,6 +98,7 @@ impl Host {
             Action::Invite { node, hint } => {
                 self.send_via(node, node, RoutedMessage::Leader { shard, hint })
             }
+            Action::RecordRetention(id) => self.retained_ids.extend([id]),
             Action::Count(update) => update(&mut self.counters),
             Action::AddCount(get_counter, amount) => *get_counter(&mut self.counters) += amount,
             Action::RecordCommit { latency } => self.congestion.record_latency(latency),

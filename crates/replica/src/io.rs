@@ -1,6 +1,5 @@
 //! The boundary between a node and its driver.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -129,7 +128,6 @@ pub(crate) enum Outcome {
         request: RequestId,
         response: Response,
     },
-    RetainedHistoriesListed(std::io::Result<BTreeSet<RetainedId>>),
     RetainedHistoryDeleted {
         request: RequestId,
         id: RetainedId,

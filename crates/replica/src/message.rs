@@ -114,6 +114,20 @@ pub enum ShardMessage {
         nonce: u64,
         containment: Containment,
     },
+    /// Asks the leader to log that the sender retains a history. With `nonce`, the sender waits for that.
+    Retention {
+        nonce: Option<u64>,
+    },
+    RetentionLogged {
+        nonce: u64,
+    },
+    /// The node answers with `RetentionEnded` if it has deleted its histories of the shard.
+    RetentionQuery {
+        nonce: u64,
+    },
+    RetentionEnded {
+        nonce: u64,
+    },
     /// The leader has compared the shard with its peers, or has given up waiting for them.
     PeersChecked,
     CommitProbe(CommitProbe),

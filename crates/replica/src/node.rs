@@ -241,12 +241,11 @@ impl Node {
             }
             Outcome::MapFileWritten(result) => self.complete_map_write(result),
             Outcome::Answer { request, response } => host.respond(request, response),
-            Outcome::RetainedHistoriesListed(result) => self.complete_retained_listing(result),
             Outcome::RetainedHistoryDeleted { request, id } => {
                 self.complete_retained_deletion(request, id)
             }
             Outcome::RetainedHistoriesCopied { id, progress } => {
-                self.history.retained.copies.insert(id, progress);
+                self.history.retained_copies.insert(id, progress);
             }
             Outcome::ArchiveProbed(result) => self.history.probe.record_result(result, host),
             Outcome::ArchiveQueried { peer, reply } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{
-    ClusterMap, NodeCounters, NodeId, RequestError, Response, ShardId, TransferResult,
+    ClusterMap, NodeCounters, NodeId, RequestError, Response, RetainedId, ShardId, TransferResult,
     TransferUpdates,
 };
 use bursa_storage::StorageError;
@@ -80,6 +80,8 @@ pub enum Action {
     },
     /// A leader has stepped down, since it applied nothing.
     RecordStall,
+    /// The retained history is durable.
+    RecordRetention(RetainedId),
     RecordTransfers(TransferSample),
 }
 

@@ -17,7 +17,9 @@ use bursa_protocol::wire::encode_value;
 use raft::eraftpb::{self, HardState, MessageType};
 use raft::{INVALID_ID, ProgressState, RawNode, SnapshotStatus, StateRole};
 
-use self::convert::{CLUSTER_MAP_CONTEXT, MANIFEST_CONTEXT, create_raft_snapshot};
+use self::convert::{
+    CLUSTER_MAP_CONTEXT, MANIFEST_CONTEXT, RETAINING_NODES_CONTEXT, create_raft_snapshot,
+};
 pub use self::log::{Log, StoredEntry};
 pub use self::persistence::OutgoingMessage;
 use self::persistence::PendingReady;
@@ -324,6 +326,11 @@ impl RaftGroup {
     /// Like [`Self::propose_ledger_entry`].
     pub fn propose_manifest_update(&mut self, data: Vec<u8>) -> Option<u64> {
         self.propose_entry(MANIFEST_CONTEXT, data)
+    }
+
+    /// Like [`Self::propose_ledger_entry`].
+    pub fn propose_retaining_nodes(&mut self, data: Vec<u8>) -> Option<u64> {
+        self.propose_entry(RETAINING_NODES_CONTEXT, data)
     }
 
     fn propose_entry(&mut self, context: &[u8], data: Vec<u8>) -> Option<u64> {

@@ -49,6 +49,8 @@ pub enum EntryKind {
     Membership,
     /// A change to the history's segment manifest.
     Manifest,
+    /// The set of the nodes that retain a history of the shard.
+    RetainingNodes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,13 +1,13 @@
 //! The replicated state of one shard: its ledger, its history and, on one shard, the cluster map.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bursa_ledger::{IdIndex, Ledger};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
-    Caller, ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, RecordBatch, RequestError,
-    ShardId, TokenInfo, Transfer,
+    Caller, ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, NodeId, RecordBatch,
+    RequestError, ShardId, TokenInfo, Transfer,
 };
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
@@ -16,11 +16,17 @@ use crate::context::NodeContext;
 use crate::raft_types::{EntryKind, LogEntry};
 use crate::stored_map::{StoredMap, decode_map};
 
+/// Starts an encoded state that has `retaining_nodes`. Any other starts with its [`StoredMap`], of
+/// which no variant may have this index.
+const RETAINING_NODES_TAG: u8 = 64;
+
 pub struct StateMachine {
     pub ledger: Ledger,
     pub history: History,
     /// The last map that the shard's log committed.
     pub map: Option<Arc<ClusterMap>>,
+    /// The nodes that retain a history of the shard, or are about to.
+    pub retaining_nodes: BTreeSet<NodeId>,
     /// Not replicated. They go with this state machine if a snapshot replaces it.
     pub cuts: BTreeMap<BackupKey, Cut>,
 }
@@ -56,6 +62,7 @@ pub struct StateStore {
 pub struct StateCopy {
     pub ledger: Ledger,
     pub history: HistoryView,
+    pub retaining_nodes: BTreeSet<NodeId>,
     pub map: Option<Arc<ClusterMap>>,
 }
 
@@ -82,10 +89,15 @@ impl StateMachine {
                 ledger,
                 history: open_history(None)?,
                 map: None,
+                retaining_nodes: BTreeSet::new(),
                 cuts: BTreeMap::new(),
             });
         }
         let to_damage = |error: DecodeError| crate::snapshot::create_damage_error(shard, &error);
+        let mut retaining_nodes = BTreeSet::new();
+        if encoded[0] == RETAINING_NODES_TAG {
+            (_, retaining_nodes) = take_value::<(u8, _)>(&mut encoded).map_err(to_damage)?;
+        }
         let (map, history): (StoredMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
         let ledger =
             Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
@@ -93,6 +105,7 @@ impl StateMachine {
             ledger,
             history: open_history(Some(history))?,
             map: map.into_map(),
+            retaining_nodes,
             cuts: BTreeMap::new(),
         })
     }
@@ -124,6 +137,10 @@ impl StateMachine {
             EntryKind::Manifest => {
                 let update = decode_value(&entry.data).map_err(|error| error.to_string())?;
                 self.history.apply_manifest_update(&update);
+            }
+            EntryKind::RetainingNodes => {
+                self.retaining_nodes =
+                    decode_value(&entry.data).map_err(|error| error.to_string())?;
             }
             EntryKind::Ledger | EntryKind::Membership => {}
         }
@@ -198,6 +215,7 @@ impl StateMachine {
         StateCopy {
             ledger: self.ledger.clone(),
             history: self.history.get_view(),
+            retaining_nodes: self.retaining_nodes.clone(),
             map: self.map.clone(),
         }
     }
@@ -205,6 +223,9 @@ impl StateMachine {
 
 impl StateCopy {
     pub fn encode(&self, output: &mut Vec<u8>) {
+        if !self.retaining_nodes.is_empty() {
+            encode_value(&(RETAINING_NODES_TAG, &self.retaining_nodes), output);
+        }
         let mut history = Vec::new();
         self.history.encode_snapshot(&mut history);
         encode_value(&(StoredMap::new(self.map.clone()), bytes::Bytes::from(history)), output);

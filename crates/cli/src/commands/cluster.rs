@@ -50,7 +50,12 @@ enum Action {
         cancel: bool,
     },
     /// Remove a drained or dead node for good
-    RemoveNode { node: NodeId },
+    RemoveNode {
+        node: NodeId,
+        /// Also remove a dead node that retains a history, which may hold confirmed transfers
+        #[arg(long)]
+        accept_data_loss: bool,
+    },
     /// Reissue the nodes' certificates with these further names, such as a load balancer's
     SetTlsNames {
         /// DNS names or IP addresses, which replace the earlier ones. Pass none to remove all
@@ -120,8 +125,8 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         Action::DrainNode { node, no_wait, .. } => {
             membership::drain_node(context, node, !no_wait).await
         }
-        Action::RemoveNode { node } => {
-            membership::remove_node(context, &arguments.client.config, node).await
+        Action::RemoveNode { node, accept_data_loss } => {
+            membership::remove_node(context, &arguments.client.config, node, accept_data_loss).await
         }
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,

@@ -308,7 +308,7 @@ fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
     let expected_index = get_applied_index() + 4;
     wait_until("node 2 has applied further entries", || get_applied_index() >= expected_index);
     cluster.nodes.kill_node(2).unwrap();
-    cluster.run_command("token revoke leaked").assert_code(0);
+    cluster.run_command("token revoke leaked --timeout 2").assert_code(4);
     let lost_transfers = create_transfers(1, 3, 7, 3);
     settle_transfers(&cluster, &lost_transfers);
     (0..2).for_each(|node| cluster.nodes.pause_node(node).unwrap());
@@ -317,9 +317,13 @@ fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
     let command = "cluster recover-shard --all --accept-data-loss --config leaked.toml";
     cluster.run_command(command).assert_code(2).assert_contains("ca.key");
     let token_client = cluster.block_on(Client::connect(&config)).unwrap();
-    let request = Request::RecoverShard { shard: 1, plan: Box::default() };
-    let result = cluster.block_on(token_client.request_node(2, request));
-    assert_eq!(result, Err(ClientError::Request(RequestError::Unauthorized)));
+    for request in [
+        Request::FenceShard { shard: 1, fence: Default::default() },
+        Request::RecoverShard { shard: 1, plan: Box::default() },
+    ] {
+        let result = cluster.block_on(token_client.request_node(2, request));
+        assert_eq!(result, Err(ClientError::Request(RequestError::Unauthorized)));
+    }
     let recovery = cluster.run_command(&format!("{command} --data-dir bursa-data/node-2"));
     recovery
         .assert_code(0)
@@ -327,6 +331,11 @@ fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
         .assert_contains("not reached: node 1");
 
     (0..2).for_each(|node| cluster.nodes.resume_node(node).unwrap());
+    wait_until("every replica has stopped", || {
+        let is_stopped = |node, shard| get_role(&cluster, node, shard) == Some(Role::Diverged);
+        ALL_NODES.into_iter().all(|node| is_stopped(node, 0) && is_stopped(node, 1))
+    });
+    cluster.run_json("cluster recover-shard --all --accept-data-loss --node 2 --timeout 60s", 0);
     wait_until_healthy(&cluster);
     cluster
         .run_command("mint --to 1 --amount 1 --config leaked.toml")
@@ -411,7 +420,7 @@ fn a_rolled_back_shard_serves_nothing_before_its_running_peer_has_answered() {
         let paid = settle_new_transfer(&cluster, 1, 0, 5)[0];
         let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
         stop_nodes(&mut cluster, &nodes);
-        stop_and_forget_watermarks(&mut cluster, &other_nodes);
+        stop_nodes(&mut cluster, &other_nodes);
         start_nodes(&mut cluster, &other_nodes);
         wait_until("shard 0 has a leader", || {
             let status = cluster.run_command("status --json").stdout;

@@ -173,7 +173,7 @@ impl ShardExecutor {
         self.machine.as_mut().ok_or("an entry arrived before any snapshot")?.apply(entry)?;
         self.consensus.raft.record_applied(entry);
         match entry.kind {
-            EntryKind::Ledger | EntryKind::Manifest => {}
+            EntryKind::Ledger | EntryKind::Manifest | EntryKind::RetainingNodes => {}
             EntryKind::ClusterMap => self.publish_map(),
             EntryKind::Membership => {
                 let was_voter = self

@@ -12,6 +12,7 @@ use crate::context::NodeContext;
 use crate::event_tail::EventTail;
 use crate::history_maintainer::read_view;
 use crate::message::ShardMessage;
+use crate::output::Action;
 use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
 use crate::recovery::{Containment, DisposalStep, StateLossEvidence, Successor};
 use crate::retained::write_retained_history;
@@ -93,6 +94,9 @@ impl ShardExecutor {
             DisposalStep::Query { node, nonce, tail } => {
                 self.output.send(node, ShardMessage::ContainmentQuery { nonce, tail })
             }
+            DisposalStep::LogRetention { node, nonce } => {
+                self.output.send(node, ShardMessage::Retention { nonce: Some(nonce) })
+            }
             DisposalStep::Wait | DisposalStep::ReadTail | DisposalStep::Discard => {}
         }
     }
@@ -159,6 +163,12 @@ impl ShardExecutor {
         }
     }
 
+    pub(super) fn receive_retention_logged(&mut self, nonce: u64) {
+        if let Some(disposal) = self.consensus.state.get_disposal_mut() {
+            disposal.record_logged_retention(nonce);
+        }
+    }
+
     /// Returns whether a job was started.
     pub(super) fn start_retention(&mut self, context: &NodeContext) -> bool {
         // A recovery from this replica leaves out what lies beyond a gap or its last known commit.
@@ -199,6 +209,7 @@ impl ShardExecutor {
             "the shard may lack commits of this replica, which `bursa cluster retained show` lists"
         );
         self.output.count(|counters| counters.histories_retained += 1);
+        self.output.push(Action::RecordRetention(id));
         match &mut self.files.recovery_request {
             // It needs the fragments if its write fails.
             Some(pending) => pending.is_retention_due = false,

@@ -66,6 +66,8 @@ impl ShardExecutor {
         }
         self.consensus.state.set_frozen(true);
 
+        let is_retention_due =
+            has_omitted_events || self.consensus.get_detached_entries().next().is_some();
         let rewind = Rewind {
             committed_entries,
             later_entries,
@@ -75,13 +77,13 @@ impl ShardExecutor {
             node_map: (self.machine.as_ref().filter(|_| self.shard == CLUSTER_MAP_SHARD))
                 .map(|machine| machine.choose_recovery_map(context)),
             epoch: plan.epoch,
+            retaining_node: is_retention_due.then_some(context.node),
             seed: self.rng.random(),
         };
         self.files.recovery_request = Some(PendingRecovery {
             request,
             rewind: Arc::new(rewind),
-            is_retention_due: has_omitted_events
-                || self.consensus.get_detached_entries().next().is_some(),
+            is_retention_due,
             state_sequence: self.write_state(),
         });
         Ok(())

@@ -32,6 +32,7 @@ impl ShardExecutor {
             log_end: self.get_log_end(),
             fence_epoch: self.consensus.state.get_fence().map(|fence| fence.epoch),
             repair_source_nodes: self.consensus.list_repair_sources(context),
+            retaining_nodes: machine.iter().flat_map(|it| &it.retaining_nodes).copied().collect(),
             voter_ids: if membership.is_joint() { Vec::new() } else { membership.voters.clone() },
             joint_voter_ids: membership
                 .is_joint()

@@ -15,7 +15,6 @@ use uuid::Uuid;
 
 use super::Node;
 use super::archive_probe::ArchiveProbe;
-use super::retained::RetainedIds;
 use crate::JobClass;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::history_maintainer::{ArchiveCopy, ScrubTarget, open_archive};
@@ -36,7 +35,8 @@ const MISSING_ARCHIVE_ERROR: &str = "it has archived segments, but the cluster m
 
 #[derive(Default)]
 pub struct HistoryState {
-    pub retained: RetainedIds,
+    /// The copies of retained histories to another store whose result no client has fetched yet.
+    pub retained_copies: BTreeMap<Uuid, BackupProgress>,
     /// What `NodeContext::archive` was opened from, and why that failed.
     archive_config: Option<ArchiveConfig>,
     open_error: Option<String>,
@@ -99,7 +99,6 @@ impl Node {
     }
 
     pub(super) fn tick_history(&mut self, summaries: &[ExecutorSummary]) {
-        self.start_retained_listing();
         self.start_scrub(ScrubTarget::Disk);
         if self.host.context.map.archive.is_some() {
             let is_failing = self.host.context.archive.is_none() || self.history.probe.is_failing();
@@ -186,7 +185,7 @@ impl Node {
             disk_seconds_left: usable_bytes
                 .and_then(|bytes| self.history.growth.estimate_seconds_left(bytes)),
             archive_error,
-            retained_histories: self.history.retained.ids.iter().copied().collect(),
+            retained_histories: self.host.retained_ids.iter().copied().collect(),
             ..HistoryStatus::default()
         };
         for ExecutorSummary { history, .. } in summaries {

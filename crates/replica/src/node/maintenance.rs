@@ -54,6 +54,7 @@ impl Node {
         self.tick_history(summaries);
         if self.tick_count.is_multiple_of(TICKS_PER_REPORT) {
             self.send_report(summaries);
+            self.report_retentions(summaries);
             self.measure_growth(summaries);
         }
     }
@@ -144,7 +145,7 @@ impl Node {
             is_congested: host.congestion.is_congested(),
             disk_full: host.context.is_disk_full(),
             disk_stalled: host.context.wal.is_stalled(host.get_time()),
-            has_state: !summaries.is_empty() || !self.history.retained.ids.is_empty(),
+            has_state: !summaries.is_empty() || !host.retained_ids.is_empty(),
             shards,
         };
         host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));

@@ -41,6 +41,9 @@ impl Node {
                 let message = ShardMessage::VerificationReply(Box::new(reply));
                 host.send(peer, Message::Shard { shard, message })
             }
+            Message::Shard { shard, message: ShardMessage::RetentionQuery { nonce } } => {
+                self.answer_retention_query(peer, shard, nonce)
+            }
             Message::Shard { shard, message } => {
                 self.dispatch(shard, ShardInput::Message { peer, message })
             }

@@ -165,6 +165,7 @@ impl Node {
             outbox: Outbox::default(),
             effects: vec![Effect::MapChanged(map)],
             loopback: Vec::new(),
+            retained_ids,
             leader_changes: Vec::new(),
             counters: NodeCounters::default(),
             save_latency: LatencyHistogram::default(),
@@ -207,7 +208,6 @@ impl Node {
             is_measuring_disk: false,
             fatal_error: None,
         };
-        node.history.retained.ids = retained_ids;
         for (shard, stored) in replicas {
             node.add_replica(shard, stored);
         }

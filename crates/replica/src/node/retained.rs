@@ -1,48 +1,53 @@
-//! The operator's requests for the node's retained histories.
-
-use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+//! The node's retained histories: the operator's requests, and what the shards' leaders log.
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    BackupProgress, ObjectCheck, PAGE_LENGTH_MAX, RequestError, Response, RetainedAction,
-    RetainedId,
+    BackupProgress, NodeId, ObjectCheck, PAGE_LENGTH_MAX, RequestError, Response, RetainedAction,
+    RetainedId, Role, ShardId,
 };
 use bursa_storage::StorageError;
 use uuid::Uuid;
 
 use super::Node;
 use crate::JobClass;
+use crate::executor::{ExecutorSummary, ShardInput};
 use crate::history_maintainer::ArchiveCopy;
 use crate::io::Outcome;
+use crate::message::{Message, ShardMessage};
 use crate::retained::{RetainedHistory, delete_retained_history, list_retained_histories};
 
-/// The retained histories on the node's disk.
-#[derive(Default)]
-pub struct RetainedIds {
-    pub ids: BTreeSet<RetainedId>,
-    /// The counter `histories_retained` when the last listing started.
-    listed_count: Option<u64>,
-    /// The copies to another store whose result no client has fetched yet.
-    pub copies: BTreeMap<Uuid, BackupProgress>,
-}
-
 impl Node {
-    /// Lists the disk at start, and after a replica has retained its history.
-    pub(super) fn start_retained_listing(&mut self) {
-        let count = self.host.counters.histories_retained;
-        if self.history.retained.listed_count.replace(count) != Some(count) {
-            let disk = self.host.context.store.disk.clone();
-            self.host.run_job(JobClass::Read, move || {
-                Outcome::RetainedHistoriesListed(list_retained_histories(&*disk))
-            });
+    /// A shard's log lacks a history that an earlier release has retained, or whose entry a later
+    /// recovery has lost.
+    pub(super) fn report_retentions(&mut self, summaries: &[ExecutorSummary]) {
+        let node = self.host.context.node;
+        // A leader's query does not reach its own node.
+        for summary in summaries.iter().filter(|it| it.status.role == Role::Leader) {
+            if summary.status.retaining_nodes.contains(&node) {
+                self.answer_retention_query(node, summary.status.shard, 0);
+            }
+        }
+        for RetainedId { shard, .. } in self.host.retained_ids.clone() {
+            let message = ShardMessage::Retention { nonce: None };
+            self.send_to_replica(self.host.context.router.get_leader(shard).node, shard, message);
         }
     }
 
-    pub(super) fn complete_retained_listing(&mut self, result: io::Result<BTreeSet<RetainedId>>) {
-        match result {
-            Ok(ids) => self.history.retained.ids.extend(ids),
-            Err(_) => self.history.retained.listed_count = None,
+    pub(super) fn answer_retention_query(&mut self, peer: NodeId, shard: ShardId, nonce: u64) {
+        // A replica that is out of consensus may be about to retain its history.
+        let is_settled = self.replicas.get(&shard).is_none_or(|slot| {
+            let role = slot.get_summary(&self.host.context).status.role;
+            matches!(role, Role::Leader | Role::Follower)
+        });
+        if is_settled && self.host.retained_ids.iter().all(|id| id.shard != shard) {
+            self.send_to_replica(peer, shard, ShardMessage::RetentionEnded { nonce });
+        }
+    }
+
+    fn send_to_replica(&mut self, node: NodeId, shard: ShardId, message: ShardMessage) {
+        match node == self.host.context.node {
+            true => self.dispatch(shard, ShardInput::Message { peer: node, message }),
+            false => self.host.send(node, Message::Shard { shard, message }),
         }
     }
 
@@ -53,7 +58,7 @@ impl Node {
         action: RetainedAction,
     ) -> Result<(), RequestError> {
         let context = &self.host.context;
-        if !self.history.retained.ids.contains(&id) {
+        if !self.host.retained_ids.contains(&id) {
             let message = format!("node {} has no retained history {id}", context.node);
             return Err(RequestError::Invalid(message));
         }
@@ -91,7 +96,7 @@ impl Node {
         check: ObjectCheck,
         open_copy: impl Fn() -> Result<ArchiveCopy, StorageError> + Send + 'static,
     ) -> BackupProgress {
-        let copies = &mut self.history.retained.copies;
+        let copies = &mut self.history.retained_copies;
         match copies.insert(id, BackupProgress::Pending) {
             Some(BackupProgress::Pending) => return BackupProgress::Pending,
             Some(result) => {
@@ -120,7 +125,7 @@ impl Node {
 
     pub(super) fn complete_retained_deletion(&mut self, request: RequestId, id: RetainedId) {
         tracing::warn!(%id, "the operator has deleted a retained history");
-        self.history.retained.ids.remove(&id);
+        self.host.retained_ids.remove(&id);
         self.host.respond(request, Response::RetainedHistoryDeleted);
     }
 }

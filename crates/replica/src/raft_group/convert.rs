@@ -14,6 +14,7 @@ use crate::raft_types::{
 /// The `context` that marks a normal Raft entry as a cluster map.
 pub const CLUSTER_MAP_CONTEXT: &[u8] = b"map";
 pub const MANIFEST_CONTEXT: &[u8] = b"manifest";
+pub const RETAINING_NODES_CONTEXT: &[u8] = b"retaining";
 
 impl From<Entry> for LogEntry {
     fn from(entry: Entry) -> Self {
@@ -21,6 +22,9 @@ impl From<Entry> for LogEntry {
             EntryType::EntryNormal if entry.context.is_empty() => (EntryKind::Ledger, entry.data),
             EntryType::EntryNormal if entry.context == MANIFEST_CONTEXT => {
                 (EntryKind::Manifest, entry.data)
+            }
+            EntryType::EntryNormal if entry.context == RETAINING_NODES_CONTEXT => {
+                (EntryKind::RetainingNodes, entry.data)
             }
             EntryType::EntryNormal => (EntryKind::ClusterMap, entry.data),
             _ => (EntryKind::Membership, entry.context),
@@ -35,6 +39,9 @@ impl From<LogEntry> for Entry {
             EntryKind::Ledger => (EntryType::EntryNormal, data, Bytes::new()),
             EntryKind::ClusterMap => (EntryType::EntryNormal, data, CLUSTER_MAP_CONTEXT.into()),
             EntryKind::Manifest => (EntryType::EntryNormal, data, MANIFEST_CONTEXT.into()),
+            EntryKind::RetainingNodes => {
+                (EntryType::EntryNormal, data, RETAINING_NODES_CONTEXT.into())
+            }
             EntryKind::Membership => (EntryType::EntryConfChangeV2, Bytes::new(), data),
         };
         Self {
@@ -167,13 +174,18 @@ mod tests {
 
     #[test]
     fn messages_round_trip_through_the_raft_types() {
-        let entries =
-            [EntryKind::Ledger, EntryKind::ClusterMap, EntryKind::Membership, EntryKind::Manifest]
-                .map(|kind| LogEntry {
-                    position: LogPosition { term: 3, index: 9 },
-                    kind,
-                    data: "data".into(),
-                });
+        let entries = [
+            EntryKind::Ledger,
+            EntryKind::ClusterMap,
+            EntryKind::Membership,
+            EntryKind::Manifest,
+            EntryKind::RetainingNodes,
+        ]
+        .map(|kind| LogEntry {
+            position: LogPosition { term: 3, index: 9 },
+            kind,
+            data: "data".into(),
+        });
         for (kind, _) in MESSAGE_TYPES {
             let message = RaftMessage {
                 kind,

@@ -36,8 +36,14 @@ struct Check {
 #[derive(Clone, Copy)]
 enum Stage {
     ReadingTail,
-    Querying { next_query: Duration },
+    Querying {
+        next_query: Duration,
+    },
     Contained,
+    /// The successor has yet to log the retention.
+    Logging {
+        next_query: Duration,
+    },
     Retaining,
     Retained,
 }
@@ -60,6 +66,11 @@ pub enum DisposalStep {
         node: NodeId,
         nonce: u64,
         tail: EventTail,
+    },
+    /// Ask `node` to log that this node retains a history.
+    LogRetention {
+        node: NodeId,
+        nonce: u64,
     },
     Discard,
 }
@@ -110,7 +121,9 @@ impl Disposal {
         let Some(check) = self.find_pending_check(nonce) else { return false };
         check.stage = match containment {
             Containment::Contained => Stage::Contained,
-            Containment::Missing | Containment::Unknown => Stage::Retaining,
+            Containment::Missing | Containment::Unknown => {
+                Stage::Logging { next_query: Duration::ZERO }
+            }
         };
         containment == Containment::Missing && was_active && check.successor.is_same_epoch
     }
@@ -118,6 +131,14 @@ impl Disposal {
     /// Whether the successor's next message discards the state.
     pub fn is_discard_allowed(&self) -> bool {
         matches!(self.check, Some(Check { stage: Stage::Contained | Stage::Retained, .. }))
+    }
+
+    pub fn record_logged_retention(&mut self, nonce: u64) {
+        if let Some(check) = self.check.as_mut().filter(|check| check.nonce == nonce)
+            && matches!(check.stage, Stage::Logging { .. })
+        {
+            check.stage = Stage::Retaining;
+        }
     }
 
     pub fn is_retention_due(&self) -> bool {
@@ -145,6 +166,10 @@ impl Check {
                 *next_query = now + QUERY_INTERVAL;
                 let (node, nonce) = (self.successor.node, self.nonce);
                 DisposalStep::Query { node, nonce, tail }
+            }
+            (Stage::Logging { next_query }, _) if now >= *next_query => {
+                *next_query = now + QUERY_INTERVAL;
+                DisposalStep::LogRetention { node: self.successor.node, nonce: self.nonce }
             }
             _ => DisposalStep::Wait,
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bursa_ledger::{PlantedBug, is_planted};
-use bursa_protocol::{ClusterMap, HistoryPoint, draw_next_epoch};
+use bursa_protocol::{ClusterMap, HistoryPoint, NodeId, draw_next_epoch};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -28,6 +28,8 @@ pub struct Rewind {
     /// The node's map, if the shard is the one that orders maps.
     pub node_map: Option<Arc<ClusterMap>>,
     pub epoch: u64,
+    /// The recovered node, if it retains the entries that the recovery omits.
+    pub retaining_node: Option<NodeId>,
     pub seed: u64,
 }
 
@@ -45,6 +47,7 @@ impl Rewind {
         self.later_entries.iter().try_for_each(|entry| machine.apply(entry))?;
         let end = machine.get_end();
 
+        machine.retaining_nodes.extend(self.retaining_node);
         if was_reconciling {
             machine.ledger.revert_reopening();
         }

@@ -79,8 +79,13 @@ fn state_that_is_not_known_to_be_contained_is_retained_before_it_is_discarded() 
         let mut machine = create_machine(ReplicaValidity::Valid);
         machine.record_evidence(StateLossEvidence::AbandonedEpoch);
         assert!(!run_check(&mut machine, RECOVERED_SUCCESSOR, containment));
-        assert_eq!(advance_disposal(&mut machine, RECOVERED_SUCCESSOR), DisposalStep::Wait);
+        let (node, nonce) = (RECOVERED_SUCCESSOR.node, RECOVERED_SUCCESSOR.recovery_epoch);
+        let step = advance_disposal(&mut machine, RECOVERED_SUCCESSOR);
+        assert_eq!(step, DisposalStep::LogRetention { node, nonce });
         let disposal = machine.get_disposal_mut().unwrap();
+        disposal.record_logged_retention(nonce + 1);
+        assert!(!disposal.is_retention_due());
+        disposal.record_logged_retention(nonce);
         assert!(disposal.is_retention_due());
         disposal.record_retention();
         assert_eq!(advance_disposal(&mut machine, SUCCESSOR), DisposalStep::Discard);

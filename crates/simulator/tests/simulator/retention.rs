@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{Event, LedgerOperation, NodeId, Operation, Response, TransferResult, Wait};
+use bursa_protocol::{
+    Event, LedgerOperation, NodeId, Operation, Request, Response, RetainedAction, Role,
+    TransferResult, Wait,
+};
 use bursa_replica::{RetainedHistory, list_retained_histories};
-use bursa_simulator::{Cluster, Loss, Stop, create_transfer_operation};
+use bursa_simulator::{Cluster, Harness, Loss, Stop, create_transfer_operation};
 
 use crate::rewinds::{assert_recovery, recover_from_survivor, recover_stopped_shards};
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
@@ -56,23 +59,43 @@ fn the_first_status_after_a_restart_lists_the_retained_history() {
     assert_eq!(get_retained_ids(&scenario.cluster), expected_ids);
 }
 
-/// `remove-node` reads this status. The read delay prolongs the directory listing.
+fn is_retention_logged(harness: &Harness, node: NodeId) -> bool {
+    let replicas = harness.get_replicas(0);
+    replicas.iter().any(|(_, it)| it.role == Role::Leader && it.retaining_nodes.contains(&node))
+}
+
+/// `remove-node` reads the node's status, or the leader's if the node is down.
 #[test]
-#[should_panic(expected = "the status omits a history that the node has retained")]
-fn known_issue_the_status_omits_a_retained_history_until_the_next_listing() {
+fn a_retention_is_logged_before_its_first_file_and_until_its_deletion() {
     let mut scenario = Scenario::new(1, 3);
-    let ([leader, ..], _) = replace_history(&mut scenario, Duration::ZERO);
-    let count_listed_histories = |cluster: &Cluster| {
-        cluster.get_node_status(leader).unwrap().history.retained_histories.len()
-    };
-    scenario.cluster.start_node(leader);
+    let ([node, ..], _) = replace_history(&mut scenario, Duration::ZERO);
+    let list_ids =
+        |it: &Harness| it.cluster.get_node_status(node).unwrap().history.retained_histories;
+    scenario.cluster.recover_node(node);
     scenario
-        .step_until(|it| !list_retained_histories(it.cluster.get_disk(leader)).unwrap().is_empty());
-    scenario.cluster.set_read_delay(leader, Duration::from_secs(2));
-    scenario.advance(Duration::from_secs(1));
-    let listed_count = count_listed_histories(&scenario.cluster);
-    scenario.wait_until(|it| count_listed_histories(&it.cluster) == 1);
-    assert_eq!(listed_count, 1, "the status omits a history that the node has retained");
+        .step_until(|it| !list_retained_histories(it.cluster.get_disk(node)).unwrap().is_empty());
+    assert!(is_retention_logged(&scenario, node));
+    scenario.cluster.set_read_delay(node, Duration::from_secs(2));
+    scenario.step_until(|it| it.cluster.get_history(node, 0).is_none());
+    let [id] = list_ids(&scenario)[..] else { panic!("the status omits the retained history") };
+    scenario.cluster.set_read_delay(node, Duration::ZERO);
+
+    // The other replicas restart from snapshots, and one has never seen the entry.
+    (0..3).for_each(|node| scenario.cluster.start_node(node));
+    assert_recovery(&mut scenario);
+    scenario.settle_new_transfers(0, 1, 400);
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    (0..3).filter(|&other| other != node).for_each(|other| scenario.cluster.start_node(other));
+    scenario.advance(Duration::from_secs(5));
+    assert!(is_retention_logged(&scenario, node));
+
+    scenario.cluster.start_node(node);
+    scenario.advance(Duration::from_secs(5));
+    assert!(is_retention_logged(&scenario, node));
+    let request = Request::RetainedHistory { id, action: RetainedAction::Delete };
+    assert_eq!(scenario.request_node(node, request), Ok(Response::RetainedHistoryDeleted));
+    scenario.advance(Duration::from_secs(2));
+    assert!(scenario.cluster.find_leader(0).is_some() && !is_retention_logged(&scenario, node));
 }
 
 /// The recovery replays the lost credit with the same index and height, while timestamps stand still.
@@ -138,7 +161,7 @@ fn a_replica_whose_rebuild_was_interrupted_has_its_own_segments_when_it_is_recov
         // The old snapshot must name segments that the rebuild replaces.
         options.node.snapshot_interval = Duration::from_millis(500);
         let mut scenario = Scenario::with_options(options);
-        let ([leader, follower, survivor], expected) =
+        let ([leader, follower, _], expected) =
             replace_history(&mut scenario, Duration::from_secs(2));
         scenario.cluster.get_disk(follower).wipe();
         scenario.cluster.start_node(follower);

@@ -15,8 +15,8 @@ use bursa_server::{Host, NodeProvisioner, record_removed_nodes};
 use serde_json::json;
 
 use self::checks::{
-    CheckError, apply_drain, apply_removal, check_member, check_no_retained_history,
-    find_held_shards,
+    CheckError, apply_drain, apply_removal, check_member, check_no_logged_retention,
+    check_no_retained_history, find_held_shards,
 };
 use super::{Refusal, fetch_overview};
 use crate::commands::status::describe_zones;
@@ -115,8 +115,14 @@ pub async fn remove_node(
     context: &Context,
     config_path: &Path,
     node: NodeId,
+    is_loss_accepted: bool,
 ) -> anyhow::Result<()> {
-    let change = |map: &mut ClusterMap, overview: &Overview| apply_removal(map, overview, node);
+    let change = |map: &mut ClusterMap, overview: &Overview| {
+        if !is_loss_accepted {
+            check_no_logged_retention(overview, node)?;
+        }
+        apply_removal(map, overview, node)
+    };
     let mut map = update_checked_map(context, change).await?;
     if map.is_member(node) {
         // The first change has only redirected the moves to `node`.

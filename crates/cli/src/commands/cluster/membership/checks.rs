@@ -22,6 +22,12 @@ pub enum CheckError {
          `bursa cluster retained delete ID`"
     )]
     RetainedHistories { node: NodeId, ids: String },
+    #[error(
+        "node {node} is down, and retains a history of shard {shard}, which may be the last copy of \
+         confirmed transfers. Start it, and see `bursa cluster retained list`. If its disk is gone, \
+         pass --accept-data-loss"
+    )]
+    LoggedRetention { node: NodeId, shard: ShardId },
     #[error(transparent)]
     NoTarget(#[from] NoTargetError),
 }
@@ -117,6 +123,17 @@ pub fn check_no_retained_history(overview: &Overview, node: NodeId) -> Result<()
     let histories = overview.get_retained_histories().filter(|&(owner, _)| owner == node);
     let ids = Vec::from_iter(histories.map(|(_, id)| id.to_string())).join(", ");
     ids.is_empty().then_some(()).ok_or(CheckError::RetainedHistories { node, ids })
+}
+
+/// A node that is down cannot list its histories, but each shard has logged whether it retains one.
+pub fn check_no_logged_retention(overview: &Overview, node: NodeId) -> Result<(), CheckError> {
+    let mut leaders = overview.get_shards().filter_map(|(shard, leader)| Some((shard, leader?)));
+    match leaders.find(|(_, leader)| leader.replica.retaining_nodes.contains(&node)) {
+        Some((shard, _)) if find_down_nodes(overview).contains(&node) => {
+            Err(CheckError::LoggedRetention { node, shard })
+        }
+        _ => Ok(()),
+    }
 }
 
 pub fn check_member(map: &ClusterMap, node: NodeId) -> Result<(), CheckError> {
