@@ -1,5 +1,6 @@
 //! Revocation, scopes and certificates on real node processes.
 
+mod one_map;
 mod support;
 
 use bursa_client::{Client, ClientConfig, ClientError, Revocation, create_transfer_id};
