@@ -153,12 +153,16 @@ impl NodeContext {
     /// now gets the minimum.
     pub fn get_comparison_period(&self, peer: NodeId) -> Duration {
         let (peer, now) = (self.peers.get(peer), self.get_time());
+        // A follower's disk is idle while its leader syncs, and so may seem fit however slow it is.
+        let peer_period = (peer.append_latency * COMPARISON_FACTOR).min(COMPARISON_PERIOD_MAX);
         if !peer.is_flapping(now) {
-            return Duration::ZERO;
+            return peer_period;
         }
         let common_stall =
             self.wal.longest_append.get_duration(now).min(peer.longest_stall.get_duration(now));
-        (common_stall * COMPARISON_FACTOR).clamp(COMPARISON_PERIOD_MIN, COMPARISON_PERIOD_MAX)
+        (common_stall * COMPARISON_FACTOR)
+            .max(peer_period)
+            .clamp(COMPARISON_PERIOD_MIN, COMPARISON_PERIOD_MAX)
     }
 
     /// Whether the node should keep the leaderships that it has.

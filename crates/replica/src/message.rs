@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_ledger::PairMessage;
 use bursa_protocol::{ClusterMap, IdIndexState, NodeId, ShardId};
@@ -91,6 +92,8 @@ pub struct Health {
     pub is_awaiting_replication: bool,
     /// Its leaders commit more slowly than usual, so its peers slow their bulk work down.
     pub is_congested: bool,
+    /// The longest of its last few WAL appends, which a pause between them does not hide.
+    pub append_latency: Duration,
     /// The node's replicas whose id index is not complete.
     pub id_indexes: Vec<(ShardId, IdIndexState)>,
 }

@@ -38,6 +38,7 @@ pub struct Peer {
     down_at: Duration,
     pub disk_full: bool,
     pub is_congested: bool,
+    pub append_latency: Duration,
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,
     /// When bytes of an incomplete part last did.
@@ -74,6 +75,7 @@ impl Peers {
         peer.process_nonce = Some(health.process_nonce);
         peer.disk_full = health.disk_full;
         peer.is_congested = health.is_congested;
+        peer.append_latency = health.append_latency;
         let can_lead = health.is_locally_fit && !health.is_awaiting_replication;
         if peer.can_lead_since.is_some() && !can_lead {
             peer.unfit_times = [peer.unfit_times[1], Some(now)];

@@ -14,7 +14,9 @@ use crate::wal_record::append_records;
 use crate::{Job, JobClass};
 
 /// An append that takes longer than this makes the node give up its leaderships.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+const RECENT_APPEND_COUNT: usize = 8;
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -46,6 +48,7 @@ pub struct WalQueue {
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
     last_latency: Duration,
+    recent_latencies: [Duration; RECENT_APPEND_COUNT],
     longest_append: LongestStall,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
@@ -119,6 +122,7 @@ impl WalQueue {
             durable_sequence: 0,
             busy_since: None,
             last_latency: Duration::ZERO,
+            recent_latencies: Default::default(),
             longest_append: LongestStall::default(),
             retry_at: None,
             end_started_at: None,
@@ -144,6 +148,11 @@ impl WalQueue {
 
     pub fn get_pending_bytes(&self) -> usize {
         self.pending_bytes
+    }
+
+    /// Returns the longest latency of the last [`RECENT_APPEND_COUNT`] appends.
+    pub fn get_recent_latency(&self) -> Duration {
+        self.recent_latencies.into_iter().fold(Duration::ZERO, Duration::max)
     }
 
     pub fn get_layout(&self) -> &Arc<WalLayout> {
@@ -255,6 +264,8 @@ impl WalQueue {
                 // A wait for space says nothing about the next append.
                 if self.retry_at.take().is_none() {
                     self.longest_append.record_stall(started_at, now);
+                    self.recent_latencies.rotate_right(1);
+                    self.recent_latencies[0] = self.last_latency;
                 }
             }
             Err((error, records)) if error.is_disk_full() => {

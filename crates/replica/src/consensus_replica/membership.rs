@@ -10,6 +10,7 @@ use crate::context::NodeContext;
 use crate::message::LeaderHint;
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_types::{MembershipChange, ReplicaId, get_node};
+use crate::wal_queue::STALL_TIMEOUT;
 
 /// A member that has not answered for this long is not live.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -232,7 +233,9 @@ impl ConsensusReplica {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
                 get_rank(get_node(voter)) < get_rank(context.node)
-                    && (get_rank(get_node(voter)) == 0 && peer.can_lead_for(comparison_period, now)
+                    && (get_rank(get_node(voter)) == 0
+                        && peer.append_latency < STALL_TIMEOUT
+                        && peer.can_lead_for(comparison_period, now)
                         || !context.is_assigned(self.shard))
                     && get_id_index(voter) <= own_id_index
                     && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)

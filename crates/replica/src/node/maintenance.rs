@@ -96,6 +96,7 @@ impl Node {
             is_locally_fit: host.context.is_locally_fit()
                 && !summaries.iter().any(|it| it.is_catching_up && !it.is_receiving_snapshot),
             is_congested: host.congestion.is_congested(),
+            append_latency: host.wal.get_recent_latency(),
             id_indexes: id_indexes.collect(),
         };
         for &peer in &self.raft_peers {

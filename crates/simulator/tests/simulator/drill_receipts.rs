@@ -30,7 +30,8 @@ fn move_drill_node(stop: Option<Stop>) -> Scenario {
     drill.advance(Duration::from_millis(300));
 
     let is_follower = |&node: &NodeId| {
-        drill.get_replica(node, 0).role == Role::Follower && live.cluster.find_leader(1) != Some(node)
+        drill.get_replica(node, 0).role == Role::Follower
+            && live.cluster.find_leader(1) != Some(node)
     };
     let node = live.get_replica_nodes(0).into_iter().find(is_follower).unwrap();
     live.cluster.stop_node(node, Stop::Kill);
