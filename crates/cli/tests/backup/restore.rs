@@ -67,6 +67,7 @@ fn restore_does_not_choose_between_a_cluster_and_a_copy_of_its_files() {
     let script = "for node in bursa-data/node-?; do \
         cp -r $node/state copy; rm -r $node/state; mv copy $node/state; done";
     run_script(cluster.directory.get_path(), script);
+    (0..3).for_each(|node| cluster.nodes.erase_runtime_record(node).unwrap());
     (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
     let command = "cluster resume-shard --all --timeout 60s";
     wait_until("the shards are resumed", || cluster.run_command(command).code == 0);
