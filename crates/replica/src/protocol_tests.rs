@@ -40,16 +40,12 @@ const fn get_id(node: NodeId) -> ReplicaId {
 fn create_report(node: NodeId) -> ReplicaReport {
     ReplicaReport {
         replica: get_id(node),
-        recovery_epoch: 0,
         term: GENESIS.term,
         last_entry: GENESIS,
         promised_entry: GENESIS,
         applied_index: GENESIS.index,
         membership: Membership::from_voters([0, 1, 2].map(get_id).into()),
-        later_memberships: Vec::new(),
-        incarnations: IncarnationTable::default(),
-        are_incarnations_damaged: false,
-        is_stale: false,
+        ..ReplicaReport::default()
     }
 }
 

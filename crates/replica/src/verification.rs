@@ -7,6 +7,8 @@
 mod comparison;
 mod incarnation;
 mod quorum;
+#[cfg(test)]
+mod tests;
 
 use bursa_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -58,7 +60,7 @@ pub struct Placement {
 }
 
 /// What a replica holds. It is durable before it is sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicaReport {
     pub replica: ReplicaId,
     pub recovery_epoch: u64,
@@ -66,6 +68,8 @@ pub struct ReplicaReport {
     pub last_entry: LogPosition,
     /// Above `last_entry` if damage has shortened the log.
     pub promised_entry: LogPosition,
+    /// The readable entries between those two, as runs of one term: the entry before each, and its last.
+    pub detached_runs: Vec<(LogPosition, LogPosition)>,
     pub applied_index: u64,
     /// As of `applied_index`.
     pub membership: Membership,

@@ -117,6 +117,24 @@ impl ConsensusReplica {
         })
     }
 
+    /// See [`crate::verification::ReplicaReport::detached_runs`].
+    pub fn list_detached_runs(&self) -> Vec<(LogPosition, LogPosition)> {
+        let (log_end, promised) =
+            (self.raft.get_last_position(), self.raft.get_promised_position());
+        let mut runs: Vec<(LogPosition, LogPosition)> = Vec::new();
+        for linked in self.log_repair.fragments.get_entries() {
+            let (previous, position) = (linked.get_previous(), linked.entry.position);
+            match runs.last_mut() {
+                _ if position <= log_end || position > promised => {}
+                Some((_, last)) if *last == previous && last.term == position.term => {
+                    *last = position
+                }
+                _ => runs.push((previous, position)),
+            }
+        }
+        runs
+    }
+
     /// Returns the index that the replica has applied, or would have without damage.
     pub fn get_known_commit_index(&self) -> u64 {
         let promise = self.raft.get_unmet_promise().unwrap_or_default();

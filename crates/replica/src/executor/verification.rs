@@ -232,6 +232,7 @@ impl ShardExecutor {
             term: raft.get_term(),
             last_entry: raft.get_last_position(),
             promised_entry: raft.get_promised_position(),
+            detached_runs: self.consensus.list_detached_runs(),
             applied_index: raft.get_applied_index(),
             membership: raft.get_membership().clone(),
             later_memberships: raft.list_later_memberships(),

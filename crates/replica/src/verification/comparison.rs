@@ -192,7 +192,9 @@ fn conclude<'a>(
 ) -> Conclusion {
     let (mut term, mut floor) = (own.term, LogPosition::default());
     let mut incarnations = IncarnationTable::default();
+    let mut detached_runs = BTreeSet::new();
     for report in voter_reports {
+        detached_runs.extend(report.detached_runs.iter().map(|&(previous, last)| (last, previous)));
         // A damaged log counts as the one faulty disk, so that entries which nobody has cannot stop the
         // shard. Beside a stale replica it is the second, and its lost entries may be commits.
         let is_second_fault = own.is_stale && report.replica != own.replica;
@@ -200,6 +202,12 @@ fn conclude<'a>(
         term = term.max(report.term);
         for (replica, incarnation) in report.incarnations.get_entries() {
             incarnations.raise(replica, incarnation);
+        }
+    }
+    // Log repair can fetch these entries. A peer's copy of them may have gone with the end of its WAL.
+    for (last, previous) in detached_runs {
+        if floor == previous || floor.term == last.term && floor.index >= previous.index {
+            floor = floor.max(last);
         }
     }
     for voter in missing_voters {

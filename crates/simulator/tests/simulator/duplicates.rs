@@ -202,15 +202,19 @@ fn a_node_from_a_drill_on_disk_images_costs_the_live_voters_no_vote() {
         scenario.cluster.stop_node(2, Stop::Kill);
         scenario.advance(drill.get_time() - scenario.get_time());
 
+        let get_live_roles = |scenario: &Scenario| {
+            [0, 1].map(|node| scenario.get_replica(node, 0)).map(|it| (it.role, it.term))
+        };
+        let roles = get_live_roles(&scenario);
+
         // The checker would refuse the drill's entries, so the cluster runs without it.
         let cluster = &mut scenario.cluster;
         cluster.swap_machine(&mut drill.cluster, 2);
         cluster.start_node(2);
         let limit = cluster.get_time() + Duration::from_secs(20);
         while cluster.step(limit).is_some() {}
-        let replicas = [0, 1].map(|node| scenario.get_replica(node, 0));
-        let expected = [(Role::Leader, 2), (Role::Follower, 2)];
-        assert_eq!(replicas.map(|it| (it.role, it.term)), expected, "after {stop:?}");
+        assert_eq!(get_live_roles(&scenario), roles, "after {stop:?}");
+        assert!(roles.iter().any(|&(role, _)| role == Role::Leader));
         assert_eq!(scenario.get_replica(2, 0).leader, None);
     }
 }

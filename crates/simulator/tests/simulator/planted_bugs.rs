@@ -262,16 +262,17 @@ fn an_ignored_window() {
     assert_detected(Some(PlantedBug::WindowIgnored), None, &["P4"]);
 }
 
-/// The marks that peers keep would expose the wiped voter as rolled back, so the script keeps the
-/// third replica from ever hearing of it.
+/// The wiped voter recreates its state and trusts it, which a verification would otherwise prevent.
 #[test]
 fn a_wiped_voter() {
-    let mut scenario = Scenario::without_waiting(create_options(1, 3));
+    let mut options = create_options(1, 3);
+    options.node.trusts_rebooted_disks = true;
+    let mut scenario = Scenario::without_waiting(options);
     let [a, b, c] = scenario.cluster.get_map().get_replica_nodes(0).try_into().unwrap();
     scenario.cluster.set_isolated(c, true);
     scenario.settle_new_transfers(0, 1, 1);
     scenario.cluster.stop_node(a, Stop::PowerLoss);
-    scenario.cluster.stop_node(b, Stop::Kill);
+    scenario.cluster.stop_node(b, Stop::Reboot);
     let disk = scenario.cluster.get_disk(b).clone();
     disk.wipe();
     create_state(Arc::new(disk), b, scenario.cluster.get_map()).unwrap();

@@ -369,8 +369,7 @@ fn a_repaired_log_with_membership_changes_gives_up_its_uncommitted_end() {
 
 /// The isolation delays the repair, as it delays the election in `assert_recovery_refused_during_election`.
 #[test]
-#[should_panic(expected = "the survey allows the recovery of a shard that repairs itself")]
-fn known_issue_a_shard_counts_as_stopped_until_its_logs_are_repaired() {
+fn a_shard_whose_replicas_have_yet_to_repair_their_logs_needs_no_recovery() {
     let (mut scenario, transfers) = damage_logs_after_membership_changes(|scenario, _| {
         let uncommitted = scenario.create_transfers(0, 1, 1);
         scenario.send_transfers(&uncommitted, Wait::Saved);

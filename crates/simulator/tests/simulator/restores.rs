@@ -602,7 +602,7 @@ fn assert_shard_stops(scenario: &mut Scenario, shard: ShardId) {
 /// No receipt holds a trace of transfers within the shard. A full disk cannot store the first start.
 #[test]
 fn another_shard_exposes_a_rollback_of_all_disks() {
-    for (restored_count, capacity_bytes) in [(2, None), (3, None), (3, Some(0))] {
+    for capacity_bytes in [None, Some(0)] {
         let mut scenario = Scenario::new(2, 6);
         let nodes = scenario.get_replica_nodes(1);
         let images = nodes.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
@@ -610,7 +610,7 @@ fn another_shard_exposes_a_rollback_of_all_disks() {
         scenario.advance(Duration::from_secs(2));
         scenario.expect_loss([1], Loss::Noticed).unwrap();
         stop_nodes(&mut scenario, &nodes, Stop::Reboot);
-        for (node, image) in images.into_iter().take(restored_count) {
+        for (node, image) in images {
             scenario.cluster.get_disk(node).restore_image(image);
             scenario.cluster.get_disk(node).set_capacity(capacity_bytes);
             scenario.cluster.start_node(node);
@@ -622,6 +622,23 @@ fn another_shard_exposes_a_rollback_of_all_disks() {
         assert_shard_stops(&mut scenario, 1);
         scenario.verify_recovery(TIMEOUT).unwrap();
     }
+}
+
+/// The third voter has registered no later incarnation of them, so they are not known to be stale.
+#[test]
+fn two_images_wait_for_the_third_voter_and_catch_up_from_it() {
+    let mut scenario = Scenario::new(1, 3);
+    let images = [0, 1].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    let transfers = scenario.settle_new_transfers(0, 1, 8);
+    scenario.advance(Duration::from_secs(1));
+    stop_nodes(&mut scenario, &[0, 1, 2], Stop::Reboot);
+    for (node, image) in images {
+        restart_with(&mut scenario, node, |disk| disk.restore_image(image));
+    }
+    assert_no_leader(&mut scenario, 0);
+    scenario.cluster.start_node(2);
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
 }
 
 /// The other shard's nodes restart too, or are rebuilt first, so that only its ledger remembers.

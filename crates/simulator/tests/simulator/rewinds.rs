@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
-    Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
+    Request, Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
 };
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
@@ -206,6 +206,15 @@ fn a_restored_shard_saves_nothing_on_a_single_disk_after_a_restart() {
         scenario.cluster.stop_node(leader, stop);
         scenario.cluster.start_node(leader);
         scenario.advance(Duration::from_secs(5));
+        if stop == Stop::PowerLoss {
+            // Its disk may be an image from before the other nodes joined.
+            assert_eq!(scenario.get_replica(leader, 0).role, Role::Recovering);
+            let lost_nodes = (0..3).filter(|&node| node != leader).collect();
+            scenario
+                .request_node(leader, Request::VerifyWithoutNodes { shard: 0, lost_nodes })
+                .unwrap();
+            scenario.advance(Duration::from_secs(5));
+        }
         assert_eq!(scenario.get_replica(leader, 0).role, Role::Leader);
         assert_closed_until_reconnected(&mut scenario, leader);
     }
@@ -377,6 +386,9 @@ fn peers_find_the_leader_of_a_restored_shard_whose_term_is_lower() {
         restore_images(&mut scenario, &images, restore);
         recover_stopped_shards(&mut scenario);
         scenario.settle_new_transfers(0, 1, 1);
+        // Shard 0 has witnessed the later terms, so it has found and stopped the images too.
+        assert_eq!(scenario.cluster.counters.get("paths/recoveries"), 1);
+        scenario.wait_until(Harness::is_healthy);
 
         scenario.cluster.stop_node(nodes[0], Stop::Kill);
         scenario.advance(Duration::from_secs(3));
