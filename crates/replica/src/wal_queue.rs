@@ -20,10 +20,8 @@ const RECENT_APPEND_COUNT: usize = 8;
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// The WAL's end is synced this long after the last time, or after `END_LATENCY_FACTOR` appends' time
-/// if that is longer. Appends wait for it, so it takes at most a tenth of a slow disk's time.
-const END_INTERVAL_MIN: Duration = Duration::from_millis(200);
-const END_LATENCY_FACTOR: u32 = 10;
+/// The pause between two syncs of the WAL's end, which no append waits for.
+const END_SYNC_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Above this, followers drop appends, and their leaders resend them later.
 const PENDING_BYTES_MAX: usize = 64 << 20;
@@ -52,9 +50,8 @@ pub struct WalQueue {
     longest_append: LongestStall,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
-    /// Set while a job syncs only the end.
-    end_started_at: Option<Duration>,
-    last_end_time: Duration,
+    /// Absent while a job syncs the end.
+    next_end_sync: Option<Duration>,
     /// Syncs each append's end before it is acknowledged, where no verification would notice its loss.
     pub records_each_end: bool,
 }
@@ -125,8 +122,7 @@ impl WalQueue {
             recent_latencies: Default::default(),
             longest_append: LongestStall::default(),
             retry_at: None,
-            end_started_at: None,
-            last_end_time: Duration::ZERO,
+            next_end_sync: Some(Duration::ZERO),
             records_each_end: true,
         }
     }
@@ -180,21 +176,18 @@ impl WalQueue {
             last_latency: self.last_latency,
             longest_append: self.longest_append,
             is_out_of_space: self.retry_at.is_some(),
-            busy_since: self.busy_since.or(self.end_started_at),
+            busy_since: self.busy_since,
             pending_bytes: self.pending_bytes,
         }
     }
 
-    /// Starts an append or a sync of the end, if one is due and no job is running. The WAL is then released up to
+    /// Starts an append if one is needed and none is running. The WAL is then released up to
     /// `get_needed_position()`, which may rely on the pending records being durable.
     pub fn start_append(
         &mut self,
         now: Duration,
         get_needed_position: impl FnOnce() -> u64,
     ) -> Option<Job> {
-        if let Some(job) = self.start_end_job(now) {
-            return Some(job);
-        }
         if self.pending.is_empty() || self.retry_at.is_some_and(|time| now < time) {
             return None;
         }
@@ -228,15 +221,16 @@ impl WalQueue {
         }))
     }
 
-    fn start_end_job(&mut self, now: Duration) -> Option<Job> {
-        let interval = END_INTERVAL_MIN.max(self.last_latency * END_LATENCY_FACTOR);
-        let is_due = now >= self.last_end_time + interval;
-        let mut wal = self.wal.take_if(|wal| is_due && !wal.is_end_recorded())?;
-        self.end_started_at = Some(now);
-        Some(Job::new(JobClass::Wal, move || {
-            let result = wal.record_end().map_err(|error| (error, Vec::new()));
-            Outcome::WalWritten { wal, result }
-        }))
+    /// Must precede [`Self::start_append`], which takes the WAL away.
+    pub fn start_end_sync(&mut self, now: Duration) -> Option<Job> {
+        let is_due = self.next_end_sync.is_some_and(|time| now >= time);
+        let recorder = self.wal.as_ref().filter(|_| is_due)?.create_end_recorder()?;
+        self.next_end_sync = None;
+        Some(Job::new(JobClass::Background, || Outcome::WalEndSynced(recorder.run())))
+    }
+
+    pub fn complete_end_sync(&mut self, now: Duration) {
+        self.next_end_sync = Some(now + END_SYNC_INTERVAL);
     }
 
     /// Returns the number of bytes written. An error is fatal, since after a failed sync nothing
@@ -249,7 +243,6 @@ impl WalQueue {
     ) -> Result<u64, StorageError> {
         let start = self.durable_position;
         match result {
-            Ok(()) if self.end_started_at.take().is_some() => self.last_end_time = now,
             Ok(()) => {
                 self.durable_sequence = self.pending_sequence - 1;
                 self.durable_position = wal.get_position();
