@@ -186,8 +186,17 @@ impl<'a> Session<'a> {
     }
 
     pub fn cancel_transfer(&mut self, key: TransferKey) -> Outcome {
+        self.send_cancel(key, "")
+    }
+
+    /// Unlike [`Self::cancel_transfer`], it gets an outcome while another shard is down.
+    pub fn cancel_as_payer(&mut self, key: TransferKey) -> Outcome {
+        self.send_cancel(key, "?as_payer=true")
+    }
+
+    fn send_cancel(&mut self, key: TransferKey, query: &str) -> Outcome {
         let start = self.get_time();
-        let path = format!("/v1/accounts/{}/transfers/{}/cancel", key.account, key.id);
+        let path = format!("/v1/accounts/{}/transfers/{}/cancel{query}", key.account, key.id);
         let outcome = match self.send_request(ApiRequest::new(&path, Some(""))) {
             // The workload reuses ids across payers. The account's own id is cancelled too.
             Err(RequestError::NotPayer) => {

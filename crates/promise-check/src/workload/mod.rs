@@ -265,7 +265,7 @@ impl Client<'_, '_> {
         let Some(last) = self.unresolved_transfers.last().copied() else { return };
         self.select_random_node();
         if self.rng.random_bool(0.3) {
-            self.session.cancel_transfer(last.key());
+            self.session.cancel_as_payer(last.key());
         }
         let mut batch = std::mem::take(&mut self.unresolved_transfers);
         for transfer in &mut batch {
@@ -284,7 +284,8 @@ impl Client<'_, '_> {
     fn race_with_recent_transfer(&mut self) {
         let Some(transfer) = self.draw_recent_transfer() else { return };
         match self.rng.random_range(0..5) {
-            0 | 1 => _ = self.session.cancel_transfer(transfer.key()),
+            0 => _ = self.session.cancel_transfer(transfer.key()),
+            1 => _ = self.session.cancel_as_payer(transfer.key()),
             2 => self.send_batch(&[transfer]),
             3 => self.send_batch(&[Transfer { amount: transfer.amount + 1, ..transfer }]),
             _ => {
