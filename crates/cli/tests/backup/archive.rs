@@ -252,6 +252,9 @@ fn a_move_keeps_the_archived_segments_of_a_retained_history() {
     let recover = "cluster recover-shard 0 --accept-data-loss";
     wait_until("the shard is recovered", || cluster.run_command(recover).code == 0);
     (1..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    // The two are a majority of the former epoch, so the operator must choose a history.
+    wait_until("the shard stops", || cluster.run_command("status").stdout.contains("diverged"));
+    cluster.run_command(&format!("{recover} --node 0")).assert_code(0);
     cluster.run_command("status --wait 60s").assert_code(0);
     let list_histories = || cluster.run_json("cluster retained list", 0)["retained"].clone();
     wait_until("both histories are retained", || list_histories().as_array().unwrap().len() == 2);
