@@ -32,7 +32,7 @@ fn a_majority_adds_a_node_after_a_recovery_that_it_has_not_heard_of() {
 
     scenario.cluster.set_isolated(isolated_node, false);
     scenario.verify_recovery(TIMEOUT).unwrap();
-    assert_eq!(scenario.cluster.get_map().nodes.len(), 3);
+    assert_eq!(scenario.cluster.get_map().nodes.len(), 4);
     scenario.settle_new_transfers(0, 1, 1);
     scenario.assert_convergence();
 }

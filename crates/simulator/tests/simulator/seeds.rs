@@ -1,6 +1,8 @@
 //! The fixed seeds that every change must pass.
 
-use bursa_simulator::{get_fault_names, run_seed, run_seeds};
+use bursa_simulator::{
+    DataLossScenario, Focus, SeedOverrides, get_fault_names, run_seed, run_seed_with, run_seeds,
+};
 
 /// What the fixed seeds must reach, besides every fault of the first phase.
 const EXPECTED_COUNTERS: &[&str] = &[
@@ -19,12 +21,15 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "faults/block-level rollback of a shard",
     "faults/files from before a membership change",
     "faults/link that stays broken",
+    "faults/interrupted recovery command",
     "faults/loss of a recovered history",
     "faults/loss of two nodes",
     "faults/old files on a majority",
     "faults/recovered clone",
     "faults/recovery command beside a majority",
     "faults/recovery command during a fault",
+    "faults/return of two lost nodes",
+    "faults/wrong clock in a recovery",
     "faults/redeployed first state",
     "network/duplicated packets",
     "network/lost packets",
@@ -101,6 +106,26 @@ fn fixed_seeds_keep_every_promise() {
         .filter(|name| report.counters.get(name) == 0)
         .collect();
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+#[test]
+fn each_scenario_with_two_histories_keeps_every_promise() {
+    use DataLossScenario::*;
+    let scenarios = [
+        RecoverClone,
+        RecoverDuringFaults,
+        PresumeTwoNodesLost,
+        ReturnBothLostNodes,
+        LoseRecoveredHistory,
+    ];
+    let run_scenario = |(seed, scenario)| {
+        let focus = Some(Focus::DataLoss(scenario));
+        let report = run_seed_with(seed, SeedOverrides { focus, ..Default::default() });
+        Some((seed, report.violation?))
+    };
+    let failures =
+        Vec::from_iter((0..50).zip(scenarios.into_iter().cycle()).filter_map(run_scenario));
+    assert_eq!(failures, []);
 }
 
 #[test]
