@@ -214,8 +214,9 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
     wait_until_healthy(&cluster);
 
     nodes.rotate_left(1);
+    let funding = create_transfers(1, 3, 250, 1);
     transfers.extend(lose_work(&mut cluster, nodes, |cluster| {
-        settle_new_transfer(cluster, 1, 3, 250);
+        settle_transfers(cluster, &funding);
         settle_new_transfer(cluster, 3, 2, BALANCE + 250)
     }));
     cluster
@@ -233,6 +234,20 @@ fn repeated_recoveries_keep_what_the_other_shard_holds_and_list_what_they_cannot
     assert_eq!(account["balance"], (SUPPLY_MAX - 250).to_string());
     assert_eq!(account["name"], "recovery");
     cluster.run_command("statement recovery").assert_code(2).assert_contains("recovery-report");
+
+    // The shortfall is a debt, which the lost funding repays.
+    assert_eq!(cluster.run_json("balance 3", 0)["debt"], "250");
+    cluster.run_command("balance 3").assert_contains("owes 2.50 to the recovery account");
+    cluster
+        .directory
+        .write_file("sent.csv", format!("id,from,to,amount\n{},1,3,2.50\n", funding[0].id));
+    cluster.run_json("resend sent.csv --timeout 60s", 0);
+    assert_eq!(cluster.run_json("balance 3", 0)["available"], "0");
+    wait_until("a seal has repaid the debt", || cluster.run_json("balance 3", 0)["debt"] == "0");
+    assert_adjustment(&cluster, 0);
+    assert_eq!([1, 3].map(|account| cluster.get_balance(account)), [BALANCE - 920, 0]);
+    let lines = cluster.run_command("statement 3").assert_code(0).stdout;
+    assert_eq!(lines.matches("recovery").count(), 2, "{lines}");
 
     // An export fails unless it sums to the supply. A restored debit follows its credit.
     let get_events = |shard| cluster.block_on(cluster.client.get_events(shard, 0, 100)).unwrap();

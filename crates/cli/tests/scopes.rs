@@ -318,6 +318,8 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
         (Request::Forwarded { shard: 0, caller, operation: Operation::GetShardStatus }, NO_TOKEN),
         (Request::GetNodeStatus, METRICS),
         (Request::GetClusterMap, ANY_TOKEN),
+        (Request::VerifyWithoutNodes { shard: 9, lost_nodes: Vec::new() }, NO_TOKEN),
+        (Request::FenceShard { shard: 9, fence: Default::default() }, NO_TOKEN),
         (Request::RecoverShard { shard: 9, plan: Box::default() }, NO_TOKEN),
         (
             Request::RetainedHistory {

@@ -7,6 +7,9 @@ use bursa_protocol::{ArchiveMove, ClusterMap, NodeId, NodeState, Scope};
 
 use crate::violation::{Verdict, require};
 
+/// No map has this `recovered_version`.
+const FOREIGN_HISTORY: u64 = u64::MAX;
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum PermanentChange {
     Revocation([u8; 32]),
@@ -29,9 +32,17 @@ pub struct MapTrace {
 }
 
 impl MapTrace {
-    /// Keeps the changes, since a node can merge one from a forgotten map.
+    /// Precedes a loss, after which a node can merge any change so far.
     pub fn forget_maps(&mut self) {
         self.maps.clear();
+        for histories in self.histories.values_mut().chain(self.url_histories.values_mut()) {
+            histories.insert(FOREIGN_HISTORY);
+        }
+    }
+
+    /// Lets nodes merge the changes of `map`, although its `recovered_version` may be the cluster's.
+    pub fn add_foreign_map(&mut self, map: &ClusterMap) {
+        self.record_changes(map, FOREIGN_HISTORY);
     }
 
     pub fn observe_version(&mut self, node: NodeId, boot_count: u64, version: u64) -> Verdict {
@@ -61,14 +72,17 @@ impl MapTrace {
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();
         let is_equal = *map == expected || self.is_merge(&expected, map);
         require!(is_equal, "one map", "node {node} has {map:?}, not {expected:?}");
-        for change in changes {
-            self.histories.entry(change).or_default().insert(map.recovered_version);
+        self.record_changes(map, map.recovered_version);
+        Ok(())
+    }
+
+    fn record_changes(&mut self, map: &ClusterMap, history: u64) {
+        for change in list_changes(map) {
+            self.histories.entry(change).or_default().insert(history);
         }
         if let Some(archive) = &map.archive {
-            let histories = self.url_histories.entry(archive.url.clone()).or_default();
-            histories.insert(map.recovered_version);
+            self.url_histories.entry(archive.url.clone()).or_default().insert(history);
         }
-        Ok(())
     }
 
     fn is_merge(&self, first: &ClusterMap, second: &ClusterMap) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bursa_ledger::{Ledger, Limits};
-use bursa_protocol::{Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
+use bursa_protocol::{ClusterMap, Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
 use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
 
@@ -41,6 +41,11 @@ impl ShardTrace {
 }
 
 impl Checker {
+    /// A node is about to bring `map` from a drill that has recovered nothing.
+    pub fn expect_foreign_map(&mut self, map: &ClusterMap) {
+        self.map_trace.add_foreign_map(map);
+    }
+
     /// Checks the replicas of `node` whose ledgers changed since the last call.
     pub fn observe_node(&mut self, cluster: &Cluster, node: NodeId) -> Verdict {
         let Some(process) = cluster.get_node(node) else { return Ok(()) };

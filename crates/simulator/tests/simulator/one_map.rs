@@ -215,6 +215,12 @@ fn run_image_drill(
 fn connect_drill_machine(scenario: &mut Scenario, drill: &mut Scenario, node: NodeId, stop: Stop) {
     scenario.cluster.stop_node(node, Stop::Kill);
     drill.cluster.stop_node(node, stop);
+    if stop == Stop::Kill {
+        let live_map = scenario.cluster.get_map().clone();
+        for map in [&live_map, drill.cluster.get_map()] {
+            scenario.checker.expect_foreign_map(map);
+        }
+    }
     scenario.cluster.swap_machine(&mut drill.cluster, node);
     scenario.cluster.start_node(node);
 }

@@ -212,7 +212,8 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
         });
         writeln!(
             text,
-            "  - The funds of some restored debits. The recovery account paid {}: {}.",
+            "  - The funds of some restored debits. The recovery account paid {}: {}. \
+             Each account repays that from its next funds.",
             context.format_amount(summary.shortfall),
             format_list(shortfalls)
         )?;
