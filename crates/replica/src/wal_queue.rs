@@ -16,7 +16,7 @@ use crate::{Job, JobClass};
 /// An append that takes longer than this makes the node give up its leaderships.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
-const RECENT_APPEND_COUNT: usize = 8;
+const RECENT_APPEND_COUNT: usize = 32;
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
