@@ -11,6 +11,9 @@ use crate::message::Feedback;
 
 const WITNESS_COUNT: u32 = 3;
 
+/// A report over an idle pair costs its witness an entry.
+const REPORT_INTERVAL_MS: u32 = 500;
+
 #[derive(Clone, Debug)]
 pub struct Witnesses {
     links: Vec<WitnessLink>,
@@ -62,16 +65,19 @@ impl Witnesses {
         header: &mut Header,
     ) {
         let has_changes = has_unwitnessed_changes(ledger, records, header);
+        let height = ledger.get_height() + 1;
+        let interval_blocks = u64::from(REPORT_INTERVAL_MS / ledger.config.block_interval_ms);
         for link in &mut self.links {
             link.has_changes |= has_changes;
             let Some(heard_height) = link.heard_height.filter(|_| header.seal.is_some()) else {
                 continue;
             };
             let reported_height = ledger.get_reported_height(link.peer);
-            let is_new_report =
-                heard_height == reported_height && std::mem::take(&mut link.has_changes);
+            let is_new_report = heard_height == reported_height
+                && (reported_height == 0 || height >= reported_height + interval_blocks)
+                && std::mem::take(&mut link.has_changes);
             if is_new_report {
-                let update = HeightUpdate::Reported(ledger.get_height() + 1);
+                let update = HeightUpdate::Reported(height);
                 header.height_updates.push((link.peer, update));
             }
             if is_new_report || heard_height < reported_height {
