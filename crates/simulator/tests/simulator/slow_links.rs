@@ -84,11 +84,14 @@ fn a_leader_stays_while_its_links_need_over_5_seconds_for_one_entry() {
 fn a_leader_steps_down_after_a_minute_although_its_links_deliver() {
     let mut scenario = create_scenario(1, 3);
     let [leader, ..] = scenario.get_replica_nodes(0);
-    // Each batch takes over a minute, whether or not they share an entry.
+    // Both batches arrive during the pause, and so go into one entry.
+    scenario.cluster.set_paused(leader, true);
     for _ in 0..2 {
         send_batch(&mut scenario, 1, 2 * TRANSFER_COUNT);
     }
-    scenario.cluster.set_link_bandwidth(NonZeroU64::new(2500));
+    scenario.advance(Duration::from_millis(5));
+    scenario.cluster.set_paused(leader, false);
+    scenario.cluster.set_link_bandwidth(NonZeroU64::new(5000));
     scenario.advance(Duration::from_secs(59));
     assert_eq!(scenario.cluster.find_leader(0), Some(leader));
     scenario.advance(Duration::from_secs(3));
