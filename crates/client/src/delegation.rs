@@ -34,9 +34,7 @@ impl Client {
             Query::ShardRevocation { shard, digest } => {
                 self.execute(shard, Operation::ConfirmRevocation { digest }).await
             }
-            Query::NodeRevocation { node, digest } => {
-                self.request_node(node, Request::ConfirmRevocation { digest }).await
-            }
+            Query::NodeRevocation { node, digest } => self.wait_for_revocation(node, digest).await,
             Query::FindBurn { id } => self.find_burn(id).await.map(Response::BurnFound),
         }
     }

@@ -9,7 +9,7 @@ use bursa_protocol::{
 };
 use futures::future::join_all;
 use tokio::sync::MutexGuard;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::cluster::Reversibility;
@@ -196,13 +196,8 @@ impl Client {
         let members = map.get_members().filter(|_| token.scope.is_exempt_from_lease());
         let deadline = self.get_deadline();
         let nodes = members.map(|(node, _)| async move {
-            let mut backoff = Backoff::new(CONFIRMATION_DELAY_MAX);
-            let confirmation = async {
-                while !is_confirmed(Query::NodeRevocation { node, digest }).await {
-                    sleep(backoff.take_delay()).await;
-                }
-            };
-            timeout_at(deadline, confirmation).await.is_err().then_some(node)
+            let confirmation = is_confirmed(Query::NodeRevocation { node, digest });
+            (timeout_at(deadline, confirmation).await != Ok(true)).then_some(node)
         });
         let (shards, nodes) = tokio::join!(join_all(shards), join_all(nodes));
         let shards = Vec::from_iter(shards.into_iter().flatten());
@@ -210,6 +205,26 @@ impl Client {
         match shards.is_empty() && nodes.is_empty() {
             true => Revocation::Complete,
             false => Revocation::Pending { shards, nodes },
+        }
+    }
+
+    /// Asks `node` until it has stored the revocation, it refuses the client, or the timeout passes.
+    pub(crate) async fn wait_for_revocation(
+        &self,
+        node: NodeId,
+        digest: [u8; 32],
+    ) -> Result<Response, ClientError> {
+        let (deadline, mut backoff) = (self.get_deadline(), Backoff::new(CONFIRMATION_DELAY_MAX));
+        loop {
+            match self.request_node(node, Request::ConfirmRevocation { digest }).await {
+                Err(error)
+                    if error != ClientError::Request(RequestError::Unauthorized)
+                        && Instant::now() < deadline =>
+                {
+                    sleep(backoff.take_delay()).await
+                }
+                result => return result,
+            }
         }
     }
 

@@ -81,11 +81,13 @@ impl NodeMap {
     pub fn is_needed_by(&self, peer: MapSummary) -> bool {
         use MapState::*;
         let (version, peer_version) = (self.revision.version, peer.revision.version);
+        let lacks_addresses = peer.address_count < self.map.nodes.len();
         match (self.state, peer.state) {
             (Initial, _) => false,
             (_, Initial) => true,
-            (Unverified, _) => peer_version < version && peer.address_count < self.map.nodes.len(),
-            (Verified, Unverified) => peer_version <= version,
+            (Unverified, _) => peer_version < version && lacks_addresses,
+            // Without the address of shard 0's leader, it could not report its higher version.
+            (Verified, Unverified) => peer_version <= version || lacks_addresses,
             (Verified, Verified) => peer.revision < self.revision,
         }
     }

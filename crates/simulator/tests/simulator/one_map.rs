@@ -170,16 +170,15 @@ fn the_map_of_a_drill_is_ignored_if_the_clone_and_all_other_nodes_restart_at_onc
     }
 }
 
-/// The clone's map lists neither the leader of shard 0 nor any node of shard 1.
+/// The clone's map lists none of the nodes that the shards have moved to.
 #[test]
 fn the_map_of_a_drill_hides_no_shard_that_has_moved_to_added_nodes() {
     let mut scenario = create_scenario(2, 7);
     let node = find_spare_node(&scenario);
     let clone = recover_drill_clone(&mut scenario, node);
-    let [_, first_follower, second_follower] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     update_map(&mut scenario, |map| {
         map.nodes.extend((7..10).map(create_node_info));
-        map.placement = vec![vec![7, first_follower, second_follower], vec![8, 9, 7]];
+        map.placement = vec![vec![7, 8, 9], vec![8, 9, 7]];
     });
     scenario.advance(3 * TIMEOUT);
     assert_drill_map_ignored(&mut scenario, node, |it| it.replace_with_clone(clone));
