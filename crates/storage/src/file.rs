@@ -59,19 +59,15 @@ pub fn write_file(disk: &dyn Disk, name: &str, payload: &[u8]) -> Result<(), Sto
 }
 
 /// Like [`write_file`], but [`read_file_with_correction`] corrects a flipped bit anywhere in it.
-///
-/// Calls `is_confirmed` between the sync and the rename, and fails if that returns false. The file
-/// is unchanged unless it has returned true.
 pub fn write_file_with_digest(
     disk: &dyn Disk,
     name: &str,
     payload: &[u8],
-    is_confirmed: impl FnOnce() -> bool,
 ) -> Result<(), StorageError> {
     let digest = digest(&SHA256, payload);
     let header = FileHeader::for_parts(DIGEST_VERSION, &[payload, digest.as_ref()]);
     let parts = [header.as_bytes(), payload, digest.as_ref()];
-    Ok(replace_file_if(disk, name, |_, file| write_parts(file, &parts), is_confirmed)?)
+    Ok(replace_file_with(disk, name, |_, file| write_parts(file, &parts))?)
 }
 
 /// A reusable buffer that holds a payload where direct I/O can write it without a copy.
@@ -220,23 +216,10 @@ pub fn replace_file_with(
     name: &str,
     write: impl FnOnce(&str, &dyn DiskFile) -> io::Result<()>,
 ) -> io::Result<()> {
-    replace_file_if(disk, name, write, || true)
-}
-
-fn replace_file_if(
-    disk: &dyn Disk,
-    name: &str,
-    write: impl FnOnce(&str, &dyn DiskFile) -> io::Result<()>,
-    is_confirmed: impl FnOnce() -> bool,
-) -> io::Result<()> {
     let (temporary_name, file) = create_temporary_file(disk)?;
-    let result =
-        write(&temporary_name, &*file).and_then(|()| file.sync()).and_then(
-            |()| match is_confirmed() {
-                true => disk.rename_file(&temporary_name, name),
-                false => Err(io::Error::other(format!("the replacement of {name} was aborted"))),
-            },
-        );
+    let result = write(&temporary_name, &*file)
+        .and_then(|()| file.sync())
+        .and_then(|()| disk.rename_file(&temporary_name, name));
     if result.is_err() {
         // Frees the space of a full disk. If this fails too, `remove_temporary_files` will do it.
         let _ = disk.remove_file(&temporary_name);

@@ -44,7 +44,7 @@ pub fn write_snapshot(
     let mut payload = Vec::new();
     encode_value(header, &mut payload);
     encode_state(&mut payload);
-    write_file_with_digest(disk, &get_snapshot_name(shard), &payload, || true)
+    write_file_with_digest(disk, &get_snapshot_name(shard), &payload)
 }
 
 pub fn read_snapshot(

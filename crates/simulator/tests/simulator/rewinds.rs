@@ -519,7 +519,16 @@ fn a_recovery_keeps_the_report_of_one_whose_reopening_was_not_committed() {
     scenario.advance(Duration::from_secs(3));
 
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
-    scenario.recover_shard_from(0, leader).unwrap();
+    let command = scenario.plan_recovery(0, &[leader]).unwrap();
+    scenario.run_recovery_command(&command).unwrap();
+    scenario.advance(Duration::from_secs(1));
+    // The other two are a majority of the earlier epoch, so the operator gives them up.
+    for node in scenario.cluster.get_map().get_replica_nodes(0).to_vec() {
+        if node != leader {
+            scenario.cluster.stop_node(node, Stop::Kill);
+            scenario.cluster.recover_node(node);
+        }
+    }
     scenario.cluster.set_isolated(leader, false);
     assert_recovery(&mut scenario);
     let report = scenario.get_replica(leader, 0).summary.unwrap().recovery;
