@@ -334,8 +334,8 @@ fn recover_from_last_replica(cluster: &mut TestCluster) {
     let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
     nodes[..2].iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
     nodes.iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
-    wait_until("the survivor campaigns", || {
-        get_replica(cluster, nodes[2]).is_some_and(|replica| replica.role == Role::Candidate)
+    wait_until("the survivor has loaded its replica", || {
+        get_replica(cluster, nodes[2]).is_some_and(|replica| replica.summary.is_some())
     });
     cluster.run_json("cluster recover-shard 0 --accept-data-loss --timeout 60s", 0);
 }

@@ -111,6 +111,7 @@ fn resend_pays_retried_rows_once_after_a_recovery_from_a_replica_that_missed_a_r
     cluster.run_command("status --wait 60s").assert_code(0);
     cluster.nodes.wipe_node(survivor).unwrap();
     pay_and_list_rows(&cluster, "jan", "a,1,100\nb,2,200\n", "rerun.csv");
+    cluster.nodes.erase_runtime_record(survivor).unwrap();
     std::fs::rename(&moved_directory, &state_directory).unwrap();
     recover_from_last_replica(&mut cluster);
 
