@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
-use bursa_storage::StoreFault;
+use bursa_storage::{StoreFault, parse_object_name};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
@@ -76,7 +76,7 @@ impl SeedRun {
         }))
     }
 
-    /// Makes the archive fail, delay its answers, or lose or corrupt an object.
+    /// Makes the archive fail, delay its answers, or lose or corrupt objects.
     pub(super) fn disturb_archive(&mut self, _: NodeId) -> Verdict<bool> {
         let (cluster, rng) = (&mut self.harness.cluster, &mut self.rng);
         if cluster.get_map().archive.is_none() {
@@ -90,8 +90,10 @@ impl SeedRun {
             1 => cluster.archive_delay = Duration::from_millis(pick(rng, &[200, 4000])),
             _ => {
                 let objects = cluster.store.list_undamaged_objects().into_iter();
-                let objects = objects.filter(|(name, _)| !name.starts_with("markers/"));
-                if let Some((name, intact)) = objects.choose(rng) {
+                // Probes would outnumber the history's objects, and nothing repairs them.
+                let objects = objects.filter(|(name, _)| parse_object_name(name).is_some());
+                let object_count = pick(rng, &[1, 8, 64]);
+                for (name, intact) in objects.choose_multiple(rng, object_count) {
                     let contents = rng.random_ratio(2, 3).then(|| {
                         let mut bytes = intact.to_vec();
                         bytes[rng.random_range(0..intact.len())] ^= 1;
