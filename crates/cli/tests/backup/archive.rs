@@ -121,13 +121,7 @@ fn a_map_that_lost_its_archive_accepts_only_a_complete_store() {
     wait_until("shard 0 needs a recovery", || {
         cluster.run_command("status").stdout.contains("replicas of shard 0 is up and intact")
     });
-    // No status field shows the end of the survivor's boot, and it refuses a recovery until then.
-    wait_until("the survivor has booted and recovered shard 0", || {
-        let output = cluster.run_command("cluster recover-shard 0 --accept-data-loss");
-        let is_starting = output.stderr.contains("the node is starting");
-        output.assert_code(if is_starting { 1 } else { 0 });
-        !is_starting
-    });
+    cluster.run_command("cluster recover-shard 0 --accept-data-loss").assert_code(0);
     wait_until("shard 0 is complete, and shard 1 reports the missing archive", || {
         let statuses = cluster.block_on(cluster.client.get_node_statuses());
         let statuses = Vec::from_iter(statuses.into_iter().flat_map(|(_, status)| status));

@@ -91,12 +91,16 @@ impl LocalCluster {
 
     /// Starts those of `nodes` that are down.
     pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        self.start_nodes_with_flags(nodes, &[])
+    }
+
+    pub fn start_nodes_with_flags(&mut self, nodes: &[usize], flags: &[&str]) -> Result<()> {
         for &node in nodes {
             if self.processes[node].is_none() {
                 let log =
                     File::options().create(true).append(true).open(self.get_log_path(node))?;
                 let mut command = self.cli.build_command(&["node", "--data-dir"]);
-                command.arg(self.get_node_directory(node));
+                command.arg(self.get_node_directory(node)).args(flags);
                 command.env("BURSA_RUNTIME_DIR", self.get_runtime_directory(node));
                 self.processes[node] = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
             }

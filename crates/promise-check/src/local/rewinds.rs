@@ -47,7 +47,7 @@ pub enum AfterRestore {
 pub enum MajorityLoss {
     /// The remaining nodes are killed while `recover-shard` runs.
     Interrupted,
-    /// The lost nodes start with their old state after the recovery.
+    /// The lost nodes start with their old state after the recovery, the last one with `--recover`.
     OldDisksReturn,
 }
 
@@ -152,9 +152,13 @@ impl Injector<'_, '_> {
         for &node in lost_nodes {
             if !matches!(variant, MajorityLoss::OldDisksReturn) {
                 self.cluster.get_state(node).wipe()?;
+            } else if lost_nodes.last() == Some(&node) {
+                // Two nodes of the old epoch would be a majority, and stop the shard.
+                self.cluster.start_nodes_with_flags(&[node], &["--recover"])?;
             }
             self.cluster.start_nodes(&[node])?;
-            // Two nodes of the old epoch could commit together until they hear of the new one.
+        }
+        for &node in lost_nodes {
             self.session.retry_until("a ready node", |s| s.http.is_ready(node).then_some(()))?;
         }
         Ok(LossTimes { lost_at, commanded_at })

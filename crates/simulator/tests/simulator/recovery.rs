@@ -6,12 +6,13 @@ use std::time::Duration;
 use bursa_protocol::{
     HistoryQuery, LogCondition, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
 };
-use bursa_simulator::Stop;
+use bursa_simulator::{Loss, Stop};
 use bursa_storage::{
     BLOCK_BYTES, CopyMode, Disk, DiskImage, MemoryDisk, OpenMode, parse_segment_name, read_file,
 };
 
 use crate::membership::update_map;
+use crate::rewinds::assert_recovery;
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options, is_committed};
 
 /// A transfer is committed on A and B only. A and B are stopped, and C runs.
@@ -383,10 +384,8 @@ fn a_shard_whose_replicas_have_yet_to_repair_their_logs_needs_no_recovery() {
 }
 
 /// The leader wins another term, but none of its appends arrives.
-#[test]
-#[should_panic(expected = "the shard has no leader, although no commit is lost")]
-fn known_issue_damaged_logs_that_all_lack_their_last_term_elect_no_leader() {
-    let (mut scenario, _) =
+fn damage_logs_that_all_lack_their_last_term() -> (Scenario, Vec<Transfer>) {
+    let (mut scenario, transfers) =
         damage_logs_after_membership_changes(|scenario, [leader, follower, _]| {
             let term = scenario.get_replica(leader, 0).term;
             scenario.cluster.network.control_only_sender = Some(leader);
@@ -397,8 +396,27 @@ fn known_issue_damaged_logs_that_all_lack_their_last_term_elect_no_leader() {
         });
     scenario.cluster.network.clear_faults();
     scenario.advance(Duration::from_secs(30));
+    (scenario, transfers)
+}
+
+#[test]
+#[should_panic(expected = "the shard has no leader, although no commit is lost")]
+fn known_issue_damaged_logs_that_all_lack_their_last_term_elect_no_leader() {
+    let (scenario, _) = damage_logs_that_all_lack_their_last_term();
     let leader = scenario.cluster.find_leader(0);
     assert!(leader.is_some(), "the shard has no leader, although no commit is lost");
+}
+
+#[test]
+fn a_log_repair_that_cannot_advance_prevents_no_recovery() {
+    let (mut scenario, transfers) = damage_logs_that_all_lack_their_last_term();
+    scenario.expect_loss([0], Loss::Noticed).unwrap();
+    for _ in 0..20 {
+        scenario.advance(Duration::from_millis(70));
+        assert!(scenario.plan_recovery(0, &[0, 1, 2]).is_some(), "{:?}", scenario.get_replicas(0));
+    }
+    assert_recovery(&mut scenario);
+    scenario.assert_replayed(&transfers);
 }
 
 #[test]
