@@ -488,6 +488,9 @@ impl ShardExecutor {
                 self.update_leadership(context);
             }
             self.process_ready(context);
+        } else if self.consensus.state.is_unverified() {
+            // A repair may have committed the membership that the verification needs.
+            self.process_ready(context);
         }
     }
 

@@ -374,6 +374,22 @@ fn a_superseded_leader_is_verified_again_beside_an_uncommitted_membership_entry(
     assert!(node.incarnations.get(get_id(0)).counter > LATER_INCARNATION.counter);
 }
 
+/// The other process may have voted for another candidate in that term.
+#[test]
+fn a_vote_that_waits_for_the_disk_does_not_outlast_its_incarnation() {
+    let mut node = TestNode::start();
+    node.receive_raft_message(2, RaftMessageKind::Vote, 2);
+    node.incarnations.raise(get_id(0), LATER_INCARNATION);
+    node.reports.get_mut(&1).unwrap().incarnations = node.incarnations.clone();
+    node.receive_raft_message(1, RaftMessageKind::Heartbeat, 2);
+    node.wait_until_verified();
+    let kind = node.wait_for_message(|message| match message {
+        ShardMessage::Raft(message) => Some(message.kind),
+        _ => None,
+    });
+    assert_eq!(kind, RaftMessageKind::PreVote);
+}
+
 /// An image from a drill has higher incarnations of all voters. So do the peers of a paused original,
 /// if all have rebooted since its copy ran.
 #[test]

@@ -86,7 +86,6 @@ pub struct ReplicaReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IncarnationNotice {
     pub from: ReplicaId,
-    pub to: ReplicaId,
     pub recovery_epoch: u64,
     pub incarnations: IncarnationTable,
 }

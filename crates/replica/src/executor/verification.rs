@@ -37,8 +37,8 @@ pub struct Verification {
     lost_nodes: BTreeSet<NodeId>,
     /// Each leaves once its sequence is durable.
     held_replies: BTreeMap<NodeId, (RecordSequence, VerificationReply)>,
-    /// The peers that have shown a higher incarnation of this replica, and an unknown one of their own.
-    objectors: BTreeSet<ReplicaId>,
+    /// The nodes that have shown a higher incarnation of this replica, and an unknown one of their own.
+    objectors: BTreeSet<NodeId>,
     has_new_objection: bool,
 }
 
@@ -80,8 +80,8 @@ impl ShardExecutor {
             None => self.start_round((!is_unverified).then(|| self.get_own_incarnation())),
         }
         if mem::take(&mut self.verification.has_new_objection) {
-            for voter in self.consensus.raft.get_membership().voters.clone() {
-                self.send_notice(voter);
+            for peer in self.consensus.get_distinct_peer_nodes(context) {
+                self.send_notice(peer, self.consensus.raft.get_id());
             }
         }
     }
@@ -207,6 +207,7 @@ impl ShardExecutor {
             // The reported log must include the entries that Raft has accepted.
             self.process_ready(context);
             self.consensus.raft.step_down();
+            self.consensus.raft.discard_messages(|_| true);
         }
         self.consensus.state.mark_stale(context.get_time());
         self.record_inactivity(context);
@@ -327,7 +328,7 @@ impl ShardExecutor {
         }
         let (id, own) = (self.consensus.raft.get_id(), self.get_own_incarnation());
         if incarnations.get(id) > own {
-            if self.record_objection(sender, incarnations.get(sender)) {
+            if self.record_objection(sender, incarnations.get(sender), context) {
                 self.handle_supersession(incarnations.get(id), context);
             }
             return false;
@@ -336,37 +337,45 @@ impl ShardExecutor {
         let is_current = incarnations.get(id) == own
             && incarnations.get(sender) == self.consensus.incarnations.get(sender);
         if !is_current {
-            self.send_notice(sender);
+            self.send_notice(get_node(sender), sender);
         }
         is_current
     }
 
     /// Returns whether another process of this replica has run. The word of an unknown process does not
     /// prove that, since it may come from a drill on images of all disks.
-    fn record_objection(&mut self, sender: ReplicaId, incarnation: Incarnation) -> bool {
+    fn record_objection(
+        &mut self,
+        sender: ReplicaId,
+        incarnation: Incarnation,
+        context: &NodeContext,
+    ) -> bool {
         if incarnation <= self.consensus.incarnations.get(sender) {
             return true;
         }
-        let (raft, verification) = (&self.consensus.raft, &mut self.verification);
-        verification.objectors.insert(sender);
-        verification.has_new_objection = true;
-        let has_objected = |voter| verification.objectors.contains(&voter);
-        has_quorum(&raft.get_membership().voters, raft.get_id(), has_objected)
+        self.verification.objectors.insert(get_node(sender));
+        self.verification.has_new_objection = true;
+        // Either may be outdated.
+        let voters = self.consensus.raft.get_membership().voters.iter().copied();
+        let voter_nodes = Vec::from_iter(voters.map(get_node));
+        let has_objected = |node| self.verification.objectors.contains(&node);
+        [&voter_nodes, context.map.get_replica_nodes(self.shard)]
+            .iter()
+            .any(|nodes| !nodes.is_empty() && has_quorum(nodes, context.node, has_objected))
     }
 
-    fn send_notice(&mut self, to: ReplicaId) {
+    /// The notice includes the incarnation of `replica`, even if that is no member.
+    fn send_notice(&mut self, peer: NodeId, replica: ReplicaId) {
         let notice = IncarnationNotice {
             from: self.consensus.raft.get_id(),
-            to,
             recovery_epoch: self.consensus.get_recovery_epoch(),
-            incarnations: self.consensus.select_incarnations(to),
+            incarnations: self.consensus.select_incarnations(replica),
         };
-        self.output.send(get_node(to), ShardMessage::IncarnationNotice(notice));
+        self.output.send(peer, ShardMessage::IncarnationNotice(notice));
     }
 
     pub(super) fn receive_notice(&mut self, notice: IncarnationNotice, context: &NodeContext) {
         if self.consensus.state.is_active()
-            && notice.to == self.consensus.raft.get_id()
             && notice.recovery_epoch == self.consensus.get_recovery_epoch()
         {
             self.admit_incarnations(notice.from, &notice.incarnations, context);

@@ -6,11 +6,16 @@ use super::{RaftGroup, RaftRole};
 use crate::raft_types::ReplicaId;
 
 impl RaftGroup {
-    /// Discards the vote and the acknowledgements of `member`, and the messages that rest on them.
-    pub fn forget_member_state(&mut self, member: ReplicaId) {
-        let is_kept = |message: &Message| message.to != member;
+    /// Discards queued messages. They would otherwise leave under a later incarnation than their own.
+    pub fn discard_messages(&mut self, is_affected: impl Fn(ReplicaId) -> bool) {
+        let is_kept = |message: &Message| !is_affected(message.to);
         self.node.raft.msgs.retain(is_kept);
         self.pending_readies.iter_mut().for_each(|ready| ready.messages.retain(is_kept));
+    }
+
+    /// Discards the vote and the acknowledgements of `member`, and the messages that rest on them.
+    pub fn forget_member_state(&mut self, member: ReplicaId) {
+        self.discard_messages(|addressee| addressee == member);
         let next_index = self.get_last_position().index + 1;
         if let Some(progress) = self.node.raft.mut_prs().get_mut(member) {
             progress.become_probe();

@@ -116,6 +116,11 @@ fn an_original_is_verified_again_after_all_its_peers_have_rebooted() {
     let mut scenario = Scenario::new(1, 3);
     let mut original = start_duplicate(&mut scenario, 0, IMAGE);
     let transfers = scenario.settle_new_transfers(0, 1, 8);
+    // The original does not know the new id of this replica either.
+    stop_nodes(&mut scenario, &[2], Stop::Kill);
+    scenario.cluster.get_disk(2).wipe();
+    start_nodes(&mut scenario, &[2]);
+    scenario.assert_convergence();
     stop_nodes(&mut scenario, &[1, 2], Stop::Reboot);
     start_nodes(&mut scenario, &[1, 2]);
     wait_until_verified(&mut scenario);
