@@ -206,8 +206,4 @@ impl Disk for PrefixedDisk {
     fn get_file_identity(&self, name: &str) -> io::Result<u128> {
         self.disk.get_file_identity(&self.add_prefix(name))
     }
-
-    fn get_boot_id(&self) -> Option<u128> {
-        self.disk.get_boot_id()
-    }
 }

@@ -174,6 +174,7 @@ impl Process {
         let clock = Clock::start();
         let (core, worker_count) =
             (self.open_core(clock, recover, memory_bytes)?, self.get_worker_count());
+        let continuity = core.get_continuity();
         let client_tls = self.directory.settings.client_tls.then(|| self.tls.client_port.clone());
         let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
         let inbox = Arc::new(Inbox::new());
@@ -215,6 +216,7 @@ impl Process {
 
         tracing::info!(
             node,
+            ?continuity,
             client_address = %clients.listener.local_addr()?,
             peer_address = %peers.listener.local_addr()?,
             client_connection_limit = limits.client_count,

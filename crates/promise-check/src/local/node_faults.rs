@@ -203,9 +203,9 @@ impl Injector<'_, '_> {
     /// A rebooted image would no longer test the verification if the node noticed it by itself.
     fn require_continuity(&mut self, node: usize, log_offset: usize, expected: &str) -> Result<()> {
         let cluster = &self.cluster;
-        let line = self.session.retry_until(&format!("node {node} opens its WAL"), |_| {
+        let line = self.session.retry_until(&format!("node {node} has started"), |_| {
             let log = cluster.read_log(node).ok()?.split_off(log_offset);
-            log.lines().find(|line| line.contains("opened the WAL")).map(str::to_owned)
+            log.lines().find(|line| line.contains("node started")).map(str::to_owned)
         })?;
         ensure!(line.contains(expected), "expected node {node} to be {expected}: {line}");
         Ok(())

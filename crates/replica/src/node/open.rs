@@ -118,7 +118,7 @@ impl Node {
         };
         wal.record_start(continuity, seed)?;
         let wal_nonce = wal.get_nonce();
-        tracing::info!(?continuity, "opened the WAL");
+        tracing::debug!(?continuity, "opened the WAL");
         upgrade_reserved_space(&*disk)?;
         // `remove-node` trusts the first status, which can precede the first tick.
         let retained_ids = list_retained_histories(&*disk)?;
@@ -214,6 +214,10 @@ impl Node {
         node.update_replica_set();
         node.file_writer.wait_for_wal(&node.host);
         Ok(node)
+    }
+
+    pub fn get_continuity(&self) -> Continuity {
+        self.host.context.continuity
     }
 }
 

@@ -385,10 +385,6 @@ impl Disk for FaultyDisk {
     fn get_file_identity(&self, name: &str) -> io::Result<u128> {
         self.0.get_file_identity(name)
     }
-
-    fn get_boot_id(&self) -> Option<u128> {
-        self.0.get_boot_id()
-    }
 }
 
 impl DiskFile for UnsyncedFile {

@@ -26,7 +26,6 @@ pub struct DiskImage {
     directory: BTreeMap<String, Inode>,
     synced_directory: BTreeMap<String, Inode>,
     unsynced_changes: Vec<DirectoryChange>,
-    crash_count: u128,
 }
 
 type Inode = u64;
@@ -65,7 +64,6 @@ impl MemoryDisk {
         self.clear_failure();
         let mut random = SmallRng::seed_from_u64(seed);
         let image = &mut self.lock().image;
-        image.crash_count += 1;
         image.directory = image.synced_directory.clone();
         for change in std::mem::take(&mut image.unsynced_changes) {
             if random.random() {
@@ -289,7 +287,7 @@ impl Disk for MemoryDisk {
     }
 
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
-        if mode.is_creating() {
+        if mode == OpenMode::Create {
             let mut state = self.begin_write()?;
             if state.image.directory.contains_key(name) {
                 return Err(ErrorKind::AlreadyExists.into());
@@ -341,10 +339,6 @@ impl Disk for MemoryDisk {
 
     fn get_file_identity(&self, name: &str) -> io::Result<u128> {
         Ok(u128::from(self.lock().image.get_inode(name)?) << 64)
-    }
-
-    fn get_boot_id(&self) -> Option<u128> {
-        Some(self.lock().image.crash_count + 1)
     }
 }
 

@@ -32,8 +32,6 @@ pub trait Disk: Send + Sync + Debug {
     /// Identifies the inode: its number in the high 64 bits, and its birth time in the low 64. A
     /// write, rename, `chown` or reboot keeps the value, and a copy of the file has another.
     fn get_file_identity(&self, name: &str) -> io::Result<u128>;
-    /// Changes when the machine restarts, which may have discarded unsynced changes. Absent if unknown.
-    fn get_boot_id(&self) -> Option<u128>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,15 +43,9 @@ pub enum OpenMode {
     Direct,
     /// Like `Direct`, but creates the file. Fails if it exists.
     Create,
-    /// Creates a file, and writes it through the page cache, at any alignment. Fails if it exists.
-    CreateCached,
 }
 
 impl OpenMode {
-    fn is_creating(self) -> bool {
-        matches!(self, Self::Create | Self::CreateCached)
-    }
-
     fn is_direct(self) -> bool {
         matches!(self, Self::Direct | Self::Create)
     }

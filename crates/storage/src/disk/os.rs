@@ -67,7 +67,7 @@ impl Disk for OsDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let path = self.get_path(name)?;
         let mut options = File::options();
-        options.read(true).write(mode != OpenMode::Cached).create_new(mode.is_creating());
+        options.read(true).write(mode != OpenMode::Cached).create_new(mode == OpenMode::Create);
         let file = add_path(&path, options.mode(0o600).open(&path))?;
         if mode.is_direct() {
             add_path(&path, bypass_page_cache(&file))?;
@@ -106,11 +106,6 @@ impl Disk for OsDisk {
         let birth_time = metadata.created().unwrap_or(UNIX_EPOCH);
         let birth_ns = birth_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         Ok(u128::from(metadata.ino()) << 64 | u128::from(birth_ns as u64))
-    }
-
-    fn get_boot_id(&self) -> Option<u128> {
-        let uuid = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        u128::from_str_radix(&uuid.trim().replace('-', ""), 16).ok()
     }
 }
 

@@ -223,18 +223,17 @@ fn the_markers_of_format_6_are_read_once() {
         for write_count in 0.. {
             let (model, _) = create_model();
             model.runtime_store.clear();
-            let file = model.disk.open_file("marker-1", OpenMode::CreateCached).unwrap();
+            model.disk.open_file("marker-1", OpenMode::Create).unwrap();
             let identity = model.disk.get_file_identity("marker-1").unwrap() + u128::from(is_copy);
-            let extent = [0, end_blocks * BLOCK_BYTES as u64].map(u64::to_le_bytes).concat();
-            let mut marker = [&identity.to_le_bytes()[..], &extent, &[0; 4]].concat();
-            marker.extend(crc32fast::hash(&marker).to_le_bytes());
-            file.write_at(0, &marker).unwrap();
+            // This is the form for a full disk. The fixtures have the other.
+            let name = format!("marker-1-{identity}-0-{}-0-1", end_blocks * BLOCK_BYTES);
+            model.disk.rename_file("marker-1", &name).unwrap();
 
             model.disk.fail_writes_after(write_count);
             let is_complete = model.open().is_ok();
             model.disk.clear_failure();
             assert_eq!(get_continuity(&model), expected, "after {write_count} writes");
-            assert!(!model.disk.list_files().unwrap().contains(&"marker-1".into()));
+            assert!(!model.disk.list_files().unwrap().contains(&name));
             if is_complete {
                 break;
             }

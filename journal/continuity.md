@@ -1,0 +1,69 @@
+# Proving that a disk is current
+
+## Problem
+
+0.3.0 trusted a disk until evidence arrived. Its local evidence was two marker files, recreated after each append, and the `node` file. All
+three lay on the disk that they vouched for. An image restored them, a power loss took the markers, a disk with no free inode had none, and a volume that
+dropped unsynced writes left old ones. Each was a known way to serve an old balance.
+
+Verification (journal/verification.md) distrusts every disk instead, but needs all voters. A process restart must not pay that.
+
+## Options
+
+| Proof of a restart | Outcome |
+|---|---|
+| A clean-shutdown flag | An image has it too, and a killed process has none. Not built |
+| The boot id, stored on the disk | Misses a rollback without a reboot, as of a network volume. Not built |
+| **A locked record on tmpfs, with the WAL's nonce, end and fingerprint** | Chosen. One `pwrite` per append, and no disk space |
+
+- **The verdict must outlive its start.** A stale start that rewrites the record and is then killed would be continued. The start slots of `wal-bounds`
+  therefore store the verdict with the nonce, until the first append. They are overwritten in place, which works on a full disk.
+- **A node without replicas never appended,** so its verdict never ended, and each of its restarts counted as a reboot. Such a start now appends an empty record.
+- **The record outranks a copied `node` file.** It proves that the log has every acknowledged append, so moving `state/` to a larger volume needs no operator.
+- **The default is `/run/bursa-UID`, then `/dev/shm/bursa-UID`.** `XDG_RUNTIME_DIR` differs between a login and cron, and `/tmp` is often on the disk that an image restores. A
+  configured directory on a disk is accepted, since the boot id and the file's identity void a record of another boot and a copy of one. Rolling both
+  directories back within one boot would pass, which the warning says.
+
+## One sync per append
+
+The second sync recorded the end, so that a damaged last append did not pass for a torn one. After a restart the runtime record now gives the end, and each replica's last
+state. After a reboot, a silently shortened log is a rolled-back disk, which verification covers.
+
+Deleting that sync altogether would have been wrong in three places:
+
+| Case | Rule |
+|---|---|
+| A sole voter, or `trust_rebooted_disks`: nobody verifies | Keeps the second sync |
+| A missing last file would shorten the log by up to 64 MiB | The first append of a file keeps it |
+| Damage on two disks after a power loss | The end is still synced every 0.2 s, and any later append proves that the earlier ones were synced |
+
+A start now reads past the recorded end, where a reused file holds old entries with bytes that clients chose. So each append carries a random salt of the log, and one that does not
+follow its predecessor directly needs it.
+
+At first the periodic sync ran between two appends. With appends of 5 s, a simulated shard then elected no leader in 300 s, and elected one again once that sync ran in parallel.
+
+What is lost: if the last append is damaged on every replica that has it, within about 0.2 s of a power loss, 0.3.0 stopped the shard and this version continues without it. That takes two faulty disks.
+
+## Syncing before sending
+
+A leader used to send an entry while it synced it. A follower could then hold an entry that no majority had, and a recovery from that follower paid a transfer that a later leader had
+cancelled. Now the leader syncs first. With three voters, every later leader needs the vote of that leader or that follower, so a follower's entries of its own term are kept, whatever
+later terms are known. The leader also writes its commit index to the runtime store before it answers, so a killed leader loses no confirmed transfer. After a power loss, its last 0.2 s are still only retained.
+
+Three things assumed the old order:
+
+- A handover waited until the successor had every entry, which a stalled disk never sends. It now tells the successor to campaign once that has the durable ones.
+- The pacer delayed an append to gather records, which would now count twice. A round's append starts at once.
+- With all disks equally slow, a follower's is idle while its leader syncs. It seemed fit, and leaderships moved back and forth. Peers now report the longest of their last 32 appends. With 8, they still moved.
+
+## Counts
+
+Per node and commit, from `strace` over 1,000 sequential transfers to one shard. The seals are the excess over 1.
+
+| | Data syncs | `wal-bounds` syncs | Markers recreated | Other syncs | Syncs in sequence per commit |
+|---|---|---|---|---|---|
+| 0.3.0, three nodes | 1.02 | 1.02 | 1.02 | 0.04 | 2: both on each node |
+| Now, three nodes | 1.02 | 0.05 | 0 | 0.04 | 2: the leader's, then a follower's |
+| Now, one node | 1.02 | 1.02 | 0 | 0.04 | 2 |
+
+The machine was loaded, so these runs say nothing about latency. `markers.rs` fell from 202 lines to a reader of about 75. The runtime record, its file and the recovery of an unrecorded end add more than that.
