@@ -1,5 +1,7 @@
 # Telling a restore from a crash
 
+The watermarks that this entry mentions have given way to [verification](verification.md).
+
 ## Problem
 
 Version 0.1.0 kept the inode number and change time of one file that it wrote once. `rsync` skips

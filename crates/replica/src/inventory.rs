@@ -29,6 +29,8 @@ pub struct LogInventory {
     pub retained: Vec<(LogPosition, Vec<LogPosition>)>,
     /// The replica knows its term, its vote and the end of its log.
     pub is_state_final: bool,
+    /// The term and the end of the log in the last readable state record.
+    pub last_state: Option<(u64, LogPosition)>,
     /// The replica has recorded that it is lost, which a removed one does too.
     pub is_lost: bool,
     /// The snapshot file exists, readable or not.
@@ -91,6 +93,7 @@ pub fn read_inventories(
                 .map(|linked| (linked.entry.position, linked.get_previous()))
                 .collect(),
             is_state_final,
+            last_state: state.map(|state| (state.term, state.last_entry)),
             is_lost: state.is_some_and(|state| state.validity.is_lost()),
             has_snapshot_file: files.contains(&get_snapshot_name(shard)),
         });

@@ -96,10 +96,15 @@ impl SeedRun {
 /// Whether a majority knows its state, and every entry that may be committed has an intact copy.
 fn can_resume(intact: &[&LogInventory], damaged: &[&LogInventory]) -> bool {
     let voters: Vec<_> = damaged.iter().filter(|log| log.is_state_final).collect();
-    let snapshot = voters.iter().filter_map(|log| log.snapshot).max();
-    let Some(snapshot) = snapshot.filter(|_| voters.len() > damaged.len() / 2) else {
-        return false;
+    // Damage to the last appends before a power loss passes for a torn write, which is a rollback.
+    let is_rolled_back = |(intact, damaged): (&&LogInventory, &&LogInventory)| {
+        damaged.is_state_final && damaged.last_state != intact.last_state
     };
+    let rollback_count = intact.iter().zip(damaged).filter(|&logs| is_rolled_back(logs)).count();
+    if 2 * (rollback_count + damaged.len() - voters.len()) >= damaged.len() {
+        return false;
+    }
+    let Some(snapshot) = voters.iter().filter_map(|log| log.snapshot).max() else { return false };
     // An entry on one replica is known to be uncommitted only if two others can say so.
     let holder_count_min = if voters.len() >= 3 { 2 } else { 1 };
     let is_required = |position| {

@@ -421,8 +421,15 @@ fn images_from_before_a_membership_change_give_way_to_the_current_members() {
         };
         assert_eq!(count_leaders(&scenario), 2);
         scenario.cluster.network.clear_faults();
+        scenario.advance(Duration::from_secs(5));
+        // A current voter that has committed with the other images holds a second history.
+        let is_diverged = scenario.get_health().shards == [ShardHealth::Diverged];
+        assert!(!is_diverged || new_placement.contains(&0));
+        if is_diverged {
+            scenario.recover_shard_from(0, 3).unwrap();
+        }
         scenario.verify_recovery(TIMEOUT).unwrap();
-        assert_eq!(scenario.cluster.counters.get("paths/recoveries"), 0);
+        assert_eq!(scenario.cluster.counters.get("paths/recoveries"), u64::from(is_diverged));
         scenario.assert_replayed(&transfers);
     }
 }
