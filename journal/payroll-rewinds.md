@@ -57,7 +57,7 @@ Two parts of the first design were wrong:
 
 `resend`'s search of the statement and of replaced accounts (203 lines), the search for replaced rows (about 85), the list of rewinds in the protocol, and the ordering of
 files by time are gone. So are three uses of time: the day before a cut, the 7 days after a reopening, and the time at which a file was stored.
-Identifying rows takes about 290 new lines.
+Identifying rows takes about 250 new lines.
 
 After a recovery or a restore, payroll on that shard waits for one command or one flag. A run makes no further request, and no longer reads the statement. Latency was not measured.
 
@@ -65,3 +65,5 @@ After a recovery or a restore, payroll on that shard waits for one command or on
 
 The real client needs Tokio's timers and unseeded randomness, so the simulator has its own state machine with the same requests. It tests the shard's rules, and
 the rule of the ids. The client's own guards are tested on real nodes.
+
+Of 200 seeds, 71 detect a payee that is paid twice, 37 the completion of another file, and 58 a payment without a release, the last with the loss of two nodes as their focus.
