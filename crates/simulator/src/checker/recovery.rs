@@ -118,6 +118,13 @@ impl Checker {
         Ok(())
     }
 
+    /// Takes `events` that a replica has applied outside the cluster.
+    pub fn record_unobserved_events(&mut self, events: &[Event]) {
+        if let Some(recovery) = &mut self.recovery {
+            events.iter().for_each(|event| recovery.record_payment(event));
+        }
+    }
+
     pub fn is_expecting_loss(&self) -> bool {
         self.recovery.is_some()
     }

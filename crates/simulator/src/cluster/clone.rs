@@ -23,6 +23,8 @@ pub struct RecoveredClone {
     pub image: DiskImage,
     /// The recovery epoch of each shard that it has recovered.
     pub epochs: Vec<(ShardId, u64)>,
+    /// What it can read of its histories. A shard sweeps a closing account by itself, also in a drill.
+    pub events: Vec<bursa_protocol::Event>,
     /// The simulated time at which the drill ends. The cluster must run until then.
     pub end_time: Duration,
 }
@@ -129,11 +131,27 @@ impl Cluster {
     }
 
     fn take_clone(mut self, node: NodeId) -> RecoveredClone {
+        let shards = 0..self.map.ledger.shard_count;
+        while self.get_node(node).is_some_and(|it| shards.clone().any(|s| it.is_running_step(s))) {
+            self.run_unobserved(Duration::from_micros(100));
+        }
+        let histories = shards.filter_map(|shard| self.get_node(node)?.get_history(shard));
+        let events = Vec::from_iter(histories.flat_map(|history| {
+            (0..history.get_event_count())
+                .rev()
+                .map_while(move |it| history.get_events(it, 1).ok()?.pop())
+        }));
         let replicas = self.get_node_status(node).expect("the clone runs").replicas;
         let recovered = replicas.iter().filter(|it| it.leader.is_some());
         let epochs = recovered.map(|it| (it.shard, get_recovery_epoch(it.term))).collect();
         self.stop_node(node, Stop::Kill);
-        RecoveredClone { node, image: self.get_disk(node).get_image(), epochs, end_time: self.now }
+        RecoveredClone {
+            node,
+            image: self.get_disk(node).get_image(),
+            epochs,
+            events,
+            end_time: self.now,
+        }
     }
 
     fn run_unobserved(&mut self, duration: Duration) {

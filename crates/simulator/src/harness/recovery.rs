@@ -39,6 +39,7 @@ impl Harness {
     pub fn replace_with_clone(&mut self, clone: RecoveredClone) {
         let replicas = clone.epochs.iter().map(|&(shard, epoch)| (clone.node, shard, epoch));
         self.checker.clone_epochs.extend(replicas);
+        self.checker.record_unobserved_events(&clone.events);
         self.cluster.stop_node(clone.node, Stop::Kill);
         self.cluster.get_disk(clone.node).restore_image(clone.image);
         self.cluster.start_node(clone.node);
