@@ -1,7 +1,7 @@
 //! Opens a peer connection: TCP, then TLS, then a request and a one-byte verdict.
 //!
 //! The request is three little-endian `u32` values: protocol version, node id and purpose. A
-//! `u64` follows: the id of the dialing process.
+//! `u64` follows: the id of the dialing process. That of the accepting process follows [`ACCEPTED`].
 
 use std::io;
 use std::sync::Arc;
@@ -95,6 +95,16 @@ impl Dialer {
         info: &NodeInfo,
         purpose: Purpose,
     ) -> io::Result<OutgoingStream> {
+        Ok(self.dial_process(peer, info, purpose).await?.1)
+    }
+
+    /// Also returns the id of the process that has answered.
+    pub(super) async fn dial_process(
+        &self,
+        peer: NodeId,
+        info: &NodeInfo,
+        purpose: Purpose,
+    ) -> io::Result<(u64, OutgoingStream)> {
         let socket = connect_socket(info).await?;
         configure_stream(&socket, purpose.get_silence_timeout())?;
         timeout(HANDSHAKE_TIMEOUT, async {
@@ -108,7 +118,8 @@ impl Dialer {
             stream.flush().await?;
             let verdict = stream.read_u8().await?;
             self.is_removed.fetch_or(verdict == NODE_REMOVED, Ordering::Relaxed);
-            check_verdict(verdict, self.node).map(|()| stream)
+            check_verdict(verdict, self.node)?;
+            Ok((stream.read_u64_le().await?, stream))
         })
         .await?
     }
@@ -145,7 +156,11 @@ impl Network {
                     purpose => self.admit_process((peer, process_id), purpose, address).await,
                 }
             };
-            stream.write_u8(verdict).await?;
+            let mut reply = vec![verdict];
+            if verdict == ACCEPTED {
+                reply.extend(self.dialer.process_id.to_le_bytes());
+            }
+            stream.write_all(&reply).await?;
             stream.flush().await?;
             check_verdict(verdict, peer)?;
             Ok((peer, process_id, purpose.expect("the verdict covers the purpose"), stream))

@@ -161,7 +161,7 @@ impl Link {
             return Err(io::Error::new(io::ErrorKind::NotFound, "it is not in the cluster map"));
         }
         let info = &map.nodes[self.peer as usize];
-        self.network.dialer.dial_peer(self.peer, info, Purpose::Packets(self.lane)).await
+        self.network.dial_peer(self.peer, info, Purpose::Packets(self.lane)).await
     }
 
     fn report_failure(&self, error: &io::Error) {

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, MaybeDone, maybe_done};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -61,11 +63,17 @@ pub struct PeerSocket {
     /// Taken when dropped.
     socket: Option<TcpStream>,
     partition: Arc<Partition>,
+    abort_signal: Option<MaybeDone<BoxFuture<'static, ()>>>,
 }
 
 impl PeerSocket {
     pub fn new(socket: TcpStream, partition: &Arc<Partition>) -> Self {
-        Self { socket: Some(socket), partition: Arc::clone(partition) }
+        Self { socket: Some(socket), partition: Arc::clone(partition), abort_signal: None }
+    }
+
+    /// Makes each read fail once `signal` has completed.
+    pub fn set_abort_signal(&mut self, signal: BoxFuture<'static, ()>) {
+        self.abort_signal = Some(maybe_done(signal));
     }
 
     fn poll_socket(self: Pin<&mut Self>, context: &Context) -> Poll<Pin<&mut TcpStream>> {
@@ -85,10 +93,13 @@ impl Drop for PeerSocket {
 
 impl AsyncRead for PeerSocket {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
+        if self.abort_signal.as_mut().is_some_and(|signal| signal.poll_unpin(context).is_ready()) {
+            return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
+        }
         ready!(self.poll_socket(context)).poll_read(context, buffer)
     }
 }

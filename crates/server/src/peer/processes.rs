@@ -4,14 +4,15 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, NodeInfo};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 
-use super::handshake::{ACCEPTED, PROCESS_REPLACED, PROCESS_UNCONFIRMED, REPLACED_ERROR_KIND};
+use super::handshake::{
+    ACCEPTED, OutgoingStream, PROCESS_REPLACED, PROCESS_UNCONFIRMED, REPLACED_ERROR_KIND,
+};
 use super::{Dialer, Network, Purpose};
 
 /// Below the timeout of the handshake that waits. A slower check still counts for the next one.
@@ -23,7 +24,7 @@ pub const OPERATOR_PROCESS_ID: u64 = 0;
 /// The ids of one peer's processes.
 #[derive(Default)]
 pub struct PeerProcesses {
-    admitted_id: AtomicU64,
+    admitted_id: watch::Sender<u64>,
     /// Keeps each redial from being logged. Locked during a check, so that the lanes of one process
     /// share it, and an older result never replaces a newer one.
     refused_id: Arc<Mutex<u64>>,
@@ -31,13 +32,30 @@ pub struct PeerProcesses {
 
 impl PeerProcesses {
     fn is_admitted(&self, process_id: u64) -> bool {
-        process_id != OPERATOR_PROCESS_ID && self.admitted_id.load(Ordering::Relaxed) == process_id
+        process_id != OPERATOR_PROCESS_ID && *self.admitted_id.borrow() == process_id
     }
 }
 
 impl Network {
     pub(super) fn get_processes(&self, peer: NodeId) -> Arc<PeerProcesses> {
         Arc::clone(self.processes.lock().entry(peer).or_default())
+    }
+
+    /// Like [`Dialer::dial_peer`], but the connection fails once another process of `peer` is admitted.
+    /// A replaced machine that is paused or still runs would keep it open, and receive what its
+    /// successor waits for.
+    pub(super) async fn dial_peer(
+        &self,
+        peer: NodeId,
+        info: &NodeInfo,
+        purpose: Purpose,
+    ) -> io::Result<OutgoingStream> {
+        let mut admitted_id = self.get_processes(peer).admitted_id.subscribe();
+        let (process_id, mut stream) = self.dialer.dial_process(peer, info, purpose).await?;
+        stream.get_mut().0.get_mut().set_abort_signal(Box::pin(async move {
+            while admitted_id.changed().await.is_ok() && *admitted_id.borrow() == process_id {}
+        }));
+        Ok(stream)
     }
 
     /// Whether a connection that was accepted from `process_id` may still deliver packets. The core
@@ -49,6 +67,13 @@ impl Network {
         process_id: u64,
     ) -> bool {
         processes.is_admitted(process_id) || peer as usize >= self.map.borrow().nodes.len()
+    }
+
+    /// Whether no listed peer vouches for the map. Each may have been replaced since, and the only
+    /// replica of a shard renews the lease by itself, also on an image from before the cluster grew.
+    fn may_have_old_map(&self) -> bool {
+        self.token_lease.check_lease().is_err()
+            || self.map.borrow().placement.iter().any(|nodes| nodes.len() == 1)
     }
 
     /// Returns the handshake's verdict on a process that has the certificate of `peer`.
@@ -65,9 +90,7 @@ impl Network {
             return ACCEPTED;
         }
         let Some(info) = self.map.borrow().nodes.get(peer as usize).cloned() else {
-            // Every node that an old map lists may have been replaced since.
-            let needs_map =
-                matches!(purpose, Purpose::Packets(_)) && self.token_lease.check_lease().is_err();
+            let needs_map = matches!(purpose, Purpose::Packets(_)) && self.may_have_old_map();
             return if needs_map { ACCEPTED } else { PROCESS_UNCONFIRMED };
         };
         let dialer = Dialer { process_id, ..self.dialer.clone() };
@@ -104,7 +127,7 @@ async fn check_identity(
 ) -> io::Result<()> {
     if !processes.is_admitted(dialer.process_id) {
         dialer.dial_peer(peer, info, Purpose::IdentityCheck).await?;
-        processes.admitted_id.store(dialer.process_id, Ordering::Relaxed);
+        processes.admitted_id.send_replace(dialer.process_id);
     }
     Ok(())
 }
@@ -114,6 +137,8 @@ mod tests {
     use std::io::ErrorKind;
 
     use bursa_replica::Lane;
+    use futures::FutureExt;
+    use tokio::io::AsyncReadExt;
 
     use super::*;
     use crate::peer::test_network::{TestCluster, serve_handshakes};
@@ -158,6 +183,45 @@ mod tests {
             );
         }
         assert_eq!([&original, &copy].map(|it| is_admitted(it)), [false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_connection_to_a_process_fails_once_its_successor_is_admitted() {
+        let (cluster, [listener_0, listener_1, _]) = TestCluster::create().await;
+        let [network, original, copy] = [0, 1, 1].map(|node| cluster.create_network(node));
+        serve_handshakes(&network, listener_0);
+        let info = cluster.map.borrow().nodes[1].clone();
+        let mut streams = Vec::new();
+        for process in [&original, &copy] {
+            let accept_stream =
+                async { process.accept_peer(listener_1.accept().await.unwrap().0).await.unwrap() };
+            let (dialed, accepted) =
+                tokio::join!(network.dial_peer(1, &info, Purpose::Gateway), accept_stream);
+            streams.push((dialed.unwrap(), accepted));
+            let server = serve_handshakes(process, Arc::clone(&listener_1));
+            assert_eq!(dial_node_0(&cluster, &process.dialer, PURPOSES[0]).await, Ok(()));
+            server.abort();
+            server.await.unwrap_err();
+        }
+        let get_read_error = |(stream, _): &mut (OutgoingStream, _)| {
+            Some(stream.read_u8().now_or_never()?.unwrap_err().kind())
+        };
+        let errors = Vec::from_iter(streams.iter_mut().map(get_read_error));
+        assert_eq!(errors, [Some(ErrorKind::ConnectionAborted), None]);
+    }
+
+    #[tokio::test]
+    async fn the_only_node_of_a_map_hears_an_unlisted_node_despite_its_lease() {
+        let (cluster, [listener_0, _, _]) = TestCluster::create().await;
+        let [acceptor, added] = [0, 2].map(|node| cluster.create_network(node));
+        serve_handshakes(&acceptor, listener_0);
+        cluster.map.send_modify(|map| {
+            let map = Arc::make_mut(map);
+            map.nodes.truncate(1);
+            map.placement = vec![vec![0]];
+        });
+        acceptor.token_lease.renew_lease();
+        assert_eq!(dial_node_0(&cluster, &added.dialer, PURPOSES[0]).await, Ok(()));
     }
 
     #[tokio::test]

@@ -33,7 +33,7 @@ impl Network {
     ) -> io::Result<OutgoingStream> {
         use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
         let detour_time = Instant::now() + DETOUR_DELAY;
-        let dial_directly = || self.dialer.dial_peer(target, info, Purpose::Gateway).boxed();
+        let dial_directly = || self.dial_peer(target, info, Purpose::Gateway).boxed();
         let mut direct = dial_directly();
         tokio::select! {
             result = &mut direct => match result {
@@ -61,7 +61,7 @@ impl Network {
         relay_info: &NodeInfo,
         target: NodeId,
     ) -> io::Result<OutgoingStream> {
-        let mut stream = self.dialer.dial_peer(relay, relay_info, Purpose::Tunnel).await?;
+        let mut stream = self.dial_peer(relay, relay_info, Purpose::Tunnel).await?;
         stream.write_u32_le(target).await?;
         stream.flush().await?;
         stream.read_u8().await?;
@@ -78,7 +78,7 @@ impl Network {
             let map = self.map.borrow().clone();
             let info = map.get_members().find(|&(node, _)| node == target);
             let (_, info) = info.ok_or(io::ErrorKind::NotFound)?;
-            let mut target_stream = self.dialer.dial_peer(target, info, Purpose::Gateway).await?;
+            let mut target_stream = self.dial_peer(target, info, Purpose::Gateway).await?;
             stream.write_u8(0).await?;
             stream.flush().await?;
             copy_bidirectional(&mut stream, &mut target_stream).await.map(drop)
