@@ -52,7 +52,7 @@ use crate::node_map::MapSource;
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogPosition, ReplicaId};
-use crate::recovery::EpochCheck;
+use crate::recovery::{EpochCheck, StateLossEvidence};
 use crate::shard_pipeline::{PipelineOutcome, ShardPipeline};
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
@@ -153,6 +153,8 @@ pub enum ShardInput {
     LeaderChange(ShardId),
     /// An operator has declared these nodes lost, so the running verification does not wait for them.
     LostNodes(Vec<NodeId>),
+    /// The node has run alone on an image from before its cluster grew, so the replica's history is a fork.
+    Abandon,
     /// The replica should stop needing the oldest part of the WAL.
     Checkpoint,
     TrimLog {
@@ -358,6 +360,7 @@ impl ShardExecutor {
                 });
             }
             ShardInput::LostNodes(nodes) => self.declare_lost_nodes(nodes),
+            ShardInput::Abandon => self.record_evidence(StateLossEvidence::Replaced, context),
             ShardInput::Checkpoint => self.request_checkpoint(context),
             ShardInput::TrimLog { size_bytes } => self.trim_log(size_bytes, context),
             ShardInput::Scrub(target) => self.run_maintainer(context, |maintainer, replica| {

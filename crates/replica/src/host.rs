@@ -30,6 +30,7 @@ pub struct Host {
     pub loopback: Vec<RoutedMessage>,
     /// Shards whose new leader the local leaders have yet to be told of.
     pub leader_changes: Vec<ShardId>,
+    pub should_abandon_replicas: bool,
     pub counters: NodeCounters,
     pub save_latency: LatencyHistogram,
     pub credit_latency: LatencyHistogram,
@@ -81,6 +82,7 @@ impl Host {
                 self.run_job(class, move || Outcome::Shard { shard, outcome: work() })
             }
             Action::AdoptMap(map, source) => self.adopt_map(&map, source),
+            Action::AbandonReplicas => self.should_abandon_replicas = true,
             Action::StoreCommit(commit) => {
                 if let Some(store) = &self.context.options.runtime_store
                     && let Err(error) = store.write_commit(shard, commit)

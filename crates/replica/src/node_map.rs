@@ -64,6 +64,13 @@ impl NodeMap {
         self.state
     }
 
+    /// Whether the cluster has added nodes that `committed` lacks, and no recovery has lost that change.
+    pub fn has_nodes_missing_from(&self, committed: &ClusterMap) -> bool {
+        let map = self.address_source.as_ref().unwrap_or(&self.map);
+        map.nodes.len() > committed.nodes.len()
+            && map.recovered_version >= committed.recovered_version
+    }
+
     /// Returns the own map, with the further nodes of the address source.
     pub fn create_routing_map(&self) -> Arc<ClusterMap> {
         let Some(source) = &self.address_source else { return self.map.clone() };

@@ -61,6 +61,8 @@ pub enum Action {
         work: Box<dyn FnOnce() -> ShardOutcome + Send>,
     },
     AdoptMap(Arc<ClusterMap>, MapSource),
+    /// Gives every replica of the node [`crate::executor::ShardInput::Abandon`].
+    AbandonReplicas,
     /// Precedes the answers of a leader's entry, so that a killed process forgets no confirmed commit.
     StoreCommit(LogPosition),
     LearnLeader(LeaderHint),

@@ -167,6 +167,7 @@ impl Node {
             loopback: Vec::new(),
             retained_ids,
             leader_changes: Vec::new(),
+            should_abandon_replicas: false,
             counters: NodeCounters::default(),
             save_latency: LatencyHistogram::default(),
             congestion: Default::default(),

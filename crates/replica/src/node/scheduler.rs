@@ -97,6 +97,9 @@ impl Node {
                 self.receive_routed_message(self.host.context.node, message);
             }
         }
+        if mem::take(&mut self.host.should_abandon_replicas) {
+            self.broadcast(|| ShardInput::Abandon);
+        }
         for shard in mem::take(&mut self.host.leader_changes) {
             self.broadcast(|| ShardInput::LeaderChange(shard));
         }

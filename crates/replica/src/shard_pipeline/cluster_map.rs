@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{ClusterMap, RecoveryPhase, RequestError};
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, RecoveryPhase, RequestError};
 
 use super::{PipelineContext, ShardPipeline};
 use crate::message::Report;
@@ -43,6 +43,14 @@ impl ShardPipeline {
             return;
         }
         let (committed, node_map) = (context.get_map().clone(), &context.node.node_map);
+        // No peer can verify the only node of a cluster, and no other log can have added nodes to it.
+        if self.controller.is_some()
+            && committed.get_replica_nodes(CLUSTER_MAP_SHARD) == [context.node.node]
+            && node_map.has_nodes_missing_from(&committed)
+        {
+            tracing::error!("the cluster has nodes that the log lacks: the disk was rolled back");
+            return context.output.push(Action::AbandonReplicas);
+        }
         let maps = Some((committed.version, node_map.get_summary()));
         let has_changed = self.compared_maps != maps;
         self.compared_maps = maps;
