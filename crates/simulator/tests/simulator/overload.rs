@@ -186,10 +186,11 @@ fn near_peak_load_transfers_are_on_time_without_congestion() {
     assert!(measure_others_near_peak(26_000) >= 0.99);
 }
 
-/// The merchant's quota is 20% below its load, so its refused transfers are sent again.
+/// The merchant's quota is 15% to 26% below its load, so its refused transfers are sent again.
 #[test]
 #[should_panic(expected = "the congested shard delays others")]
 fn known_issue_near_peak_load_a_congested_shard_delays_transfers_to_others() {
-    let fraction = measure_others_near_peak(10_400);
+    let fraction =
+        [9_600, 10_400, 11_000].map(measure_others_near_peak).into_iter().fold(1.0, f64::min);
     assert!(fraction >= 0.99, "the congested shard delays others: {fraction} are on time");
 }
