@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bursa_client::{Client, FlowPolicy};
-use bursa_protocol::{Audit, BlockSummary, ShardId};
+use bursa_protocol::{Audit, BlockSummary, LedgerConfig, ShardId};
 use bursa_server::prefault_heap;
 use bursa_workload::{
     Baseline, FaultWindow, HandoverLimit, OperationLog, Outcome, OutcomeLog, Plan, PlanOptions,
@@ -21,7 +21,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 use crate::check::{check_shard, collect_blocks, fetch_baseline, wait_until_idle};
 use crate::clock::{Clock, get_unix_time};
-use crate::faults::{FaultInjector, validate_targets};
+use crate::faults::{FaultInjector, LeaderLookup, validate_targets};
 use crate::http_client::HttpClient;
 use crate::http_load::{CONNECTION_COUNT_MAX, HttpSender, get_connection_count};
 use crate::load::Sender;
@@ -40,13 +40,13 @@ const PREFAULTED_OUTCOMES_MAX: u64 = 1 << 28;
 const UNLIMITED_IN_FLIGHT_COUNT_MAX: u64 = 1 << 21;
 
 /// Shared by the shards in proportion to their load, at about 120 bytes each.
-const IN_FLIGHT_COUNT_MAX: u64 = 1 << 25;
+pub const IN_FLIGHT_COUNT_MAX: u64 = 1 << 25;
 
 /// A shard gets a sending task for this many transfers per second, on average over the run.
 const LANE_RATE_MAX: f64 = 500_000.0;
 
 /// Touched in advance for requests and responses, since page faults would delay the first ones.
-const BUFFER_BYTES: u64 = 256 << 20;
+pub const BUFFER_BYTES: u64 = 256 << 20;
 
 /// Without `start_unix_ms`, the time from the end of the preparation to the first transfer.
 const START_DELAY: Duration = Duration::from_millis(200);
@@ -56,12 +56,12 @@ const START_DELAY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 const CLOCK_SKEW_MAX: Duration = Duration::from_secs(1);
 
 /// Shards retain a limited number of block summaries, so they are collected this often.
-const COLLECTION_INTERVAL_BLOCKS: u64 = 1024;
+pub const COLLECTION_INTERVAL_BLOCKS: u64 = 1024;
 
 /// A shard counts as idle after this long without an event. An abandoned request may sit in a
 /// queue for a while, so the period is longer if there may be one.
-const QUIET_PERIOD: Duration = Duration::from_millis(100);
-const QUIET_PERIOD_AFTER_DEADLINE: Duration = Duration::from_secs(5);
+pub const QUIET_PERIOD: Duration = Duration::from_millis(100);
+pub const QUIET_PERIOD_AFTER_DEADLINE: Duration = Duration::from_secs(5);
 
 /// The latest arrival of a receipt after its debit, and after the end of a fault.
 const HANDOVER_MS_MAX: u64 = 2000;
@@ -86,10 +86,13 @@ pub struct Options {
     /// How long after the last block open transfers are still resent and awaited.
     pub drain_timeout: Duration,
     pub history_file: Option<PathBuf>,
+    /// Present if an earlier run has settled the prefill, with ids of this time.
+    pub prefilled_unix_ms: Option<u64>,
 }
 
 pub struct Benchmark<'a> {
     cluster: &'a mut Cluster,
+    client: Client,
     reader: Client,
     http_client: Option<Arc<HttpClient>>,
     options: Options,
@@ -108,7 +111,7 @@ pub struct Results {
 }
 
 /// Each task returns the first response that contradicted its request.
-type Senders = JoinSet<anyhow::Result<Option<String>>>;
+pub type Senders = JoinSet<anyhow::Result<Option<String>>>;
 
 struct ShardRun {
     shard: ShardId,
@@ -131,6 +134,7 @@ impl Default for Options {
             flow_policy: FlowPolicy::default(),
             drain_timeout: Duration::from_secs(20),
             history_file: None,
+            prefilled_unix_ms: None,
         }
     }
 }
@@ -144,6 +148,10 @@ impl Options {
         shards: impl Iterator<Item = ShardId>,
     ) -> anyhow::Result<()> {
         validate_targets(&workload.faults, node_count)?;
+        ensure!(
+            self.http_batch_length.is_none() || !workload.is_interactive(),
+            "--http is not for a workload with request_size, reads or a prefill"
+        );
         let plan = self.create_plan(workload, 0)?;
         let transfer_count: u64 = shards.map(|shard| plan.get_transfer_count(shard)).sum();
         ensure!(
@@ -154,15 +162,28 @@ impl Options {
         Ok(())
     }
 
-    fn create_plan(&self, workload: &Workload, start_unix_ms: u64) -> anyhow::Result<Plan> {
+    pub(crate) fn create_plan(
+        &self,
+        workload: &Workload,
+        start_unix_ms: u64,
+    ) -> anyhow::Result<Plan> {
         let Self { scale, random_ids, .. } = *self;
         Ok(Plan::new(workload, PlanOptions { scale, start_unix_ms, random_ids })?)
     }
 
-    fn get_start_unix_ms(&self) -> anyhow::Result<u64> {
+    pub(crate) fn create_history_writer(&self) -> anyhow::Result<Option<csv::Writer<File>>> {
+        let create_writer = |path: &PathBuf| {
+            csv::Writer::from_path(path)
+                .with_context(|| format!("cannot create {}", path.display()))
+        };
+        self.history_file.as_ref().map(create_writer).transpose()
+    }
+
+    /// Without `start_unix_ms`, the load starts after `delay`.
+    pub(crate) fn get_start_unix_ms(&self, delay: Duration) -> anyhow::Result<u64> {
         let now = get_unix_time();
         let Some(start) = self.start_unix_ms.map(Duration::from_millis) else {
-            return Ok((now + START_DELAY).as_millis() as u64);
+            return Ok((now + delay).as_millis() as u64);
         };
         ensure!(
             (now + CLOCK_SKEW_MAX..now + START_DELAY_MAX).contains(&start),
@@ -182,17 +203,14 @@ impl<'a> Benchmark<'a> {
         workload: &Workload,
         options: Options,
     ) -> anyhow::Result<Self> {
-        check_compatibility(&cluster.client, workload)?;
-        let map = cluster.client.get_map();
-        let shards = options.part.get_shards(&map);
+        let client = cluster.connect().await?;
+        let map = client.get_map();
+        check_compatibility(map.ledger, workload)?;
+        let shards = options.part.get_shards(&map.placement);
         options.validate(workload, map.nodes.len(), shards.iter().copied())?;
-        let history = options.history_file.as_ref().map(|path| {
-            csv::Writer::from_path(path)
-                .with_context(|| format!("cannot create {}", path.display()))
-        });
-        let history = history.transpose()?;
+        let history = options.create_history_writer()?;
 
-        let reader = cluster.client.with_timeout(READ_TIMEOUT);
+        let reader = client.with_timeout(READ_TIMEOUT);
         if let Some(status) = wait_until_idle(&reader, &shards, QUIET_PERIOD).await? {
             bail!(
                 "shard {} is busy; the check needs a cluster with no other clients",
@@ -216,7 +234,7 @@ impl<'a> Benchmark<'a> {
                 .insert(Arc::new(HttpClient::new(&cluster.config, options.http_timeout)?));
             client.open_connections(get_connection_count(rate, batch_length)).await;
         }
-        let start_unix_ms = options.get_start_unix_ms()?;
+        let start_unix_ms = options.get_start_unix_ms(START_DELAY)?;
         let clock = Clock::new(start_unix_ms);
         let plan = Arc::new(options.create_plan(workload, start_unix_ms)?);
         let create_run = |(shard, (baseline, first_term))| {
@@ -233,6 +251,7 @@ impl<'a> Benchmark<'a> {
         let shards = shards.into_iter().zip(baselines).map(create_run).collect();
         Ok(Self {
             cluster,
+            client,
             reader,
             http_client,
             options,
@@ -251,7 +270,8 @@ impl<'a> Benchmark<'a> {
             format_count(self.count_transfers()),
             self.plan.get_workload().get_duration().as_secs_f64()
         ));
-        let mut meter = UsageMeter::start(self.cluster, self.options.part).await;
+        let mut meter =
+            UsageMeter::start(self.cluster, Some(self.client.clone()), self.options.part).await;
         let windows = tokio::select! {
             windows = self.run_load() => windows?,
             never = meter.sample_nodes() => never,
@@ -281,9 +301,10 @@ impl<'a> Benchmark<'a> {
             }
             Ok(())
         };
-        let (workload, client) = (self.plan.get_workload(), &self.cluster.client);
+        let (workload, client) = (self.plan.get_workload(), &self.client);
         let nodes = self.cluster.nodes.as_mut();
-        let injector = FaultInjector::new(client.clone(), self.clock, workload, nodes);
+        let injector =
+            FaultInjector::new(LeaderLookup::Binary(client.clone()), self.clock, workload, nodes);
         let sources: Vec<_> = self.shards.iter().flat_map(|run| run.lanes.clone()).collect();
         let collect_all_blocks = async {
             loop {
@@ -305,7 +326,7 @@ impl<'a> Benchmark<'a> {
     fn spawn_senders(&self) -> Senders {
         let total_count = self.count_transfers().max(1);
         let policy = self.options.flow_policy;
-        let client = self.cluster.client.with_flow_policy(policy);
+        let client = self.client.with_flow_policy(policy);
         let client = client.with_overload_timeout(Duration::ZERO);
         let create_task = |(run, source): (&ShardRun, _)| {
             let transfer_count = self.plan.get_transfer_count(run.shard);
@@ -417,20 +438,11 @@ impl<'a> Benchmark<'a> {
         };
         let checks = stream::iter(shards).map(spawn_check).buffer_unordered(get_core_count());
         let checks = checks.map(|result| result?).try_collect().await?;
-        Ok(Tally::new(&self.plan, self.get_handover_limit(windows).as_ref(), checks))
-    }
-
-    /// Absent for an existing cluster, whose clocks and faults are unknown.
-    fn get_handover_limit(&self, windows: &[FaultWindow]) -> Option<HandoverLimit> {
-        let get_outage = |window: &FaultWindow| {
-            let start_ms = self.plan.get_options().start_unix_ms + window.start.as_millis() as u64;
-            let duration = self.plan.get_workload().get_block_time(window.fault.duration_blocks);
-            start_ms..start_ms + duration.as_millis() as u64 + FAULT_RECOVERY_MS_MAX
-        };
-        let outages = windows.iter().map(get_outage).collect();
-        let block_interval_ms = Some(self.plan.get_workload().block_interval_ms.into());
-        let limit = HandoverLimit { duration_ms: HANDOVER_MS_MAX, outages, block_interval_ms };
-        self.cluster.nodes.as_ref().map(|_| limit)
+        Ok(Tally::new(
+            &self.plan,
+            get_handover_limit(self.cluster, &self.plan, windows).as_ref(),
+            checks,
+        ))
     }
 
     /// Checks the nodes and the cluster's own audit, which it returns.
@@ -438,7 +450,7 @@ impl<'a> Benchmark<'a> {
         if let Some(nodes) = &mut self.cluster.nodes {
             nodes.check_nodes()?;
         }
-        let failures = find_replica_failures(&self.cluster.client, self.options.part).await;
+        let failures = find_replica_failures(&self.client, self.options.part).await;
         self.violations.extend(failures.into_iter().map(|evidence| (Promise::P1, evidence)));
         if !self.options.part.owns(0) {
             return Ok(None);
@@ -451,8 +463,24 @@ impl<'a> Benchmark<'a> {
     }
 }
 
-fn check_compatibility(client: &Client, workload: &Workload) -> anyhow::Result<()> {
-    let ledger = client.get_map().ledger;
+/// Absent for an existing cluster, whose clocks and faults are unknown.
+pub fn get_handover_limit(
+    cluster: &Cluster,
+    plan: &Plan,
+    windows: &[FaultWindow],
+) -> Option<HandoverLimit> {
+    let get_outage = |window: &FaultWindow| {
+        let start_ms = plan.get_options().start_unix_ms + window.start.as_millis() as u64;
+        let duration = plan.get_workload().get_block_time(window.fault.duration_blocks);
+        start_ms..start_ms + duration.as_millis() as u64 + FAULT_RECOVERY_MS_MAX
+    };
+    let outages = windows.iter().map(get_outage).collect();
+    let block_interval_ms = Some(plan.get_workload().block_interval_ms.into());
+    let limit = HandoverLimit { duration_ms: HANDOVER_MS_MAX, outages, block_interval_ms };
+    cluster.nodes.as_ref().map(|_| limit)
+}
+
+pub fn check_compatibility(ledger: LedgerConfig, workload: &Workload) -> anyhow::Result<()> {
     let fields = [
         ("shard_count", workload.shard_count.into(), ledger.shard_count.into()),
         ("block_interval_ms", workload.block_interval_ms.into(), ledger.block_interval_ms.into()),

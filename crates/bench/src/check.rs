@@ -21,7 +21,7 @@ const PREFETCH_PAGE_COUNT: usize = 4;
 /// Reads of a shard's balances that a concurrent change may invalidate.
 const READ_ATTEMPT_COUNT_MAX: u32 = 5;
 
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A shard's status and balances at one point of its history.
 struct Snapshot {

@@ -4,20 +4,24 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use bursa_client::{Client, ClientConfig};
-use bursa_protocol::LedgerConfig;
-use bursa_server::{
-    Host, InitOptions, LocalCluster, Tuning, find_free_base_port, init_cluster, write_tuning,
-};
+use bursa_protocol::{LedgerConfig, NodeId};
+use bursa_server::{LocalCluster, Tuning, find_free_base_port, write_tuning};
+use futures::future::join_all;
 use tempfile::TempDir;
+use tokio::process::Command;
+use tokio::task::block_in_place;
+use tokio::time::{Instant, sleep};
 
+use crate::http_client::HttpClient;
 use crate::progress::print_status;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
 pub struct Cluster {
-    pub client: Client,
     pub config: ClientConfig,
     /// Absent for an existing cluster.
     pub(crate) nodes: Option<LocalCluster>,
@@ -30,7 +34,9 @@ pub struct LocalOptions {
     pub node_count: usize,
     /// Whether clients use TLS. Nodes always do.
     pub tls: bool,
-    pub tuning: Tuning,
+    pub tuning: Option<Tuning>,
+    /// Runs `init` and the nodes. Absent for the current executable.
+    pub executable: Option<PathBuf>,
     /// Holds the temporary data directory.
     pub parent_directory: PathBuf,
     /// Receives a copy of the nodes' logs at the end.
@@ -43,31 +49,88 @@ struct Data {
 }
 
 impl Cluster {
-    /// Starts node processes of the current executable, and waits until they are ready.
+    /// Starts node processes, and waits until they are ready.
     pub async fn start(ledger: LedgerConfig, options: &LocalOptions) -> anyhow::Result<Self> {
         let data = Data::create(options)?;
         let directory = data.directory.path();
-        init_cluster(&InitOptions {
-            archive: None,
-            data_directory: directory.into(),
-            hosts: vec![Host::loopback(); options.node_count],
-            base_port: find_free_base_port(options.node_count)?,
-            ledger,
-            currency_decimals: 2,
-            tls_names: Default::default(),
-            tls: options.tls,
-        })?;
-        write_tuning(directory, &options.tuning)?;
-        let mut nodes = LocalCluster::start(&std::env::current_exe()?, directory)?;
-        let client = nodes.wait_until_ready(STARTUP_TIMEOUT).await?;
+        let executable = options.executable.clone().map_or_else(std::env::current_exe, Ok)?;
+        run_init(&executable, directory, ledger, options).await?;
+        if let Some(tuning) = &options.tuning {
+            write_tuning(directory, tuning)?;
+        }
+        let nodes = LocalCluster::start(&executable, directory)?;
         let config = nodes.get_client_config().clone();
-        Ok(Self { client, config, nodes: Some(nodes), _data: Some(data) })
+        let mut cluster = Self { config, nodes: Some(nodes), _data: Some(data) };
+        cluster.wait_until_ready().await?;
+        Ok(cluster)
     }
 
-    pub async fn connect(config_file: &Path) -> anyhow::Result<Self> {
-        let config = ClientConfig::load(config_file)?;
-        Ok(Self { client: Client::connect(&config).await?, config, nodes: None, _data: None })
+    pub fn load(config_file: &Path) -> anyhow::Result<Self> {
+        Ok(Self { config: ClientConfig::load(config_file)?, nodes: None, _data: None })
     }
+
+    /// Returns a client of the binary protocol, which only nodes of this version speak.
+    pub async fn connect(&self) -> anyhow::Result<Client> {
+        Ok(Client::connect(&self.config).await?)
+    }
+
+    /// Stops all nodes of a local cluster, so that they lose their caches, and starts them again.
+    pub(crate) async fn restart_nodes(&mut self) -> anyhow::Result<()> {
+        let Some(nodes) = &mut self.nodes else { return Ok(()) };
+        print_status("Restarting the nodes");
+        let ids = 0..nodes.get_node_count() as NodeId;
+        block_in_place(|| ids.clone().try_for_each(|node| nodes.stop_node(node)))?;
+        ids.into_iter().try_for_each(|node| nodes.spawn_node(node))?;
+        self.wait_until_ready().await
+    }
+
+    async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        let Some(nodes) = &mut self.nodes else { return Ok(()) };
+        let (client, deadline) =
+            (HttpClient::new(&self.config, None)?, Instant::now() + STARTUP_TIMEOUT);
+        loop {
+            nodes.check_nodes()?;
+            let ids = 0..nodes.get_node_count() as NodeId;
+            let probes =
+                join_all(ids.map(|node| client.probe_readiness(node, PROBE_TIMEOUT))).await;
+            let Some(node) = probes.iter().position(|is_ready| !is_ready) else { return Ok(()) };
+            ensure!(Instant::now() < deadline, "node {node} is not ready in {STARTUP_TIMEOUT:?}");
+            sleep(PROBE_INTERVAL).await;
+        }
+    }
+}
+
+/// Runs `init` of `executable`, since another version reads only its own files.
+async fn run_init(
+    executable: &Path,
+    directory: &Path,
+    ledger: LedgerConfig,
+    options: &LocalOptions,
+) -> anyhow::Result<()> {
+    let flags = [
+        ("--nodes", options.node_count as u64),
+        ("--base-port", find_free_base_port(options.node_count)?.into()),
+        ("--shards", ledger.shard_count.into()),
+        ("--accounts", ledger.account_count),
+        ("--initial-balance", ledger.initial_balance),
+        ("--block-interval-ms", ledger.block_interval_ms.into()),
+        ("--receipt-quota", ledger.receipt_quota),
+        ("--round-trip-limit-blocks", ledger.round_trip_limit_blocks.into()),
+        ("--fee-ceiling", ledger.fee_ceiling),
+    ];
+    let mut command = Command::new(executable);
+    command.args(["init", "--data-dir"]).arg(directory).args(options.tls.then_some("--tls"));
+    command.args(flags.map(|(flag, value)| format!("{flag}={value}"))).kill_on_drop(true);
+    let output =
+        command.output().await.with_context(|| format!("cannot run {}", executable.display()))?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(
+        output.status.success(),
+        "{} init failed: {}",
+        executable.display(),
+        message.trim_end()
+    );
+    Ok(())
 }
 
 impl Data {

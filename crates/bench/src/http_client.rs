@@ -1,18 +1,23 @@
-//! Submits transfers through the HTTP API, as an application without a Bursa library would.
+//! Calls the HTTP API, as an application without a Bursa library would.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail};
 use bursa_client::{ClientConfig, DEFAULT_TIMEOUT, TransferOutcomes, create_crypto_provider};
-use bursa_protocol::{AccountId, Amount, Transfer, TransferId, TransferResult};
+use bursa_protocol::{NodeId, Transfer};
+use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use reqwest::{Certificate, StatusCode, Url};
+use reqwest::{Certificate, Method, StatusCode, Url};
 use serde::de::DeserializeOwned;
-use serde::de::value::{Error as ValueError, StrDeserializer};
-use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+
+use crate::json::{TRANSFERS_PATH, decode_outcomes, encode_transfers, parse_json};
+
+/// Calls outside the load are not measured, so they may wait for a slow or recovering cluster.
+const RETRY_DURATION: Duration = Duration::from_secs(120);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// A node that failed a request gets no other for this long, as behind a load balancer.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(1);
@@ -34,38 +39,6 @@ pub enum HttpError {
     Permanent(anyhow::Error),
 }
 
-#[derive(Serialize)]
-struct RequestBody {
-    transfers: Vec<TransferView>,
-}
-
-#[derive(Serialize)]
-struct TransferView {
-    id: TransferId,
-    from: AccountId,
-    to: AccountId,
-    amount: Amount,
-    max_fee: Amount,
-}
-
-#[derive(Deserialize)]
-struct ResponseBody<'a> {
-    #[serde(borrow)]
-    results: Vec<ResultView<'a>>,
-}
-
-#[derive(Debug, Deserialize)]
-struct ResultView<'a> {
-    id: TransferId,
-    status: &'a str,
-    reason: Option<&'a str>,
-    fee: Option<&'a str>,
-    sequence: Option<u64>,
-    current_fee: Option<&'a str>,
-    retry_after_ms: Option<u32>,
-    replayed: bool,
-}
-
 impl HttpClient {
     /// A request that takes longer than `timeout` is abandoned, and its connection closed.
     pub fn new(config: &ClientConfig, timeout: Option<Duration>) -> anyhow::Result<Self> {
@@ -79,7 +52,7 @@ impl HttpClient {
         let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT * 3 / 2);
         let builder = reqwest::Client::builder().no_proxy().timeout(timeout);
         let parse_endpoint = |endpoint: &String| {
-            let url = Url::parse(endpoint)?.join("/v1/transfers?wait=credited")?;
+            let url = Url::parse(endpoint)?.join(TRANSFERS_PATH)?;
             anyhow::Ok((url, Mutex::new(Instant::now())))
         };
         Ok(Self {
@@ -109,15 +82,13 @@ impl HttpClient {
         let (url, excluded_until) = self.select_endpoint();
         let request = self.client.post(url.clone()).bearer_auth(&self.token);
         let exchange = async {
-            let response = request.body(encode_request(transfers)).send().await?;
+            let response = request.body(encode_transfers(transfers)).send().await?;
             reqwest::Result::Ok((response.status(), response.bytes().await?))
         };
         match exchange.await {
-            Ok((StatusCode::OK, body)) => decode_response(&body, transfers)
+            Ok((StatusCode::OK, body)) => decode_outcomes(&body, transfers)
                 .map_err(|error| HttpError::Contradiction(format!("from {url}: {error:#}"))),
-            Ok((status, body))
-                if status.is_client_error() && status != StatusCode::REQUEST_TIMEOUT =>
-            {
+            Ok((status, body)) if is_permanent_error(status) => {
                 let problem = String::from_utf8_lossy(&body);
                 Err(HttpError::Permanent(anyhow!("{url} answered {status}: {problem}")))
             }
@@ -125,6 +96,48 @@ impl HttpClient {
                 *excluded_until.lock() = Instant::now() + EXCLUSION_DURATION;
                 Err(HttpError::Transient)
             }
+        }
+    }
+
+    pub async fn probe_readiness(&self, node: NodeId, timeout: Duration) -> bool {
+        let probe = async {
+            let url = self.endpoints[node as usize].0.join("/readyz").ok()?;
+            let response = self.client.get(url).timeout(timeout).send().await.ok()?;
+            let status = response.status();
+            response.bytes().await.ok().map(|_| status)
+        };
+        probe.await == Some(StatusCode::OK)
+    }
+
+    pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        let body = self.call(Method::GET, path, "").await?;
+        parse_json(&body).with_context(|| format!("cannot parse the response to {path}"))
+    }
+
+    /// Sends a request to the nodes in turn until one executes it, and returns the response's body.
+    pub async fn call(&self, method: Method, path: &str, body: &str) -> anyhow::Result<Bytes> {
+        let deadline = Instant::now() + RETRY_DURATION;
+        loop {
+            let (url, excluded_until) = self.select_endpoint();
+            let request = self.client.request(method.clone(), url.join(path)?);
+            let exchange = async {
+                let response =
+                    request.bearer_auth(&self.token).body(body.to_owned()).send().await?;
+                reqwest::Result::Ok((response.status(), response.bytes().await?))
+            };
+            let (error, is_permanent) = match exchange.await {
+                Ok((status, body)) if status.is_success() => return Ok(body),
+                Ok((status, body)) => (
+                    anyhow!("{status}: {}", String::from_utf8_lossy(&body)),
+                    is_permanent_error(status),
+                ),
+                Err(error) => (error.into(), false),
+            };
+            if is_permanent || Instant::now() >= deadline {
+                bail!("{method} {path} failed: {error:#}");
+            }
+            *excluded_until.lock() = Instant::now() + EXCLUSION_DURATION;
+            sleep(RETRY_DELAY).await;
         }
     }
 
@@ -139,57 +152,8 @@ impl HttpClient {
     }
 }
 
-fn encode_request(transfers: &[Transfer]) -> Vec<u8> {
-    let create_view = |&Transfer { id, from, to, amount, max_fee }: &Transfer| TransferView {
-        id,
-        from,
-        to,
-        amount,
-        max_fee,
-    };
-    let body = RequestBody { transfers: transfers.iter().map(create_view).collect() };
-    serde_json::to_vec(&body).expect("writing to a Vec cannot fail")
-}
-
-fn decode_response(body: &[u8], transfers: &[Transfer]) -> anyhow::Result<TransferOutcomes> {
-    let ResponseBody { results } = serde_json::from_str(str::from_utf8(body)?)?;
-    ensure!(results.len() == transfers.len(), "{} results for {}", results.len(), transfers.len());
-    let convert_view = |(view, transfer): (&ResultView, &Transfer)| {
-        let result = view.get_result().filter(|_| view.id == transfer.id);
-        result.with_context(|| format!("{transfer:?} got {view:?}"))
-    };
-    let unknown_views = results.iter().filter(|view| view.status == "unknown");
-    Ok(TransferOutcomes {
-        retry_after_ms: unknown_views.filter_map(|view| view.retry_after_ms).max().unwrap_or(0),
-        results: results.iter().zip(transfers).map(convert_view).collect::<Result<_, _>>()?,
-    })
-}
-
-impl ResultView<'_> {
-    fn get_result(&self) -> Option<TransferResult> {
-        let Self { sequence, replayed, .. } = *self;
-        let parse_amount = |text: Option<&str>| text?.parse().ok();
-        Some(match self.status {
-            "saved" => TransferResult::Saved {
-                fee: parse_amount(self.fee)?,
-                sequence: sequence?,
-                replayed,
-            },
-            "credited" => {
-                TransferResult::Credited { fee: parse_amount(self.fee)?, sequence, replayed }
-            }
-            "rejected" => TransferResult::Rejected { reason: self.parse_reason()?, replayed },
-            "retry_later" => TransferResult::RetryLater {
-                reason: self.parse_reason()?,
-                current_fee: parse_amount(self.current_fee)?,
-                retry_after_ms: self.retry_after_ms?,
-            },
-            "unknown" => TransferResult::Unknown { reason: self.parse_reason()? },
-            _ => return None,
-        })
-    }
-
-    fn parse_reason<Reason: DeserializeOwned>(&self) -> Option<Reason> {
-        Reason::deserialize(StrDeserializer::<ValueError>::new(self.reason?)).ok()
-    }
+/// Whether a resend would get the same status.
+pub fn is_permanent_error(status: StatusCode) -> bool {
+    status.is_client_error()
+        && !matches!(status, StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS)
 }

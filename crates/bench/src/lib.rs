@@ -3,6 +3,7 @@
 //! `bursa-workload` decides what to send and what is correct. This crate adds the clock, the
 //! connections and the node processes.
 
+mod api;
 mod benchmark;
 mod check;
 mod clock;
@@ -11,6 +12,8 @@ mod faults;
 mod history;
 mod http_client;
 mod http_load;
+mod interactive;
+mod json;
 mod load;
 mod part;
 mod progress;
@@ -20,6 +23,7 @@ mod usage;
 pub use benchmark::{Benchmark, Options, Results};
 pub use cluster::{Cluster, LocalOptions};
 pub use history::write_history_rows;
+pub use interactive::{InteractiveBenchmark, run_prefill};
 pub use part::{Merger, Part, encode_tally};
 pub use progress::print_status;
 pub use runtime::{get_core_count, run_until_interrupted};

@@ -7,11 +7,11 @@ use std::str::FromStr;
 use anyhow::{Context, anyhow, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use bursa_protocol::{ClusterMap, NodeId, ShardId};
+use bursa_protocol::{NodeId, ShardId};
 use bursa_workload::{Report, Tally};
 
 const LINE_PREFIX: &str = "bursa-part:";
-const FORMAT_VERSION: &str = "3";
+const FORMAT_VERSION: &str = "4";
 
 /// One of `count` load generators. It owns the nodes whose index is `index` modulo `count`, and
 /// the shards whose preferred leader is one of them.
@@ -34,9 +34,14 @@ impl Part {
         node % self.count == self.index
     }
 
+    /// Returns this part's share of `total`, rounded up.
+    pub(crate) fn get_share(self, total: u32) -> u32 {
+        total.div_ceil(self.count)
+    }
+
     /// Parts with different maps would skip or repeat a shard, which the merge detects.
-    pub(crate) fn get_shards(self, map: &ClusterMap) -> Vec<ShardId> {
-        (0..map.ledger.shard_count).filter(|&it| self.owns(map.get_replica_nodes(it)[0])).collect()
+    pub(crate) fn get_shards(self, placement: &[Vec<NodeId>]) -> Vec<ShardId> {
+        (0..placement.len() as ShardId).filter(|&it| self.owns(placement[it as usize][0])).collect()
     }
 }
 

@@ -24,7 +24,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Measures what the nodes of one part use during the load.
 pub struct UsageMeter {
-    client: Client,
+    /// Absent if the nodes are not asked, or speak another version of the binary protocol.
+    client: Option<Client>,
     nodes: Vec<NodeId>,
     /// By node and boot epoch: the counters at the start of the load, and the latest ones.
     processes: BTreeMap<(NodeId, u64), [ProcessUsage; 2]>,
@@ -36,9 +37,14 @@ pub struct UsageMeter {
 }
 
 impl UsageMeter {
-    pub async fn start(cluster: &Cluster, part: Part) -> Self {
-        let (client, nodes) = (cluster.client.clone(), get_nodes(&cluster.client, part));
-        let statuses = fetch_statuses(&client, &nodes, STATUS_RETRY_DURATION).await;
+    pub async fn start(cluster: &Cluster, client: Option<Client>, part: Part) -> Self {
+        let nodes = match &client {
+            Some(client) => get_nodes(client, part),
+            None => {
+                (0..cluster.config.endpoints.len() as NodeId).filter(|&it| part.owns(it)).collect()
+            }
+        };
+        let statuses = fetch_statuses(client.as_ref(), &nodes, STATUS_RETRY_DURATION).await;
         let get_start = |it: &NodeStatus| ((it.node, it.boot_epoch), [it.process; 2]);
         let is_late = |node: &NodeId| statuses.iter().all(|status| status.node != *node);
         Self {
@@ -56,7 +62,8 @@ impl UsageMeter {
         loop {
             sleep(SAMPLE_INTERVAL).await;
             if self.first_local_usage.is_none() {
-                let statuses = fetch_statuses(&self.client, &self.nodes, Duration::ZERO).await;
+                let statuses =
+                    fetch_statuses(self.client.as_ref(), &self.nodes, Duration::ZERO).await;
                 self.record_statuses(&statuses);
             }
         }
@@ -66,7 +73,8 @@ impl UsageMeter {
     pub async fn finish(mut self, cluster: &Cluster) -> Usage {
         let generator_cpu_ms = get_generator_cpu_ms() - self.first_generator_cpu_ms;
         let local_usage = cluster.nodes.as_ref().map(|nodes| nodes.get_usage());
-        let statuses = fetch_statuses(&self.client, &self.nodes, STATUS_RETRY_DURATION).await;
+        let statuses =
+            fetch_statuses(self.client.as_ref(), &self.nodes, STATUS_RETRY_DURATION).await;
         self.record_statuses(&statuses);
         let generator = measure_process(std::process::id()).unwrap_or_default();
         let generator_peak_rss_bytes = generator.peak_rss_bytes;
@@ -107,7 +115,9 @@ impl UsageMeter {
 /// the same index.
 pub async fn find_replica_failures(client: &Client, part: Part) -> Vec<String> {
     let (mut failures, mut digests) = (Vec::new(), BTreeMap::new());
-    for status in fetch_statuses(client, &get_nodes(client, part), STATUS_RETRY_DURATION).await {
+    for status in
+        fetch_statuses(Some(client), &get_nodes(client, part), STATUS_RETRY_DURATION).await
+    {
         for replica in &status.replicas {
             let (node, shard, index) = (status.node, replica.shard, replica.applied_index);
             if replica.role == Role::Stopped {
@@ -129,10 +139,11 @@ fn get_nodes(client: &Client, part: Part) -> Vec<NodeId> {
 
 /// Leaves out nodes that refuse connections, or give no status within `retry_duration`.
 async fn fetch_statuses(
-    client: &Client,
+    client: Option<&Client>,
     nodes: &[NodeId],
     retry_duration: Duration,
 ) -> Vec<NodeStatus> {
+    let Some(client) = client else { return Vec::new() };
     let (client, deadline) = (client.with_timeout(STATUS_TIMEOUT), Instant::now() + retry_duration);
     let fetch_status = async |node: NodeId| loop {
         let started_at = Instant::now();

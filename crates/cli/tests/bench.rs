@@ -1,5 +1,6 @@
 //! `bench` and `demo` against real node processes.
 
+mod interactive;
 mod support;
 
 use std::collections::BTreeSet;
@@ -160,12 +161,13 @@ fn an_overload_is_shed_and_checked_with_each_kind_of_client() {
     assert!(!run_bench(140, "--http --http-timeout-ms=10000 --drain-seconds 120")[0]);
 }
 
-/// No node can answer within the default timeout of 1 s on every machine, so outcomes may stay unknown.
-/// The checker's promises must hold anyway. The tests of `handshakes.rs` and `BatchGate` require, at
-/// any speed, what ends this overload (journal/bugs/K2-overload-outlasts-surge.md).
+/// The pause outlasts three timeouts, so the node resumes with every first batch abandoned and resent.
 #[test]
-fn http_clients_that_resend_every_second_cause_no_violation() {
-    assert_eq!(run_overload(30, "--http --http-timeout-ms")["client_shed"], 0);
+fn an_overload_by_http_clients_that_resend_every_second_ends() {
+    let stream = run_overload(30, "--http --http-timeout-ms --drain-seconds 120");
+    assert_eq!(stream["client_shed"], 0);
+    assert_eq!(stream["unknown"], stream["unsent"], "{stream}");
+    assert!(stream["credited"].as_u64().unwrap() > 125_000, "{stream}");
 }
 
 #[test]

@@ -91,6 +91,8 @@ pub enum SimulationError {
         "transfers_per_block and the scale give {0} transfers, but a simulation holds at most {TRANSFER_COUNT_MAX}"
     )]
     TooManyTransfers(u64),
+    #[error("a simulation does not support {0}; use `bursa bench`")]
+    Unsupported(&'static str),
     #[error("node {0} exited: {1}")]
     NodeExited(NodeId, String),
     #[error("a response breaks the protocol: {0}")]
@@ -338,9 +340,10 @@ impl WorkloadRun {
                 );
             }
             Timer::StartFault(fault) => self.start_fault(fault),
-            Timer::EndFault(FaultAction::Kill | FaultAction::Wipe, node) => {
-                self.cluster.start_node(node)
-            }
+            Timer::EndFault(
+                FaultAction::Kill | FaultAction::Wipe | FaultAction::Restart | FaultAction::Reboot,
+                node,
+            ) => self.cluster.start_node(node),
             Timer::EndFault(FaultAction::Pause, node) => self.cluster.set_paused(node, false),
             Timer::EndFault(FaultAction::Partition, node) => self.cluster.set_isolated(node, false),
         }
@@ -401,6 +404,8 @@ impl WorkloadRun {
         self.fault_windows.push(FaultWindow { fault, node, start: self.get_load_time(), shards });
         match fault.action {
             FaultAction::Kill | FaultAction::Wipe => self.cluster.stop_node(node, Stop::Kill),
+            FaultAction::Reboot => self.cluster.stop_node(node, Stop::Reboot),
+            FaultAction::Restart => unreachable!("validate_options refuses a restart"),
             FaultAction::Pause => self.cluster.set_paused(node, true),
             FaultAction::Partition => self.cluster.set_isolated(node, true),
         }
@@ -438,6 +443,12 @@ impl WorkloadRun {
 }
 
 fn validate_options(workload: &Workload, options: &WorkloadOptions) -> Result<(), SimulationError> {
+    if workload.is_interactive() {
+        return Err(SimulationError::Unsupported("request_size, reads and prefill_transfers"));
+    }
+    if workload.faults.iter().any(|fault| fault.action == FaultAction::Restart) {
+        return Err(SimulationError::Unsupported("the fault action restart"));
+    }
     let fault_nodes = workload.faults.iter().filter_map(|fault| match fault.target {
         FaultTarget::Node(node) => {
             Some(("the node of a fault", node, 0, options.node_count.saturating_sub(1)))

@@ -61,8 +61,9 @@ impl Histogram {
     /// Returns the percentiles, divided by `unit`.
     pub fn get_percentiles(&self, unit: f64) -> Percentiles {
         let get_value = |quantile| self.buckets.value_at_quantile(quantile).min(self.max);
-        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| get_value(quantile) as f64 / unit);
-        Percentiles { p50, p99, max }
+        let [p50, p99, p999, max] =
+            [0.5, 0.99, 0.999, 1.0].map(|quantile| get_value(quantile) as f64 / unit);
+        Percentiles { p50, p99, p999, max }
     }
 }
 
@@ -90,9 +91,10 @@ mod tests {
         let mut histogram = Histogram::default();
         (1..=100_000).for_each(|value| histogram.record(value, 1));
         for tolerance in [1.008, 1.125] {
-            let Percentiles { p50, p99, max } = histogram.get_percentiles(1.0);
+            let Percentiles { p50, p99, p999, max } = histogram.get_percentiles(1.0);
             assert!((50_000.0..50_000.0 * tolerance).contains(&p50), "{p50}");
             assert!((99_000.0..99_000.0 * tolerance).contains(&p99), "{p99}");
+            assert!((99_900.0..=100_000.0).contains(&p999), "{p999}");
             assert_eq!(max, 100_000.0);
             histogram.coarsen();
         }

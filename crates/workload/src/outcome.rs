@@ -6,7 +6,7 @@ use std::time::Duration;
 use bursa_protocol::{Amount, RejectReason, RetryReason, TransferResult, UnknownReason};
 
 /// Resolution of the stored times. 32 bits of it cover 119 hours.
-const TICK_US: u64 = 100;
+pub(crate) const TICK_US: u64 = 100;
 const NO_SEQUENCE: u64 = u64::MAX;
 
 #[derive(Clone, Copy)]
@@ -130,6 +130,15 @@ impl Outcome {
     /// Returns when the client learned that the transfer was credited.
     pub fn get_credited_time(&self) -> Option<Duration> {
         (self.status == Status::Credited).then(|| get_time(self.credited_tick))
+    }
+
+    /// Returns when the client learned that the transfer has a record.
+    pub(crate) fn get_settled_tick(&self) -> Option<u32> {
+        self.status.is_settled().then_some(self.saved_tick)
+    }
+
+    pub(crate) fn get_credited_tick(&self) -> Option<u32> {
+        (self.status == Status::Credited).then_some(self.credited_tick)
     }
 
     /// Returns the status in the form of an API result, without `replayed` and retry hints.
@@ -281,11 +290,11 @@ impl fmt::Debug for Outcome {
 
 /// Rounds up, so that a latency is never understated.
 #[inline]
-fn get_tick(time: Duration) -> u32 {
+pub(crate) fn get_tick(time: Duration) -> u32 {
     let time_us = time.as_secs() * 1_000_000 + u64::from(time.subsec_micros());
     time_us.div_ceil(TICK_US).try_into().unwrap_or(u32::MAX)
 }
 
-fn get_time(tick: u32) -> Duration {
+pub(crate) fn get_time(tick: u32) -> Duration {
     Duration::from_micros(u64::from(tick) * TICK_US)
 }

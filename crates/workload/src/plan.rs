@@ -2,18 +2,25 @@
 //! machine can generate any shard's load, and the checker regenerates transfers instead of storing
 //! them.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bursa_protocol::{AccountId, LedgerConfig, ShardId, Transfer, TransferId, get_shard};
 
 use crate::account_set::AccountSet;
 use crate::ids::{INDEX_COUNT_MAX, IdCodec, Position};
+use crate::poisson::PoissonArrivals;
 use crate::random::{Random, hash};
 use crate::workload::{require, require_range};
-use crate::{Stream, Workload, WorkloadError};
+use crate::{AccountSelection, AmountRange, Stream, Workload, WorkloadError};
 
 /// Draws of `from == to` after which the skew is dropped, since a steep one could repeat for long.
 const SKEWED_DRAW_COUNT_MAX: u32 = 1000;
+
+/// The ids of a prefill are stamped at this rate per second. No cluster fills faster, so that none
+/// is ahead of the clock.
+const PREFILL_ID_RATE: u64 = 50_000_000;
+const PREFILL_AMOUNT_MAX: u64 = 5000;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -42,6 +49,10 @@ struct StreamPlan {
     blocks_per_transfer: f64,
     /// Indexed by source shard.
     shares: Vec<Share>,
+    /// Indexed by source shard. Absent if the transfers are spread evenly instead.
+    arrivals: Option<Vec<OnceLock<PoissonArrivals>>>,
+    /// Consecutive transfers that share an arrival.
+    request_size: u64,
     /// Source and destination.
     skewed_sets: [AccountSet; 2],
     uniform_sets: [AccountSet; 2],
@@ -88,6 +99,29 @@ impl Plan {
         })
     }
 
+    /// Returns the prefill of `workload`, which depends only on the ledger, `prefill_transfers` and
+    /// `unix_ms`, so that runs with different seeds can share it.
+    pub fn for_prefill(workload: &Workload, unix_ms: u64) -> Result<Self, WorkloadError> {
+        let count = workload.prefill_transfers;
+        let block_count =
+            (count * 1000 / PREFILL_ID_RATE / u64::from(workload.block_interval_ms)) + 1;
+        let amount_max = (workload.initial_balance / 1000).clamp(1, PREFILL_AMOUNT_MAX);
+        let stream = Stream {
+            amount: AmountRange { min: 1, max: amount_max },
+            request_size: None,
+            ..Stream::new("prefill", 0..block_count, count, AccountSelection::default())
+        };
+        let (http_version, connection_count) = (None, None);
+        let workload = Workload {
+            seed: 0,
+            http_version,
+            connection_count,
+            ..workload.with_streams(vec![stream])
+        };
+        let scale = 1.0 / block_count as f64;
+        Self::new(&workload, PlanOptions { scale, start_unix_ms: unix_ms, random_ids: false })
+    }
+
     pub fn get_workload(&self) -> &Workload {
         &self.workload
     }
@@ -105,7 +139,12 @@ impl Plan {
         (0..self.streams.len()).map(|stream| self.get_stream_length(shard, stream)).sum()
     }
 
-    pub(crate) fn get_stream_length(&self, shard: ShardId, stream: usize) -> u64 {
+    /// Returns transfer `index` of those that `shard` sends in `stream`.
+    pub fn get_stream_transfer(&self, shard: ShardId, stream: usize, index: u64) -> Transfer {
+        self.get_transfer(shard, Position::new(stream, index))
+    }
+
+    pub fn get_stream_length(&self, shard: ShardId, stream: usize) -> u64 {
         self.streams[stream].shares[shard as usize].transfer_count
     }
 
@@ -117,13 +156,10 @@ impl Plan {
     /// Returns the first scheduled send in microseconds. It never decreases with the index.
     pub(crate) fn get_scheduled_us(&self, shard: ShardId, position: Position) -> u64 {
         let (stream, index) = (position.get_stream(), position.get_index());
-        let StreamPlan { cumulative_counts: counts, blocks_per_transfer, shares, .. } =
+        let StreamPlan { cumulative_counts: counts, blocks_per_transfer, .. } =
             &self.streams[stream];
-        let share = shares[shard as usize];
-        let jitter = Random::new(!share.key, index).draw_fraction();
         let total = counts[counts.len() - 1];
-        // x86-64 converts signed integers in one instruction, and unsigned ones in several.
-        let rank = ((index as i64 as f64 + jitter) * share.stride).min(total.next_down());
+        let rank = self.streams[stream].get_rank(shard, index, total).min(total.next_down());
         // At a constant rate the block is proportional to the rank, which spares the search.
         let estimate = ((rank * blocks_per_transfer) as u32 as usize).min(counts.len() - 2);
         let offset = if (counts[estimate]..counts[estimate + 1]).contains(&rank) {
@@ -185,6 +221,14 @@ impl Plan {
         (&self.workload.streams[position.get_stream()], plan, random)
     }
 
+    /// Returns the position of the transfer of `shard` that has `id`, if the plan has one.
+    pub(crate) fn find_position(&self, shard: ShardId, id: TransferId) -> Option<Position> {
+        let position = self.decode_id(shard, id);
+        let share = self.streams.get(position.get_stream())?.shares[shard as usize];
+        (position.get_index() < share.transfer_count && self.get_transfer(shard, position).id == id)
+            .then_some(position)
+    }
+
     /// Returns the only position that can have `id`. The caller must compare the transfer.
     pub(crate) fn decode_id(&self, shard: ShardId, id: TransferId) -> Position {
         self.id_codecs[shard as usize].decode(id)
@@ -222,6 +266,10 @@ impl StreamPlan {
             blocks_per_transfer: (cumulative_counts.len() - 1) as f64 / total,
             cumulative_counts,
             shares: Vec::new(),
+            arrivals: workload
+                .is_interactive()
+                .then(|| (0..workload.shard_count).map(|_| OnceLock::new()).collect()),
+            request_size: stream.request_size.unwrap_or(1),
             skewed_sets: selections.map(|set| AccountSet::new(workload, set, set.zipf)),
             uniform_sets: selections.map(|set| AccountSet::new(workload, set, 0.0)),
             amount_log_range: ((stream.amount.max + 1) as f64 / stream.amount.min as f64).ln(),
@@ -234,6 +282,21 @@ impl StreamPlan {
         )?;
         plan.shares = divide_stream(total, &weights, key);
         Ok(plan)
+    }
+
+    /// Returns how many of the stream's `total` transfers are expected before this one.
+    #[inline]
+    fn get_rank(&self, shard: ShardId, index: u64, total: f64) -> f64 {
+        let share = self.shares[shard as usize];
+        let Some(arrivals) = &self.arrivals else {
+            let jitter = Random::new(!share.key, index).draw_fraction();
+            // x86-64 converts signed integers in one instruction, and unsigned ones in several.
+            return (index as i64 as f64 + jitter) * share.stride;
+        };
+        let arrivals = arrivals[shard as usize].get_or_init(|| {
+            PoissonArrivals::new(!share.key, share.transfer_count.div_ceil(self.request_size))
+        });
+        arrivals.get_fraction(index / self.request_size) * total
     }
 
     fn get_weight(&self, stream: &Stream, shard: ShardId) -> f64 {

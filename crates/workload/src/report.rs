@@ -7,11 +7,14 @@ use std::ops::AddAssign;
 use bursa_protocol::{Amount, NodeId};
 use serde::{Deserialize, Serialize};
 
+use crate::deadline::DeadlineTally;
+use crate::read_tally::ReadTally;
 use crate::source_tally::FaultTally;
 use crate::stream_tally::{Counts, StreamTally, WindowTally};
-use crate::{FaultAction, Violation};
+use crate::{FaultAction, ReadKind, Violation};
 
 const ON_TIME_FRACTION_MIN: f64 = 0.99;
+const TAIL_FRACTION_MIN: f64 = 0.999;
 const RESUME_MS_MAX: u64 = 3000;
 const CREDIT_MS_MAX: u64 = 10_000;
 
@@ -20,13 +23,18 @@ pub struct Report {
     /// The first few for each promise.
     pub violations: Vec<Violation>,
     pub violation_count: u64,
-    /// No violation, every stream on time and every fault within the recovery limits.
+    /// No violation, and every stream and judged read on time. Without `credit_deadline_ms`, every
+    /// fault must also be within the recovery limits.
     pub sustained: bool,
     /// The nominal length of the load.
     pub duration_ms: u64,
     pub credited_per_second: f64,
     pub credited_per_cpu_second: f64,
     pub cpu_seconds: f64,
+    /// HTTP requests of an interactive load that got a response.
+    pub requests: u64,
+    /// Of all nodes. Zero without `requests`.
+    pub cpu_us_per_request: f64,
     pub peak_rss_bytes: u64,
     pub disk_bytes: u64,
     /// Per replica.
@@ -37,17 +45,22 @@ pub struct Report {
     pub unmeasured_nodes: u64,
     pub elections: u64,
     pub generator_cpu_seconds: f64,
+    pub generator_cpu_us_per_request: f64,
     /// Of the largest part, up to the end of the load.
     pub generator_peak_rss_bytes: u64,
     /// The longest that the generator offered a transfer after its scheduled send.
     pub generator_lag_ms: u64,
     pub checked_events: u64,
+    pub checked_reads: u64,
+    /// Receipts that met the delay bound only with the allowance for an injected fault.
+    pub excused_receipts: u64,
     /// From arrival to credit, as the destinations report it.
     pub max_credit_delay_blocks: u64,
     pub delay_bound_blocks: u64,
     /// From the stamps of debit and credit events, in destination blocks.
     pub save_to_credit_blocks: Percentiles,
     pub streams: BTreeMap<String, StreamReport>,
+    pub read_streams: BTreeMap<String, ReadReport>,
     pub faults: Vec<FaultReport>,
     /// Indexed by shard.
     pub shards: Vec<ShardSeries>,
@@ -70,6 +83,8 @@ pub struct StreamReport {
     pub unsent: u64,
     pub fees: Amount,
     pub on_time_fraction: f64,
+    #[serde(flatten)]
+    pub tail: TailReport,
     /// The share with a first outcome or refusal within 2 s of the scheduled send.
     pub answered_fraction: f64,
     pub latency_ms: Percentiles,
@@ -77,6 +92,38 @@ pub struct StreamReport {
     pub routes: Routes,
     /// Without the windows in which the stream scheduled nothing.
     pub windows: Vec<WindowReport>,
+    pub reads: BTreeMap<ReadKind, ReadReport>,
+}
+
+/// The limits that a deadline implies for the slowest requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct TailReport {
+    /// The judged share within 1 s, or twice the deadline if that is more.
+    pub tail_on_time_fraction: f64,
+    /// Left out after a fault, and not finished within 5 s.
+    pub late_after_fault: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct ReadReport {
+    pub judged: bool,
+    pub offered: u64,
+    pub answered: u64,
+    /// Correct statement pages that lack some of the newest 20 lines. They are late.
+    pub short_pages: u64,
+    pub on_time_fraction: f64,
+    #[serde(flatten)]
+    pub tail: TailReport,
+    pub latency_ms: Percentiles,
+    pub windows: Vec<ReadWindowReport>,
+}
+
+/// The reads that were scheduled in one window of time, judged or not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ReadWindowReport {
+    pub start_ms: u64,
+    pub offered: u64,
+    pub on_time: u64,
 }
 
 /// The transfers of one stream that were scheduled in one window of time.
@@ -102,6 +149,7 @@ pub struct Routes {
 pub struct Percentiles {
     pub p50: f64,
     pub p99: f64,
+    pub p999: f64,
     pub max: f64,
 }
 
@@ -144,6 +192,7 @@ pub struct Usage {
     pub stored_records: u64,
     /// Leader changes during the load, handovers included.
     pub elections: u64,
+    pub request_count: u64,
     pub generator_cpu_ms: u64,
     /// The maximum over parts.
     pub generator_peak_rss_bytes: u64,
@@ -154,10 +203,23 @@ impl Report {
         self.streams.values().map(|stream| stream.credited).sum()
     }
 
-    pub(crate) fn derive_totals(&mut self, usage: Usage) {
+    pub(crate) fn derive_totals(&mut self, usage: Usage, has_deadlines: bool) {
+        let is_on_time = |fraction: f64, tail: TailReport| {
+            fraction >= ON_TIME_FRACTION_MIN
+                && tail.tail_on_time_fraction >= TAIL_FRACTION_MIN
+                && tail.late_after_fault == 0
+        };
         self.sustained = self.violations.is_empty()
-            && self.streams.values().all(|it| it.on_time_fraction >= ON_TIME_FRACTION_MIN)
-            && self.faults.iter().all(|fault| fault.within_limits);
+            && self.streams.values().all(|it| is_on_time(it.on_time_fraction, it.tail))
+            && self
+                .list_reads()
+                .all(|(_, it)| !it.judged || is_on_time(it.on_time_fraction, it.tail))
+            && (has_deadlines || self.faults.iter().all(|fault| fault.within_limits));
+        self.checked_reads = self.list_reads().map(|(_, reads)| reads.answered).sum();
+        self.requests = usage.request_count;
+        self.cpu_us_per_request = divide(usage.cpu_ms * 1000, usage.request_count);
+        self.generator_cpu_us_per_request =
+            divide(usage.generator_cpu_ms * 1000, usage.request_count);
         let credited_count = self.get_credited_count();
         self.credited_per_second = divide(credited_count * 1000, self.duration_ms).round();
         self.credited_per_cpu_second = divide(credited_count * 1000, usage.cpu_ms).round();
@@ -172,30 +234,47 @@ impl Report {
         self.generator_peak_rss_bytes = usage.generator_peak_rss_bytes;
     }
 
+    /// Returns the reads of all streams and read streams, each with a label.
+    fn list_reads(&self) -> impl Iterator<Item = (String, &ReadReport)> {
+        let of_transfers = self.streams.iter().flat_map(|(name, stream)| {
+            stream.reads.iter().map(move |(kind, reads)| (format!("{name} {kind}"), reads))
+        });
+        of_transfers.chain(self.read_streams.iter().map(|(name, reads)| (name.clone(), reads)))
+    }
+
+    fn write_reads(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let header =
+            ["reads", "offered", "answered", "on time", "p50 ms", "p99 ms", "p99.9 ms", "max ms"];
+        let mut rows = vec![header.map(String::from).to_vec()];
+        for (label, reads) in self.list_reads() {
+            let mut row = vec![if reads.judged { label } else { label + " (not judged)" }];
+            row.extend([reads.offered, reads.answered].map(format_count));
+            row.push(format_percentage(reads.on_time_fraction));
+            row.extend(reads.latency_ms.format_cells());
+            rows.push(row);
+        }
+        if rows.len() == 1 {
+            return Ok(());
+        }
+        writeln!(formatter)?;
+        write_table(formatter, &rows)
+    }
+
     fn write_streams(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let header = [
             "stream", "offered", "credited", "rejected", "refused", "unknown", "fees", "on time",
-            "p50 ms", "p99 ms", "max ms",
+            "p50 ms", "p99 ms", "p99.9 ms", "max ms",
         ];
         let mut rows = vec![header.map(String::from).to_vec()];
         for (name, stream) in &self.streams {
             let StreamReport { offered, credited, rejected, refused, unknown, fees, .. } = *stream;
-            let Percentiles { p50, p99, max } = stream.latency_ms;
             let mut row = vec![name.clone()];
             row.extend([offered, credited, rejected, refused, unknown, fees].map(format_count));
             row.push(format_percentage(stream.on_time_fraction));
-            row.extend([p50, p99, max].map(|latency_ms| format!("{latency_ms:.1}")));
+            row.extend(stream.latency_ms.format_cells());
             rows.push(row);
         }
-        let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
-        for row in &rows {
-            write!(formatter, "{:<1$}", row[0], get_width(0))?;
-            for (column, cell) in row.iter().enumerate().skip(1) {
-                write!(formatter, "  {cell:>0$}", get_width(column))?;
-            }
-            writeln!(formatter)?;
-        }
-        Ok(())
+        write_table(formatter, &rows)
     }
 
     fn write_overload(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -241,6 +320,16 @@ impl Report {
             format_count(self.generator_peak_rss_bytes >> 20),
             format_count(self.generator_lag_ms)
         )?;
+        if self.requests > 0 {
+            writeln!(
+                formatter,
+                "Requests    {} answered; each took {:.1} µs of the nodes' CPU and {:.1} µs of the \
+                 generator's",
+                format_count(self.requests),
+                self.cpu_us_per_request,
+                self.generator_cpu_us_per_request
+            )?;
+        }
         if self.unmeasured_nodes > 0 {
             let count = self.unmeasured_nodes;
             writeln!(formatter, "Incomplete  {count} nodes gave no status, so usage is too low")?;
@@ -252,6 +341,7 @@ impl Report {
 impl Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_streams(formatter)?;
+        self.write_reads(formatter)?;
         writeln!(
             formatter,
             "\nThroughput  {} credited per second, {}",
@@ -263,6 +353,10 @@ impl Display for Report {
             "Delay       at most {} blocks from arrival to credit; the bound is {}",
             self.max_credit_delay_blocks, self.delay_bound_blocks
         )?;
+        if self.excused_receipts > 0 {
+            let count = format_count(self.excused_receipts);
+            writeln!(formatter, "Excused     {count} receipts exceeded that bound during a fault")?;
+        }
         self.write_overload(formatter)?;
         for fault in &self.faults {
             writeln!(formatter, "Fault       {fault}")?;
@@ -272,8 +366,9 @@ impl Display for Report {
         }
         write!(
             formatter,
-            "Checker     {} events replayed, {} violations of P1 to P5",
+            "Checker     {} events replayed, {} reads checked, {} violations of P1 to P5",
             format_count(self.checked_events),
+            format_count(self.checked_reads),
             format_count(self.violation_count)
         )?;
         self.violations.iter().try_for_each(|violation| write!(formatter, "\n  {violation}"))
@@ -298,12 +393,50 @@ impl StreamReport {
             unsent,
             fees,
             on_time_fraction: total.get_on_time_fraction(),
+            tail: TailReport::new(tally.deadlines),
+            reads: BTreeMap::new(),
             answered_fraction: get_fraction(total.answered, total.offered),
             latency_ms: tally.latencies_us.get_percentiles(1000.0),
             cross_shard_latency_ms: tally.cross_shard_latencies_us.get_percentiles(1000.0),
             routes,
             windows: windows.filter(|window| window.counts.offered > 0).collect(),
         }
+    }
+}
+
+impl TailReport {
+    fn new(tally: DeadlineTally) -> Self {
+        Self {
+            tail_on_time_fraction: get_fraction(tally.within_tail_limit, tally.judged),
+            late_after_fault: tally.after_fault - tally.finished_after_fault,
+        }
+    }
+}
+
+impl ReadReport {
+    pub(crate) fn new(tally: &ReadTally, judged: bool, window_ms: u64) -> Self {
+        let create_window = |(index, &[offered, on_time]): (u64, &[u64; 2])| ReadWindowReport {
+            start_ms: index * window_ms,
+            offered,
+            on_time,
+        };
+        let windows = (0..).zip(&tally.windows).map(create_window);
+        Self {
+            judged,
+            offered: tally.offered,
+            answered: tally.answered,
+            short_pages: tally.short_pages,
+            on_time_fraction: get_fraction(tally.deadlines.on_time, tally.deadlines.judged),
+            tail: TailReport::new(tally.deadlines),
+            latency_ms: tally.latencies_us.get_percentiles(1000.0),
+            windows: windows.filter(|window| window.offered > 0).collect(),
+        }
+    }
+}
+
+impl Percentiles {
+    fn format_cells(self) -> [String; 4] {
+        [self.p50, self.p99, self.p999, self.max].map(|value| format!("{value:.1}"))
     }
 }
 
@@ -371,10 +504,24 @@ impl AddAssign for Usage {
         self.disk_bytes += other.disk_bytes;
         self.stored_records += other.stored_records;
         self.elections += other.elections;
+        self.request_count += other.request_count;
         self.generator_cpu_ms += other.generator_cpu_ms;
         self.generator_peak_rss_bytes =
             self.generator_peak_rss_bytes.max(other.generator_peak_rss_bytes);
     }
+}
+
+/// Aligns the first column to the left, and the others to the right.
+fn write_table(formatter: &mut fmt::Formatter<'_>, rows: &[Vec<String>]) -> fmt::Result {
+    let get_width = |column: usize| rows.iter().map(|row| row[column].len()).max().unwrap_or(0);
+    for row in rows {
+        write!(formatter, "{:<1$}", row[0], get_width(0))?;
+        for (column, cell) in row.iter().enumerate().skip(1) {
+            write!(formatter, "  {cell:>0$}", get_width(column))?;
+        }
+        writeln!(formatter)?;
+    }
+    Ok(())
 }
 
 /// Formats `count` with thousands separators.

@@ -6,10 +6,11 @@ use std::time::Duration;
 use bursa_protocol::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
+use crate::deadline::{Phase, get_phase};
 use crate::stream_tally::{Observation, StreamTally, get_window_ms};
 use crate::{Fault, FaultAction, Outcome, Source, Status};
 
-/// A transfer is on time if it is credited within this many blocks of its first scheduled send.
+/// Without `credit_deadline_ms`, a transfer is on time if it is credited within this many blocks.
 const ON_TIME_BLOCKS: u64 = 4;
 
 /// Transfers of the faulted node's shards that are scheduled this soon after a fault are judged
@@ -74,7 +75,6 @@ impl SourceTally {
             lag_us_max: source.get_progress().lag_us_max,
         };
         let mut goodput = vec![0; workload.get_block_count() as usize];
-        let latency_limit = workload.get_block_time(ON_TIME_BLOCKS);
         let window_us = get_window_ms(workload.get_duration().as_millis() as u64) * 1000;
         let is_hot = workload.find_hot_shards();
         for position in source.get_positions() {
@@ -82,8 +82,9 @@ impl SourceTally {
             let scheduled_us = plan.get_scheduled_us(shard, position);
             let scheduled = Duration::from_micros(scheduled_us);
             let route = [shard, plan.draw_destination(shard, position)];
-            let is_judged = !matches!(outcome.get_status(), Status::Rejected(_))
-                && !tally.record_in_windows(windows, route, scheduled, &outcome);
+            let is_rejected = matches!(outcome.get_status(), Status::Rejected(_));
+            let is_affected =
+                !is_rejected && tally.record_in_windows(windows, route, scheduled, &outcome);
             let credited_time = outcome.get_credited_time();
             if let Some(time) = credited_time
                 && let Some(count) = goodput.get_mut(plan.get_block(time) as usize)
@@ -91,11 +92,30 @@ impl SourceTally {
                 *count += 1;
             }
             let latency = credited_time.map(|time| time.saturating_sub(scheduled));
-            tally.streams[position.get_stream()].record(&Observation {
+            let stream = &mut tally.streams[position.get_stream()];
+            let phase = get_phase(workload, windows, scheduled);
+            let deadline_ms = workload.streams[position.get_stream()].credit_deadline_ms;
+            let (is_judged, latency_limit) = match deadline_ms.or(workload.credit_deadline_ms) {
+                Some(deadline_ms) => {
+                    let deadline = Duration::from_millis(deadline_ms);
+                    if !is_rejected {
+                        stream.deadlines.record_offer(phase);
+                        latency.inspect(|&it| stream.deadlines.record_latency(phase, it, deadline));
+                    }
+                    (phase == Phase::Judged, deadline)
+                }
+                None => (
+                    phase != Phase::Warmup && !is_affected,
+                    workload.get_block_time(ON_TIME_BLOCKS),
+                ),
+            };
+            let is_judged = is_judged && !is_rejected;
+            stream.record(&Observation {
                 outcome,
                 window: (scheduled_us / window_us) as usize,
                 is_hot: route.map(|shard| is_hot[shard as usize]),
                 latency_us: latency.map(convert_to_us),
+                is_warmup: phase == Phase::Warmup,
                 is_judged,
                 is_on_time: is_judged && latency.is_some_and(|it| it <= latency_limit),
                 is_answered_in_time: source.is_answered_in_time(position),

@@ -5,6 +5,7 @@ use std::ops::AddAssign;
 
 use serde::{Deserialize, Serialize};
 
+use crate::deadline::DeadlineTally;
 use crate::histogram::Histogram;
 use crate::{Outcome, Shedder, Status};
 
@@ -21,6 +22,8 @@ pub(crate) struct StreamTally {
     /// Sent, and neither final nor refused.
     pub unresolved: u64,
     pub fees: u64,
+    /// Empty without `credit_deadline_ms`.
+    pub deadlines: DeadlineTally,
     pub routes: RouteCounts,
     pub latencies_us: Histogram,
     pub cross_shard_latencies_us: Histogram,
@@ -42,9 +45,9 @@ pub struct Counts {
     pub offered: u64,
     /// Got a first outcome or refusal within 2 s of the scheduled send.
     pub answered: u64,
-    /// Neither rejected nor affected by a fault.
+    /// Neither rejected, in the warm-up nor left out after a fault.
     pub judged: u64,
-    /// Judged, and credited within 4 blocks.
+    /// Judged, and credited within the deadline.
     pub on_time: u64,
 }
 
@@ -55,6 +58,7 @@ pub(crate) struct Observation {
     /// Of the source and of the destination.
     pub is_hot: [bool; 2],
     pub latency_us: Option<u64>,
+    pub is_warmup: bool,
     pub is_judged: bool,
     pub is_on_time: bool,
     pub is_answered_in_time: bool,
@@ -91,8 +95,10 @@ impl StreamTally {
         self.routes[source][destination] += counts;
         window.routes[source][destination] += counts;
         if let Some(latency_us) = latency_us {
-            self.latencies_us.record(latency_us, 1);
             window.latencies_ms.record(latency_us.div_ceil(1000), 1);
+        }
+        if let Some(latency_us) = latency_us.filter(|_| !observation.is_warmup) {
+            self.latencies_us.record(latency_us, 1);
             if outcome.get_sequence().is_some() {
                 self.cross_shard_latencies_us.record(latency_us, 1);
             }
@@ -108,6 +114,7 @@ impl StreamTally {
         self.unsent += other.unsent;
         self.unresolved += other.unresolved;
         self.fees += other.fees;
+        self.deadlines += other.deadlines;
         merge_routes(&mut self.routes, &other.routes);
         self.latencies_us.merge(&other.latencies_us);
         self.cross_shard_latencies_us.merge(&other.cross_shard_latencies_us);

@@ -15,10 +15,15 @@ use crate::*;
 pub struct Tally {
     /// Added by the caller, which can observe the nodes.
     pub usage: Usage,
+    /// Added by the caller too.
+    pub reads: ReadTallies,
     fingerprint: u64,
     shard_count: u32,
     duration_ms: u64,
     stream_names: Vec<String>,
+    /// Each one's name, and whether it is judged.
+    read_streams: Vec<(String, bool)>,
+    has_deadlines: bool,
     shards: BTreeSet<ShardId>,
     violations: Violations,
     event_count: u64,
@@ -30,6 +35,7 @@ pub struct Tally {
     max_credit_delay_blocks: u64,
     delay_bound_blocks: u64,
     save_to_credit_blocks: Histogram,
+    excused_receipts: u64,
     sources: SourceTally,
     series: BTreeMap<ShardId, ShardSeries>,
 }
@@ -44,14 +50,23 @@ impl Tally {
         let (checks, sources): (Vec<_>, Vec<_>) = shards.into_iter().unzip();
         let workload = plan.get_workload();
         let mut violations = Violations::default();
+        let delays = check_delays(&checks, handover_limit, &mut violations);
         let mut tally = Self {
             usage: Usage::default(),
+            reads: ReadTallies::default(),
+            read_streams: workload
+                .read_streams
+                .iter()
+                .map(|it| (it.name.clone(), it.judged))
+                .collect(),
+            has_deadlines: workload.credit_deadline_ms.is_some(),
+            excused_receipts: delays.excused_count,
             fingerprint: plan.get_fingerprint(),
             shard_count: workload.shard_count,
             duration_ms: workload.get_duration().as_millis() as u64,
             stream_names: workload.streams.iter().map(|stream| stream.name.clone()).collect(),
             shards: BTreeSet::new(),
-            save_to_credit_blocks: check_delays(&checks, handover_limit, &mut violations),
+            save_to_credit_blocks: delays.blocks,
             violations,
             event_count: 0,
             balance_change: 0,
@@ -86,6 +101,8 @@ impl Tally {
         }
         self.shards.extend(&other.shards);
         self.usage += other.usage;
+        self.reads.merge(&other.reads);
+        self.excused_receipts += other.excused_receipts;
         self.violations.merge(&other.violations);
         self.event_count += other.event_count;
         self.balance_change += other.balance_change;
@@ -105,6 +122,7 @@ impl Tally {
     pub fn compact(&mut self) {
         self.fold_pair_sums();
         self.series.clear();
+        self.reads.compact();
         self.sources.goodput.clear();
         self.sources.streams.iter_mut().for_each(StreamTally::compact);
     }
@@ -118,6 +136,18 @@ impl Tally {
         self.check_totals();
         let window_ms = get_window_ms(self.duration_ms);
         let streams = self.sources.streams.iter().map(|tally| StreamReport::new(tally, window_ms));
+        let (mut streams, mut read_streams) = (Vec::from_iter(streams), BTreeMap::new());
+        for (&(origin, kind), tally) in &self.reads.tallies {
+            match origin {
+                ReadOrigin::Stream(index) => {
+                    streams[index].reads.insert(kind, ReadReport::new(tally, true, window_ms))
+                }
+                ReadOrigin::ReadStream(index) => {
+                    let (name, is_judged) = self.read_streams[index].clone();
+                    read_streams.insert(name, ReadReport::new(tally, is_judged, window_ms))
+                }
+            };
+        }
         for (shard, series) in &mut self.series {
             series.goodput = self.sources.goodput.remove(shard).unwrap_or_default();
         }
@@ -127,6 +157,8 @@ impl Tally {
             duration_ms: self.duration_ms,
             generator_lag_ms: self.sources.lag_us_max.div_ceil(1000),
             checked_events: self.event_count,
+            excused_receipts: self.excused_receipts,
+            read_streams,
             max_credit_delay_blocks: self.max_credit_delay_blocks,
             delay_bound_blocks: self.delay_bound_blocks,
             save_to_credit_blocks: self.save_to_credit_blocks.get_percentiles(1.0),
@@ -135,7 +167,7 @@ impl Tally {
             shards: self.series.into_values().collect(),
             ..Report::default()
         };
-        report.derive_totals(self.usage);
+        report.derive_totals(self.usage, self.has_deadlines);
         report
     }
 

@@ -1,16 +1,21 @@
 //! The workload file format.
 
 use std::fmt::{self, Display};
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::str::FromStr;
 use std::time::Duration;
 
-use bursa_protocol::{Amount, LedgerConfig, NodeId, SUPPLY_MAX, ShardId};
+use bursa_protocol::{Amount, BATCH_LENGTH_MAX, LedgerConfig, NodeId, SUPPLY_MAX, ShardId};
 use serde::{Deserialize, Serialize};
 
 pub const STREAM_COUNT_MAX: usize = 256;
 const BLOCK_COUNT_MAX: u64 = 1_000_000;
 const DURATION_MS_MAX: u64 = 24 * 60 * 60 * 1000;
 const RETRY_COUNT_MAX: u32 = 200;
+const DEADLINE_MS_MAX: u64 = 60_000;
+const CONNECTION_COUNT_MAX: u32 = 1 << 20;
+const PREFILL_TRANSFERS_MAX: u64 = 1 << 36;
+const READS_PER_TRANSFER_MAX: f64 = 100.0;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,8 +27,22 @@ pub struct Workload {
     pub block_interval_ms: u32,
     pub receipt_quota: Option<u64>,
     pub round_trip_limit_blocks: Option<u32>,
+    /// The limit for 99% of each stream. It also selects the rules of `sustained`.
+    pub credit_deadline_ms: Option<u64>,
+    pub read_deadline_ms: Option<u64>,
+    /// Uniform transfers that are settled before the load.
+    #[serde(default)]
+    pub prefill_transfers: u64,
+    /// What is scheduled in these first blocks is checked, but its latency is not judged.
+    #[serde(default)]
+    pub warmup_blocks: u64,
+    pub http_version: Option<HttpVersion>,
+    pub connection_count: Option<u32>,
+    pub replica_count: Option<u32>,
     #[serde(rename = "stream")]
     pub streams: Vec<Stream>,
+    #[serde(rename = "read_stream", default)]
+    pub read_streams: Vec<ReadStream>,
     #[serde(rename = "fault", default)]
     pub faults: Vec<Fault>,
 }
@@ -50,6 +69,51 @@ pub struct Stream {
     pub resubmit_fraction: f64,
     #[serde(default)]
     pub retry_refused: RetryPolicy,
+    /// Transfers per HTTP request. Absent for the binary client.
+    pub request_size: Option<u64>,
+    #[serde(default)]
+    pub reads_per_transfer: ReadsPerTransfer,
+    pub credit_deadline_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct ReadsPerTransfer {
+    pub balance: f64,
+    pub status: f64,
+    pub statement: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReadStream {
+    pub name: String,
+    pub kind: ReadKind,
+    pub start_block: u64,
+    /// Exclusive.
+    pub end_block: u64,
+    pub reads_per_block: u64,
+    pub accounts: AccountSelection,
+    pub burst: Option<Burst>,
+    /// If false, the stream has its own token and connections, and does not affect `sustained`.
+    #[serde(default = "get_default_judged")]
+    pub judged: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadKind {
+    Balance,
+    Status,
+    Statement,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub enum HttpVersion {
+    #[default]
+    Http1,
+    Http2,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -97,12 +161,21 @@ pub struct RetryPolicy {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "toml::Table")]
 pub struct Fault {
     pub at_block: u64,
     pub action: FaultAction,
     pub target: FaultTarget,
     pub duration_blocks: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FaultFields {
+    at_block: u64,
+    action: FaultAction,
+    target: FaultTarget,
+    duration_blocks: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +186,10 @@ pub enum FaultAction {
     Partition,
     /// Kill the node, erase its state and restart it.
     Wipe,
+    /// Stop the node with `SIGTERM`, and restart it.
+    Restart,
+    /// Kill the node, erase its runtime record and restart it.
+    Reboot,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -149,6 +226,7 @@ impl Workload {
                 .and_then(|()| self.validate_stream(stream))
                 .map_err(|error| error.add_stream(stream))?;
         }
+        self.validate_interactive_fields()?;
         for (index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault)
                 .map_err(|error| WorkloadError(format!("fault {}: {error}", index + 1)))?;
@@ -171,7 +249,24 @@ impl Workload {
 
     /// Returns the nominal block at which the last stream ends.
     pub fn get_block_count(&self) -> u64 {
-        self.streams.iter().map(|stream| stream.end_block).max().unwrap_or(0)
+        let read_ends = self.read_streams.iter().map(|stream| stream.end_block);
+        self.streams.iter().map(|stream| stream.end_block).chain(read_ends).max().unwrap_or(0)
+    }
+
+    /// Whether the load has Poisson arrivals, and is run and checked through the HTTP API.
+    pub fn is_interactive(&self) -> bool {
+        let uses_http = |stream: &Stream| {
+            stream.request_size.is_some() || stream.reads_per_transfer != Default::default()
+        };
+        self.streams.iter().any(uses_http)
+            || !self.read_streams.is_empty()
+            || self.prefill_transfers > 0
+    }
+
+    /// Returns a workload of this ledger with only `streams`.
+    pub(crate) fn with_streams(&self, streams: Vec<Stream>) -> Self {
+        let (read_streams, faults) = Default::default();
+        Self { streams, read_streams, faults, prefill_transfers: 0, warmup_blocks: 0, ..*self }
     }
 
     /// Returns, by shard, whether any stream lists it as a source or a destination.
@@ -196,6 +291,33 @@ impl Workload {
 
     fn get_block_count_max(&self) -> u64 {
         BLOCK_COUNT_MAX.min(DURATION_MS_MAX / u64::from(self.block_interval_ms))
+    }
+
+    fn validate_interactive_fields(&self) -> Result<(), WorkloadError> {
+        require_deadline("credit_deadline_ms", self.credit_deadline_ms)?;
+        require_deadline("read_deadline_ms", self.read_deadline_ms)?;
+        require_range("prefill_transfers", self.prefill_transfers, 0..=PREFILL_TRANSFERS_MAX)?;
+        require_range("warmup_blocks", self.warmup_blocks, 0..=self.get_block_count() - 1)?;
+        let connection_count = self.connection_count.unwrap_or(1);
+        require_range("connection_count", connection_count, 1..=CONNECTION_COUNT_MAX)?;
+        require(
+            self.is_interactive() || (self.http_version, self.connection_count) == (None, None),
+            "http_version and connection_count need a stream with request_size or with reads",
+        )?;
+        if let Some(count) = self.replica_count {
+            require(count == 3, format_args!("replica_count is {count}, but only 3 is supported"))?;
+        }
+        require_range("the number of read streams", self.read_streams.len(), 0..=STREAM_COUNT_MAX)?;
+        for (index, stream) in self.read_streams.iter().enumerate() {
+            let is_unique = self.read_streams[..index].iter().all(|it| it.name != stream.name);
+            require(is_unique, "name is used by an earlier read stream")
+                .and_then(|()| self.validate_selection("accounts", &stream.accounts))
+                .and_then(|()| self.validate_stream(&stream.to_stream()))
+                .map_err(|error| {
+                    WorkloadError(format!("read_{}", error.add_stream(&stream.to_stream())))
+                })?;
+        }
+        Ok(())
     }
 
     fn validate_stream(&self, stream: &Stream) -> Result<(), WorkloadError> {
@@ -227,6 +349,17 @@ impl Workload {
         require_range("amount.max", stream.amount.max, stream.amount.min..=SUPPLY_MAX)?;
         require_range("max_fee.max", stream.max_fee.max, stream.max_fee.min..=SUPPLY_MAX)?;
         require_range("resubmit_fraction", stream.resubmit_fraction, 0.0..=1.0)?;
+        let request_size = stream.request_size.unwrap_or(1);
+        require_range("request_size", request_size, 1..=BATCH_LENGTH_MAX as u64)?;
+        for (kind, ratio) in stream.reads_per_transfer.get_ratios() {
+            let field = format_args!("reads_per_transfer.{kind}");
+            require_range(field, ratio, 0.0..=READS_PER_TRANSFER_MAX)?;
+        }
+        require_deadline("credit_deadline_ms", stream.credit_deadline_ms)?;
+        require(
+            stream.credit_deadline_ms.is_none() || self.credit_deadline_ms.is_some(),
+            "credit_deadline_ms needs a credit_deadline_ms at the top of the file",
+        )?;
         let retry = stream.retry_refused;
         require_range("retry_refused.attempts", retry.attempts, 0..=RETRY_COUNT_MAX)?;
         require_range("retry_refused.backoff_blocks", retry.backoff_blocks, 0..=block_count_max)
@@ -269,6 +402,28 @@ impl Workload {
 }
 
 impl Stream {
+    /// Returns a stream of transfers of 1 minor unit from `source` to any account, through HTTP.
+    pub(crate) fn new(name: &str, blocks: Range<u64>, rate: u64, source: AccountSelection) -> Self {
+        Self {
+            name: name.into(),
+            start_block: blocks.start,
+            end_block: blocks.end,
+            transfers_per_block: rate,
+            transfers_per_block_end: None,
+            burst: None,
+            source,
+            destination: AccountSelection::default(),
+            cross_shard_fraction: None,
+            amount: AmountRange { min: 1, max: 1 },
+            max_fee: AmountRange { min: 0, max: 0 },
+            resubmit_fraction: 0.0,
+            retry_refused: RetryPolicy::default(),
+            request_size: Some(1),
+            reads_per_transfer: ReadsPerTransfer::default(),
+            credit_deadline_ms: None,
+        }
+    }
+
     /// Returns the number of transfers in nominal `block`, before scaling.
     pub fn get_rate(&self, block: u64) -> f64 {
         if !(self.start_block..self.end_block).contains(&block) {
@@ -284,6 +439,67 @@ impl Stream {
         let last = self.transfers_per_block_end.map_or(first, |rate| rate as f64);
         let last_offset = (self.end_block - self.start_block - 1).max(1);
         first + (last - first) * offset as f64 / last_offset as f64
+    }
+}
+
+impl ReadStream {
+    /// Returns a stream whose schedule and payers are those of the reads.
+    pub(crate) fn to_stream(&self) -> Stream {
+        let blocks = self.start_block..self.end_block;
+        let stream = Stream::new(&self.name, blocks, self.reads_per_block, self.accounts.clone());
+        Stream { burst: self.burst, ..stream }
+    }
+}
+
+impl ReadsPerTransfer {
+    pub(crate) fn get_ratios(self) -> [(ReadKind, f64); 3] {
+        let Self { balance, status, statement } = self;
+        [(ReadKind::Balance, balance), (ReadKind::Status, status), (ReadKind::Statement, statement)]
+    }
+}
+
+impl Display for ReadKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Balance => "balance",
+            Self::Status => "status",
+            Self::Statement => "statement",
+        })
+    }
+}
+
+impl FromStr for HttpVersion {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "1.1" => Ok(Self::Http1),
+            "2" => Ok(Self::Http2),
+            _ => Err("the HTTP version must be \"1.1\" or \"2\""),
+        }
+    }
+}
+
+impl TryFrom<String> for HttpVersion {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        text.parse()
+    }
+}
+
+impl TryFrom<toml::Table> for Fault {
+    type Error = String;
+
+    /// An action that is not supported is named before its own fields, which would be unknown.
+    fn try_from(table: toml::Table) -> Result<Self, Self::Error> {
+        let action = table.get("action").and_then(toml::Value::as_str);
+        if let Some(action @ ("slow_disk" | "slow_link")) = action {
+            return Err(format!("the fault action {action} is not supported yet"));
+        }
+        let FaultFields { at_block, action, target, duration_blocks } =
+            table.try_into().map_err(|error| error.to_string())?;
+        Ok(Self { at_block, action, target, duration_blocks })
     }
 }
 
@@ -312,6 +528,8 @@ impl Display for FaultAction {
             Self::Pause => "pause",
             Self::Partition => "partition",
             Self::Wipe => "wipe",
+            Self::Restart => "restart",
+            Self::Reboot => "reboot",
         })
     }
 }
@@ -320,6 +538,14 @@ impl WorkloadError {
     pub(crate) fn add_stream(self, stream: &Stream) -> Self {
         Self(format!("stream {:?}: {self}", stream.name))
     }
+}
+
+fn get_default_judged() -> bool {
+    true
+}
+
+fn require_deadline(field: &str, deadline_ms: Option<u64>) -> Result<(), WorkloadError> {
+    require_range(field, deadline_ms.unwrap_or(1), 1..=DEADLINE_MS_MAX)
 }
 
 pub(crate) fn require(condition: bool, message: impl Display) -> Result<(), WorkloadError> {

@@ -67,10 +67,26 @@ fn bundled_workloads_have_their_stated_size() {
         (include_str!("../../../workloads/payday.toml"), 9_000_000),
         (include_str!("../../../workloads/scale.toml"), 9_000_000),
         (include_str!("../../../workloads/flood.toml"), 931_760),
+        (include_str!("../../../workloads/interactive-payday.toml"), 7_000_000),
+        (include_str!("../../../workloads/hot-payee.toml"), 570_000),
     ] {
         let plan = Plan::new(&Workload::parse(text).unwrap(), PlanOptions::default()).unwrap();
-        assert_eq!((0..64).map(|it| plan.get_transfer_count(it)).sum::<u64>(), expected_count);
+        let shards = 0..plan.get_workload().shard_count;
+        assert_eq!(shards.map(|it| plan.get_transfer_count(it)).sum::<u64>(), expected_count);
     }
+}
+
+#[test]
+fn the_transfers_of_a_request_share_one_poisson_arrival() {
+    let rows = generate_rows(&[(OPTIONS, "request_size = 50")], PlanOptions::default());
+    let requests: Vec<_> = rows.chunk_by(|left, right| left.scheduled == right.scheduled).collect();
+    assert!(requests.iter().filter(|rows| rows.len() != 50).count() < 20);
+    let mut times: Vec<_> = requests.iter().map(|rows| rows[0].scheduled.as_micros()).collect();
+    times.sort_unstable();
+    assert!(times[0] >= 200_000 && times[times.len() - 1] < 1_200_000);
+    // The mean gap is 500 µs, and e^-2 of exponential gaps are over twice their mean.
+    let long_count = times.windows(2).filter(|pair| pair[1] - pair[0] > 1000).count();
+    assert!((230..310).contains(&long_count), "{long_count} of {}", times.len());
 }
 
 #[test]
@@ -80,6 +96,17 @@ fn errors_name_the_field() {
     for (old, new, expected) in [
         ("seed = 7", "", "missing field `seed`"),
         ("seed = 7", "seed = 7\nsede = 1", "unknown field `sede`"),
+        ("seed = 7", "seed = 7\nreplica_count = 5", "replica_count is 5, but only 3 is supported"),
+        ("seed = 7", "seed = 7\nhttp_version = \"3\"", "must be \"1.1\" or \"2\""),
+        ("seed = 7", "seed = 7\nconnection_count = 8", "need a stream with request_size"),
+        ("seed = 7", "seed = 7\nwarmup_blocks = 12", "warmup_blocks is 12"),
+        ("seed = 7", "seed = 7\nread_deadline_ms = 0", "read_deadline_ms is 0"),
+        (OPTIONS, "request_size = 0", "request_size is 0"),
+        (OPTIONS, "reads_per_transfer = { status = nan }", "reads_per_transfer.status is NaN"),
+        (OPTIONS, "credit_deadline_ms = 5", "needs a credit_deadline_ms at the top"),
+        ("\"kill\"", "\"slow_disk\"\ndelay_ms = 100", "slow_disk is not supported yet"),
+        ("\"kill\"", "\"slow_link\"\ndelay_ms = 100", "slow_link is not supported yet"),
+        ("\"kill\"", "\"kill\"\ndelay_ms = 100", "unknown field `delay_ms`"),
         ("shard_count = 4", "shard_count = 0", "shard_count is 0"),
         ("shard_count = 4", "shard_count = -1", "shard_count = -1"),
         ("account_count = 1002", "account_count = 3", "account_count must be"),

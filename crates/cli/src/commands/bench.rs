@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bursa_bench::{
-    Benchmark, Cluster, LocalOptions, Merger, Options, Part, Results, encode_tally, print_status,
-    run_until_interrupted,
+    Benchmark, Cluster, InteractiveBenchmark, LocalOptions, Merger, Options, Part, Results,
+    encode_tally, print_status, run_prefill, run_until_interrupted,
 };
 use bursa_client::{FlowPolicy, QueueOrder};
 use bursa_protocol::BATCH_LENGTH_MAX;
 use bursa_server::{Routing, Tuning};
-use bursa_workload::{Report, Workload};
+use bursa_workload::{HttpVersion, Report, Workload};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 
@@ -32,6 +32,18 @@ pub struct Arguments {
     /// Replaces the workload's shard_count
     #[arg(long, value_name = "COUNT")]
     shards: Option<u32>,
+    /// Replaces the workload's account_count
+    #[arg(long, value_name = "COUNT")]
+    account_count: Option<u64>,
+    /// Replaces the workload's prefill_transfers
+    #[arg(long, value_name = "COUNT")]
+    prefill_transfers: Option<u64>,
+    /// Replaces the workload's http_version: 1.1 or 2
+    #[arg(long, value_name = "VERSION")]
+    http_version: Option<HttpVersion>,
+    /// Replaces the workload's connection_count, which all parts share
+    #[arg(long, value_name = "COUNT")]
+    connection_count: Option<u32>,
     /// Use random transfer ids instead of time-ordered ones
     #[arg(long)]
     random_ids: bool,
@@ -74,6 +86,10 @@ struct LocalArguments {
     /// The number of node processes
     #[arg(long, value_name = "COUNT", default_value_t = 6, value_parser = value_parser!(u16).range(1..=1000))]
     nodes: u16,
+    /// The bursa executable that runs the nodes. An interactive workload can measure another
+    /// version [default: this one]
+    #[arg(long, value_name = "FILE")]
+    node_executable: Option<PathBuf>,
     /// Where to create the temporary data directory [default: the system's]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -106,6 +122,12 @@ struct ExistingArguments {
     /// When to send the first transfer
     #[arg(long, value_name = "UNIX_MS", requires = "config")]
     start_at: Option<u64>,
+    /// Only settle the prefill, with ids of the time --start-at, so that the nodes can be restarted
+    #[arg(long, requires = "start_at", conflicts_with_all = ["prefilled_at", "history", "compact"])]
+    prefill_only: bool,
+    /// Skip the prefill, which a run with --prefill-only and this --start-at has settled
+    #[arg(long, value_name = "UNIX_MS", requires = "config")]
+    prefilled_at: Option<u64>,
     /// Load and check only the shards that nodes I, I + N, ... should lead, and print a partial result
     #[arg(long, value_name = "I/N", requires = "start_at")]
     part: Option<Part>,
@@ -128,9 +150,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     Ok(exit.unwrap_or(Exit::Interrupted))
 }
 
-/// Runs `benchmark`. A failure from here on is a failed check, not bad input.
-pub async fn run_benchmark(benchmark: Benchmark<'_>) -> Option<Results> {
-    benchmark.run().await.inspect_err(|error| print_status(format_args!("error: {error:#}"))).ok()
+/// Awaits the `run` of a prepared benchmark. A failure from here on is a failed check, not bad input.
+pub async fn run_benchmark<T>(run: impl Future<Output = anyhow::Result<T>>) -> Option<T> {
+    run.await.inspect_err(|error| print_status(format_args!("error: {error:#}"))).ok()
 }
 
 async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Result<Exit> {
@@ -146,19 +168,28 @@ async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Resu
         flow_policy: arguments.get_flow_policy(),
         drain_timeout: Duration::from_secs(arguments.drain_seconds),
         history_file: arguments.history.clone(),
+        prefilled_unix_ms: existing.prefilled_at,
     };
     let mut cluster = match &existing.config {
-        Some(config_file) => Cluster::connect(config_file).await?,
+        Some(config_file) => Cluster::load(config_file)?,
         None => {
             options.validate(&workload, local.nodes.into(), 0..workload.shard_count)?;
             print_status(format_args!("Starting {} nodes", local.nodes));
             Cluster::start(workload.get_ledger_config(), &local.create_options()).await?
         }
     };
-    let benchmark = Benchmark::prepare(&mut cluster, &workload, options).await?;
-    let Some(Results { mut tally, .. }) = run_benchmark(benchmark).await else {
-        return Ok(Exit::Failed);
+    if existing.prefill_only {
+        run_prefill(&cluster, &workload, &options).await?;
+        return Ok(Exit::Done);
+    }
+    let tally = if workload.is_interactive() {
+        let benchmark = InteractiveBenchmark::prepare(&mut cluster, &workload, options).await?;
+        run_benchmark(benchmark.run()).await
+    } else {
+        let benchmark = Benchmark::prepare(&mut cluster, &workload, options).await?;
+        run_benchmark(benchmark.run()).await.map(|Results { tally, .. }| tally)
     };
+    let Some(mut tally) = tally else { return Ok(Exit::Failed) };
     if existing.part.is_none() {
         return print_report(&tally.into_report(), arguments.json);
     }
@@ -182,15 +213,17 @@ impl Arguments {
 
 impl LocalArguments {
     fn create_options(&self) -> LocalOptions {
+        let is_tuned = self.seal_only || self.entry_interval_ms.is_some() || self.routing.is_some();
         LocalOptions {
+            executable: self.node_executable.clone(),
             node_count: self.nodes.into(),
             tls: true,
-            tuning: Tuning {
+            tuning: is_tuned.then(|| Tuning {
                 seal_only: self.seal_only.then_some(true),
                 entry_interval_ms: self.entry_interval_ms,
                 routing: self.routing,
                 ..Tuning::default()
-            },
+            }),
             parent_directory: self.data_dir.clone().unwrap_or_else(std::env::temp_dir),
             log_directory: self.log_dir.clone(),
         }
@@ -206,6 +239,10 @@ fn load_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Workload>
     let mut workload = Workload::parse(&fs::read_to_string(path)?)?;
     workload.seed = arguments.seed.unwrap_or(workload.seed);
     workload.shard_count = arguments.shards.unwrap_or(workload.shard_count);
+    workload.account_count = arguments.account_count.unwrap_or(workload.account_count);
+    workload.prefill_transfers = arguments.prefill_transfers.unwrap_or(workload.prefill_transfers);
+    workload.http_version = arguments.http_version.or(workload.http_version);
+    workload.connection_count = arguments.connection_count.or(workload.connection_count);
     workload.receipt_quota = arguments.local.receipt_quota.or(workload.receipt_quota);
     workload.validate()?;
     let ExistingArguments { config, external_faults, .. } = &arguments.existing;

@@ -5,7 +5,7 @@ use bursa_bench::{
     Benchmark, Cluster, LocalOptions, Options, Results, get_core_count, print_status,
     run_until_interrupted,
 };
-use bursa_server::Tuning;
+use bursa_client::Client;
 use bursa_workload::{FaultTarget, Workload, format_count};
 
 use super::audit::format_audit;
@@ -39,7 +39,8 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
         node_count: if scale < 1.0 { 3 } else { 6 },
         // A browser would warn about the cluster's own certificate authority.
         tls: false,
-        tuning: Tuning::default(),
+        tuning: None,
+        executable: None,
         parent_directory: arguments.data_dir.unwrap_or_else(std::env::temp_dir),
         log_directory: None,
     };
@@ -50,7 +51,8 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
         format_count(workload.account_count)
     ));
     let mut cluster = Cluster::start(workload.get_ledger_config(), &options).await?;
-    let endpoint = choose_dashboard_endpoint(&cluster, &mut workload).await?;
+    let client = cluster.connect().await?;
+    let endpoint = choose_dashboard_endpoint(&cluster, &client, &mut workload).await?;
     print_status(format_args!("Dashboard: {endpoint}/\nToken:     {}\n", cluster.config.token));
     print_status(
         "A normal day comes first. Payday starts at 6 s, when four shards get 80% of the traffic,\n\
@@ -59,11 +61,11 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
 
     let options = Options { scale, ..Options::default() };
     let benchmark = Benchmark::prepare(&mut cluster, &workload, options).await?;
-    let Some(Results { tally, audit }) = run_benchmark(benchmark).await else {
+    let Some(Results { tally, audit }) = run_benchmark(benchmark.run()).await else {
         return Ok(Exit::Failed);
     };
     let report = tally.into_report();
-    let audit = format_audit(&audit.context("no audit was taken")?, cluster.client.get_currency());
+    let audit = format_audit(&audit.context("no audit was taken")?, client.get_currency());
     print_line(&format!("\n{report}\n\n{}", audit.trim_end()))?;
     if arguments.keep_running {
         print_status("\nThe cluster keeps running. Ctrl-C stops it and deletes its data.");
@@ -75,11 +77,12 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
 /// Fixes the node that the fault kills, and returns the endpoint of another one.
 async fn choose_dashboard_endpoint<'a>(
     cluster: &'a Cluster,
+    client: &Client,
     workload: &mut Workload,
 ) -> anyhow::Result<&'a str> {
     let target = &mut workload.faults[0].target;
     if let FaultTarget::LeaderOfShard(shard) = *target {
-        *target = FaultTarget::Node(cluster.client.get_shard_status(shard).await?.leader);
+        *target = FaultTarget::Node(client.get_shard_status(shard).await?.leader);
     }
     Ok(&cluster.config.endpoints[usize::from(*target == FaultTarget::Node(0))])
 }

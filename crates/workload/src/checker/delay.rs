@@ -9,6 +9,9 @@ use super::pairs::Run;
 use crate::histogram::Histogram;
 use crate::violation::{Promise, Violations};
 
+/// The most that a source's own stall adds to the latest arrival.
+const STALL_MS_MAX: u64 = 5000;
+
 /// The published bound counts from a receipt's arrival, which leaves no event. This is the latest
 /// arrival that the checker accepts. It needs synchronized clocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -17,9 +20,17 @@ pub struct HandoverLimit {
     pub duration_ms: u64,
     /// Ascending intervals of `unix_ms` in which a fault may hold receipts back.
     pub outages: Vec<Range<u64>>,
-    /// If present, a source that misses a block is allowed that much longer. A debit's stamp precedes
-    /// its commit, which only the source's later seals bound on a machine that can stall.
+    /// If present, a source that misses a block after a debit within an outage is allowed that much
+    /// longer, up to `STALL_MS_MAX`. A debit's stamp precedes its commit, which its later seals bound.
     pub block_interval_ms: Option<u64>,
+}
+
+/// The delays from debit to credit, in destination blocks.
+#[derive(Default)]
+pub(crate) struct Delays {
+    pub blocks: Histogram,
+    /// Receipts that are within the bound only because of a fault's allowance.
+    pub excused_count: u64,
 }
 
 impl HandoverLimit {
@@ -28,8 +39,11 @@ impl HandoverLimit {
             if outage.start <= arrival_ms { outage.end.max(arrival_ms) } else { arrival_ms }
         };
         let arrival_ms = debit_ms.saturating_add(self.duration_ms);
-        let stall_ms = self.block_interval_ms.and_then(|it| find_stall_ms(source, debit_ms, it));
-        let stalled_arrival_ms = arrival_ms.saturating_add(stall_ms.unwrap_or(0));
+        let stall_ms = self
+            .block_interval_ms
+            .filter(|_| self.outages.iter().any(|outage| outage.contains(&debit_ms)))
+            .and_then(|interval_ms| find_stall_ms(source, debit_ms, interval_ms));
+        let stalled_arrival_ms = arrival_ms.saturating_add(stall_ms.unwrap_or(0).min(STALL_MS_MAX));
         self.outages.iter().fold(arrival_ms, extend).max(stalled_arrival_ms)
     }
 }
@@ -43,20 +57,21 @@ fn find_stall_ms(check: &ShardCheck, unix_ms: u64, block_interval_ms: u64) -> Op
     next_ms.checked_sub(expected_ms).filter(|&stall_ms| stall_ms > block_interval_ms)
 }
 
-/// Returns the delays from debit to credit in destination blocks, over the pairs that have both
-/// ends in `checks`.
+/// Covers the pairs that have both ends in `checks`.
 pub(crate) fn check_delays(
     checks: &[ShardCheck],
     limit: Option<&HandoverLimit>,
     violations: &mut Violations,
-) -> Histogram {
+) -> Delays {
     let checks: BTreeMap<_, _> = checks.iter().map(|check| (check.shard as usize, check)).collect();
-    let mut delays = Histogram::default();
+    let mut delays = Delays::default();
     for (&source, source_check) in &checks {
         for (&destination, check) in &checks {
             let (debits, credits) = (&source_check.sent[destination], &check.credited[source]);
             join_runs(&debits.runs, &credits.runs, |debit, credit, receipt_count| {
-                delays.record(count_blocks(check, debit.time, credit.time).max(1), receipt_count);
+                delays
+                    .blocks
+                    .record(count_blocks(check, debit.time, credit.time).max(1), receipt_count);
                 let Some(limit) = limit else { return };
                 let arrival_ms = limit.get_latest_arrival_ms(source_check, debit.time);
                 let delay = count_blocks(check, arrival_ms, credit.time);
@@ -70,6 +85,11 @@ pub(crate) fn check_delays(
                             credit.time, check.delay_bound_blocks
                         ),
                     );
+                } else {
+                    let arrival_ms = debit.time.saturating_add(limit.duration_ms);
+                    if count_blocks(check, arrival_ms, credit.time) > check.delay_bound_blocks {
+                        delays.excused_count += receipt_count;
+                    }
                 }
             });
         }

@@ -7,7 +7,9 @@ mod accounts;
 mod answers;
 mod blocks;
 mod delay;
+mod interactive;
 mod pairs;
+mod reads;
 
 use std::collections::BTreeSet;
 
@@ -21,6 +23,7 @@ use self::answers::Answers;
 use self::blocks::Blocks;
 pub use self::delay::HandoverLimit;
 pub(crate) use self::delay::check_delays;
+pub use self::interactive::{InteractiveChecker, ShardLog};
 use self::pairs::Pairs;
 pub(crate) use self::pairs::{PairLog, ReceiptSum};
 use crate::violation::{Promise, Violations};

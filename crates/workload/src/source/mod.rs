@@ -96,14 +96,33 @@ pub struct Row {
 
 impl Source {
     pub fn new(plan: Arc<Plan>, shard: ShardId) -> Self {
-        Self::for_lane(plan, shard, 0, 0)
+        Self::for_lane(plan, shard, 0, 0, None)
+    }
+
+    /// Returns one source for each stream of `shard`. Only the result of [`Self::merge_streams`]
+    /// can be checked.
+    pub fn create_streams(plan: &Arc<Plan>, shard: ShardId) -> Vec<Self> {
+        let create_source = |stream| Self::for_lane(Arc::clone(plan), shard, 0, 0, Some(stream));
+        (0..plan.get_workload().streams.len()).map(create_source).collect()
+    }
+
+    /// Joins the result of [`Self::create_streams`], once it has stopped sending.
+    pub fn merge_streams(mut sources: Vec<Self>) -> Self {
+        let mut merged = sources.pop().expect("a workload has a stream");
+        assert_eq!(sources.len() + 1, merged.streams.len(), "a stream is missing");
+        for (stream, mut source) in sources.into_iter().enumerate() {
+            merged.streams[stream] = source.streams.swap_remove(stream);
+            merged.progress += source.progress;
+            merged.violations.merge(&source.violations);
+        }
+        merged
     }
 
     /// Divides the transfers of `shard` between sources that can run in parallel. `lane_count` is
     /// rounded up to a power of two. Only the result of [`Self::merge_lanes`] can be checked.
     pub fn create_lanes(plan: &Arc<Plan>, shard: ShardId, lane_count: usize) -> Vec<Self> {
         let lane_bits = lane_count.next_power_of_two().ilog2();
-        let create_lane = |lane| Self::for_lane(Arc::clone(plan), shard, lane, lane_bits);
+        let create_lane = |lane| Self::for_lane(Arc::clone(plan), shard, lane, lane_bits, None);
         (0..1 << lane_bits).map(create_lane).collect()
     }
 
@@ -121,9 +140,18 @@ impl Source {
         merged
     }
 
-    fn for_lane(plan: Arc<Plan>, shard: ShardId, lane: usize, lane_bits: u32) -> Self {
+    fn for_lane(
+        plan: Arc<Plan>,
+        shard: ShardId,
+        lane: usize,
+        lane_bits: u32,
+        only_stream: Option<usize>,
+    ) -> Self {
         let create_log = |stream| {
             let mut logs = vec![OutcomeLog::default(); 1 << lane_bits];
+            if only_stream.is_some_and(|only_stream| only_stream != stream) {
+                return StreamLog { logs, next_due_us: NEVER };
+            }
             let length = plan.get_stream_length(shard, stream).div_ceil(1 << lane_bits);
             logs[lane] = OutcomeLog::with_capacity(length as usize);
             let next_due_us = get_due_us(&plan, shard, Position::new(stream, lane as u64));

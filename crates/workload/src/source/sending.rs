@@ -39,15 +39,19 @@ impl Source {
         &mut self,
         now: Duration,
         limit: usize,
-        mut filter: Option<AdmissionFilter<'_>>,
+        filter: Option<AdmissionFilter<'_>>,
     ) -> Option<Output> {
         let now_us = now.as_micros() as u64;
         if self.get_next_due()? > now {
             return None;
         }
-        let (plan, shard) = (self.plan.clone(), self.shard);
+        // All threads share the plan's reference count, so it is touched only if necessary.
+        let mut filter = filter.map(|filter| (filter, self.plan.clone()));
+        let shard = self.shard;
         let mut is_admitted = |position, is_resend| {
-            filter.as_mut().is_none_or(|filter| filter(plan.draw_payer(shard, position), is_resend))
+            filter
+                .as_mut()
+                .is_none_or(|(filter, plan)| filter(plan.draw_payer(shard, position), is_resend))
         };
         let capacity = limit.min(2 * self.last_batch_length);
         let batch = Batch { entries: Vec::with_capacity(capacity), resend_count: 0 };
@@ -84,12 +88,26 @@ impl Source {
         (!output.1.is_empty()).then_some(output)
     }
 
+    /// Logs that `batch`, which got no answer, is sent again at once.
+    pub fn repeat_batch(&mut self, batch: &mut Batch) {
+        for entry in &mut batch.entries {
+            let mut outcome = self.get_logged_outcome(entry.position);
+            entry.knowledge = outcome.record_send();
+            self.set_outcome(entry.position, outcome);
+        }
+    }
+
+    /// Records how long the next new transfer is overdue at `now`.
+    pub fn record_lag(&mut self, now: Duration) {
+        let lag_us = (now.as_micros() as u64).saturating_sub(self.find_next_stream().0);
+        self.progress.lag_us_max = self.progress.lag_us_max.max(lag_us);
+    }
+
     /// Logs the new transfers that are overdue by more than `lag_max` as unsent, and drops such
     /// resends unless their outcome is unknown.
     pub fn skip_overdue_transfers(&mut self, now: Duration, lag_max: Duration) {
         let now_us = now.as_micros() as u64;
-        let lag_us = now_us.saturating_sub(self.find_next_stream().0);
-        self.progress.lag_us_max = self.progress.lag_us_max.max(lag_us);
+        self.record_lag(now);
         let Some(time) = now.checked_sub(lag_max) else { return };
         let time_us = time.as_micros() as u64;
         while let Some((position, cause)) = self.resends.pop_due(time_us) {

@@ -1,6 +1,7 @@
 //! Shows that the checker accepts a correct run, and that each of its checks can fail.
 
 mod model;
+mod reads;
 mod report;
 
 use std::time::Duration;
@@ -223,28 +224,35 @@ fn late_credits_and_exceeded_quotas_are_detected() {
 fn delay_within_the_bound_or_an_outage_passes() {
     let mut model = run_model();
     delay_credit(&mut model, DELAY_BOUND_BLOCKS - 1);
-    assert_eq!(model.create_report().violations, []);
+    let report = model.create_report();
+    assert_eq!((report.violations, report.excused_receipts), (vec![], 0));
 
     let mut model = run_model();
     delay_credit(&mut model, 20);
     model.handover_limit.outages.push(7000..10_000);
     let report = model.create_report();
     assert_eq!(report.violations, []);
+    assert_eq!(report.excused_receipts, 1);
     assert!(report.save_to_credit_blocks.max >= 20.0);
 }
 
 #[test]
-fn a_delay_passes_only_as_far_as_its_source_has_stalled() {
-    // The credit follows the debit's stamp by 2 s, which is 20 blocks.
-    for (block_interval_ms, stall_ms, is_accepted) in [
-        (Some(100), 2000, true),
-        (Some(100), 1000, false),
-        (Some(100), 0, false),
-        (None, 2000, false),
+fn a_stalled_source_excuses_a_delay_only_during_a_fault_and_up_to_5_s() {
+    // A block takes 100 ms.
+    for (block_interval_ms, has_fault, delay_blocks, stall_ms, is_accepted) in [
+        (Some(100), true, 20, 2000, true),
+        (Some(100), false, 20, 2000, false),
+        (Some(100), true, 20, 1000, false),
+        (Some(100), true, 20, 0, false),
+        (None, true, 20, 2000, false),
+        (Some(100), true, 50, 5000, true),
+        (Some(100), true, 60, 6000, false),
     ] {
         let mut model = run_model();
-        delay_credit(&mut model, 20);
+        delay_credit(&mut model, delay_blocks);
         model.handover_limit.block_interval_ms = block_interval_ms;
+        // It ends too early to excuse the delay by itself.
+        model.handover_limit.outages.extend(has_fault.then_some(7000..8200));
         let Stamp { height, unix_ms } = model.events[1].last().unwrap().stamp;
         let create_seal = |(height, sealed_unix_ms)| BlockSummary {
             height,
@@ -256,9 +264,10 @@ fn a_delay_passes_only_as_far_as_its_source_has_stalled() {
         let is_credit = |it: &&Event| it.stamp.height == height && it.record.kind == Credit;
         model.states[1].blocks[0].credited =
             model.events[1].iter().filter(is_credit).count() as u64;
-        let idle_seals = (1..20).map(|index| (height + index, unix_ms + 100 * index));
+        let idle_seals = (1..delay_blocks).map(|index| (height + index, unix_ms + 100 * index));
         model.states[0].blocks.splice(..0, idle_seals.map(create_seal));
-        let violations = model.create_report().violations;
+        let Report { violations, excused_receipts, .. } = model.create_report();
+        assert_eq!(excused_receipts, u64::from(is_accepted), "after {stall_ms} ms: {violations:?}");
         assert_eq!(violations.is_empty(), is_accepted, "after {stall_ms} ms: {violations:?}");
     }
 }

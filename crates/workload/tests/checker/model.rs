@@ -10,7 +10,7 @@ use bursa_workload::*;
 pub const SHARD_COUNT: u32 = 3;
 pub const DELAY_BOUND_BLOCKS: u64 = 4;
 
-const WORKLOAD: &str = r#"
+pub const WORKLOAD: &str = r#"
 seed = 1
 shard_count = 3
 account_count = 30
@@ -46,7 +46,11 @@ pub struct Model {
 
 impl Model {
     pub fn new() -> Self {
-        let workload = Workload::parse(WORKLOAD).unwrap();
+        Self::with_workload(WORKLOAD)
+    }
+
+    pub fn with_workload(text: &str) -> Self {
+        let workload = Workload::parse(text).unwrap();
         let config = workload.get_ledger_config();
         let plan = Arc::new(Plan::new(&workload, PlanOptions::default()).unwrap());
         let baselines = Vec::from_iter((0..SHARD_COUNT).map(|it| Baseline::genesis(&config, it)));

@@ -1,0 +1,192 @@
+//! Divides an interactive load among threads, and collects their logs.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_client::{ClientConfig, create_transfer_id};
+use bursa_protocol::{NodeId, ShardId};
+use bursa_workload::{Plan, ReadFeed, ReadOrigin, ReadPlan, Source, Workload};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+
+use super::connection::Endpoint;
+use super::pool::NodeShare;
+use super::readiness::Readiness;
+use super::worker::{Assignment, Feed, WorkerHandle, WorkerLog};
+use crate::Part;
+use crate::clock::Clock;
+use crate::http_client::HttpClient;
+
+const DEFAULT_CONNECTION_COUNT: u32 = 1024;
+
+/// For each read stream that is not judged, in addition to `connection_count`.
+const UNJUDGED_CONNECTION_COUNT_MAX: u32 = 2048;
+
+/// Such a stream's backlog is dropped this long after the last block.
+const UNJUDGED_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Leaves a thread about half idle, so that its own queue adds little latency.
+const THREAD_REQUEST_RATE: f64 = 40_000.0;
+
+/// The transfers of a batch that cost the generator as much as a request.
+const TRANSFERS_PER_REQUEST_COST: u64 = 16;
+
+/// Threads whose connections are open, and what each will send.
+pub struct Generator {
+    threads: Vec<Thread>,
+    /// The tokens that were created for read streams.
+    pub token_names: Vec<String>,
+}
+
+pub struct GeneratorOptions<'a> {
+    pub config: &'a ClientConfig,
+    pub part: Part,
+    pub shards: &'a [ShardId],
+    pub thread_count_max: usize,
+}
+
+struct Thread {
+    handle: WorkerHandle,
+    is_judged: bool,
+    jobs: Vec<Job>,
+}
+
+#[derive(Clone, Copy)]
+enum Job {
+    Transfers { shard_index: usize, stream: usize, request_size: usize },
+    Reads { feed: usize },
+}
+
+impl Generator {
+    /// `plan` and `reads` may have any start time.
+    pub async fn start(
+        client: &HttpClient,
+        readiness: &Arc<Readiness>,
+        (plan, reads): (&Plan, &ReadPlan),
+        options: GeneratorOptions<'_>,
+    ) -> anyhow::Result<Self> {
+        let workload = plan.get_workload();
+        let mut generator = Self { threads: Vec::new(), token_names: Vec::new() };
+        let unjudged = workload.read_streams.iter().enumerate().filter(|(_, it)| !it.judged);
+        for group in [None].into_iter().chain(unjudged.map(|(index, _)| Some(index))) {
+            let mut config = options.config.clone();
+            let mut connection_count =
+                workload.connection_count.unwrap_or(DEFAULT_CONNECTION_COUNT);
+            if group.is_some() {
+                let name = format!("bench-{}", create_transfer_id());
+                config.token = client.create_read_token(&name).await?;
+                generator.token_names.push(name);
+                connection_count = connection_count.min(UNJUDGED_CONNECTION_COUNT_MAX);
+            }
+            let jobs = list_jobs(plan, reads, options.shards, group);
+            let threads = divide_jobs(jobs, workload.get_duration(), options.thread_count_max);
+            let connection_count = options.part.get_share(connection_count) as usize;
+            let shares = divide_connections(connection_count, threads.len(), &options);
+            let start_thread = async |(jobs, shares)| {
+                let endpoints =
+                    Endpoint::create_all(&config, workload.http_version.unwrap_or_default())?;
+                let handle = WorkerHandle::start(endpoints, shares, Arc::clone(readiness)).await?;
+                anyhow::Ok(Thread { handle, is_judged: group.is_none(), jobs })
+            };
+            generator
+                .threads
+                .extend(try_join_all(threads.into_iter().zip(shares).map(&start_thread)).await?);
+        }
+        Ok(generator)
+    }
+
+    /// Starts the load. `sources` is indexed like the shards of the options, and then by stream.
+    pub fn run(
+        self,
+        workload: &Workload,
+        plan: &Arc<ReadPlan>,
+        sources: &[Vec<Arc<Mutex<Source>>>],
+        (clock, drain_timeout): (Clock, Duration),
+    ) -> impl Future<Output = anyhow::Result<Vec<WorkerLog>>> + use<> {
+        let create_feed = |job| match job {
+            Job::Transfers { shard_index, stream, request_size } => {
+                Feed::Transfers { source: Arc::clone(&sources[shard_index][stream]), request_size }
+            }
+            Job::Reads { feed } => Feed::for_reads(plan, feed),
+        };
+        let run_thread = |Thread { handle, is_judged, jobs }| {
+            let timeout =
+                if is_judged { drain_timeout } else { UNJUDGED_DRAIN_TIMEOUT.min(drain_timeout) };
+            let feeds = jobs.into_iter().map(create_feed).collect();
+            let deadline = workload.get_duration() + timeout;
+            handle.run(Assignment { clock, deadline, plan: Arc::clone(plan), feeds })
+        };
+        let runs: Vec<_> = self.threads.into_iter().map(run_thread).collect();
+        try_join_all(runs)
+    }
+}
+
+/// Returns the jobs of the read stream `group`, or all that are judged, each with its cost in requests.
+fn list_jobs(
+    plan: &Plan,
+    reads: &ReadPlan,
+    shards: &[ShardId],
+    group: Option<usize>,
+) -> Vec<(Job, u64)> {
+    let workload = plan.get_workload();
+    let get_group = |feed: &ReadFeed| match feed.origin {
+        ReadOrigin::ReadStream(index) if !workload.read_streams[index].judged => Some(index),
+        _ => None,
+    };
+    let feeds = reads.get_feeds().iter().enumerate().filter(|(_, it)| get_group(it) == group);
+    let mut jobs: Vec<_> =
+        feeds.map(|(feed, it)| (Job::Reads { feed }, it.expected_count)).collect();
+    for (shard_index, &shard) in shards.iter().enumerate().filter(|_| group.is_none()) {
+        for (stream, size) in workload.streams.iter().map(|it| it.request_size).enumerate() {
+            let count = plan.get_stream_length(shard, stream);
+            if let Some(size) = size.filter(|_| count > 0) {
+                let job = Job::Transfers { shard_index, stream, request_size: size as usize };
+                jobs.push((job, count.div_ceil(size.min(TRANSFERS_PER_REQUEST_COST))));
+            }
+        }
+    }
+    jobs
+}
+
+/// Gives each job, largest first, to the thread that has the least work.
+fn divide_jobs(
+    mut jobs: Vec<(Job, u64)>,
+    duration: Duration,
+    thread_count_max: usize,
+) -> Vec<Vec<Job>> {
+    let rate = jobs.iter().map(|(_, cost)| cost).sum::<u64>() as f64 / duration.as_secs_f64();
+    let thread_count =
+        ((rate / THREAD_REQUEST_RATE).ceil() as usize).min(thread_count_max).min(jobs.len());
+    let mut threads = vec![(0, Vec::new()); thread_count];
+    jobs.sort_by_key(|&(_, cost)| Reverse(cost));
+    for (job, cost) in jobs {
+        let thread = threads.iter_mut().min_by_key(|(total, _)| *total).expect("a job has a cost");
+        thread.0 += cost;
+        thread.1.push(job);
+    }
+    threads.into_iter().map(|(_, jobs)| jobs).collect()
+}
+
+/// Divides `total` among the threads and the part's own nodes. Each thread has at least one
+/// connection to every node.
+fn divide_connections(
+    total: usize,
+    thread_count: usize,
+    options: &GeneratorOptions<'_>,
+) -> Vec<Vec<NodeShare>> {
+    let nodes = 0..options.config.endpoints.len() as NodeId;
+    let mut remaining_slots =
+        thread_count * nodes.clone().filter(|&it| options.part.owns(it)).count();
+    let mut remaining = total;
+    let mut take_share = |node| {
+        let is_preferred = options.part.owns(node);
+        let mut connection_count = 0;
+        if is_preferred {
+            connection_count = remaining.div_ceil(remaining_slots);
+            (remaining, remaining_slots) = (remaining - connection_count, remaining_slots - 1);
+        }
+        NodeShare { connection_count: connection_count.max(1), is_preferred }
+    };
+    (0..thread_count).map(|_| nodes.clone().map(&mut take_share).collect()).collect()
+}
