@@ -25,3 +25,5 @@ A repayment lowers the balance and the debt alike, so it never changes what is a
 ## Cost
 
 A debit gains one lookup in a `BTreeMap` that is empty unless a recovery had a shortfall, like the existing one for frozen accounts. Followers do nothing more per transfer.
+The ledger's `throughput` example built an entry in 414, 540 and 470 ns per transfer with the lookup, and in 499, 610 and 607 ns without it, in alternation. That was a development
+build on a busy machine, so it shows only that the cost is below that noise.

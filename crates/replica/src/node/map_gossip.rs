@@ -1,8 +1,9 @@
 //! Sends the node's cluster map to its peers, and stores it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, DIRECT_NODE_COUNT_MAX, NodeId, RequestError};
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, DIRECT_NODE_COUNT_MAX, NodeId, RequestError};
 use bursa_storage::StorageError;
 
 use super::Node;
@@ -10,7 +11,7 @@ use super::open::write_map;
 use crate::JobClass;
 use crate::io::Outcome;
 use crate::message::Message;
-use crate::node_map::{MapState, MapSummary, NodeMap};
+use crate::node_map::{MapSource, MapState, MapSummary, NodeMap};
 use crate::write_failures::WriteFailures;
 
 const MAP_SEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,6 +33,15 @@ impl MapGossip {
 }
 
 impl Node {
+    pub(super) fn receive_map(&mut self, peer: NodeId, map: Arc<ClusterMap>, is_verified: bool) {
+        let source = if is_verified { MapSource::Verified } else { MapSource::UnverifiedPeer };
+        self.host.adopt_map(&map, source);
+        // The sender may share no shard with this node, and would wait for a random exchange.
+        if is_verified && *self.host.context.node_map.get_own() != map {
+            self.send_map_if_needed(peer, NodeMap::new(map, MapState::Verified).get_summary());
+        }
+    }
+
     /// A node that was added before this one may run on a map that does not list this node, as after
     /// the loss of its disk. It then receives this node's packets, but has no address to answer to.
     pub(super) fn send_map_if_silent(&mut self, peer: NodeId) {

@@ -8,7 +8,6 @@ use crate::executor::{ShardInput, get_placement};
 use crate::message::{
     Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage, ShardMessage,
 };
-use crate::node_map::MapSource;
 use crate::raft_types::{get_first_term, get_recovery_epoch};
 use crate::slot::ExecutorSlot;
 use crate::{Lane, Packet};
@@ -69,11 +68,7 @@ impl Node {
                 self.update_archive();
                 self.history.probe.peers.receive_message(peer, message, &mut self.host)
             }
-            Message::ClusterMap { map, is_verified } => {
-                let source =
-                    if is_verified { MapSource::Verified } else { MapSource::UnverifiedPeer };
-                self.host.adopt_map(&map, source)
-            }
+            Message::ClusterMap { map, is_verified } => self.receive_map(peer, map, is_verified),
         }
     }
 
