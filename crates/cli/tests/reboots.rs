@@ -5,11 +5,12 @@ mod support;
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use bursa_protocol::{NodeId, Role};
 use bursa_server::{Tuning, get_node_directory};
 use load::{Load, start_cluster, start_load};
-use support::{TestCluster, wait_until};
+use support::{TestCluster, TestDirectory, wait_until};
 
 const NODES: [NodeId; 3] = [0, 1, 2];
 
@@ -146,4 +147,65 @@ fn a_reboot_beside_a_lost_voter_resumes_by_one_command_and_loses_nothing() {
     assert_waits_for_node_2(&cluster);
     cluster.run_command("cluster resume-shard --all --lost-nodes 2").assert_code(0);
     load.assert_no_failure(&cluster);
+}
+
+/// Grows a cluster from one node to three, and pays account 1. Node 0 then starts alone, on an image
+/// from before the growth, which it cannot tell from a reboot.
+fn start_image_from_before_growth() -> TestCluster {
+    let directory =
+        TestDirectory::init_cluster(1, "--shards 2 --accounts 2 --initial-balance 1000");
+    let node_directory = get_node_directory(&directory.get_data_directory(), 0);
+    let run_script = |script| {
+        let status = Command::new("sh").args(["-ec", script]).current_dir(&node_directory).status();
+        assert!(status.unwrap().success(), "{script} failed");
+    };
+    let mut cluster = TestCluster::launch(directory);
+    cluster.nodes.kill_node(0).unwrap();
+    // The link keeps the file's identity, as the image of a block device would.
+    run_script("cp -a state image; ln -f state/node image");
+    cluster.nodes.start_node(0).unwrap();
+    assert_eq!([cluster.add_node(), cluster.add_node()], [1, 2]);
+    wait_for_redundancy(&cluster);
+    cluster.run_command("transfer --from 0 --to 1 --amount 1").assert_code(0);
+
+    kill_nodes(&mut cluster, &NODES);
+    NODES.iter().for_each(|&node| cluster.nodes.erase_runtime_record(node).unwrap());
+    run_script("rm -r state; mv image state");
+    start_nodes(&mut cluster, &[0], "Unproven");
+    cluster.run_command("balance 1").assert_code(0).assert_contains("10.00");
+    cluster
+}
+
+fn wait_for_redundancy(cluster: &TestCluster) {
+    wait_until("the cluster is healthy with three nodes", || {
+        let status = serde_json::from_str(&cluster.run_command("status --json").stdout);
+        status.is_ok_and(|status: serde_json::Value| status["health"] == "healthy")
+    });
+}
+
+#[test]
+fn an_image_from_before_the_growth_of_a_single_node_is_rebuilt_at_the_first_contact() {
+    let mut cluster = start_image_from_before_growth();
+    start_nodes(&mut cluster, &[1, 2], "Unproven");
+    wait_for_redundancy(&cluster);
+    cluster.run_command("balance 1").assert_code(0).assert_contains("11.00");
+    cluster.assert_audit(2000);
+}
+
+#[test]
+fn such_an_image_stops_its_shards_at_the_first_contact_if_it_has_confirmed_a_transfer() {
+    let mut cluster = start_image_from_before_growth();
+    cluster.run_command("transfer --from 0 --to 1 --amount 5").assert_code(0);
+    start_nodes(&mut cluster, &[1, 2], "Unproven");
+    wait_until("every replica has diverged", || {
+        NODES.iter().all(|&node| {
+            let log = fs::read_to_string(cluster.nodes.get_log_path(node)).unwrap();
+            log.matches("the replicas hold conflicting commits").count() == 2
+        })
+    });
+    cluster.run_command("balance 1 --timeout 2s").assert_code(4);
+    let command = "cluster recover-shard --all --node 1 --accept-data-loss";
+    cluster.run_command(command).assert_code(0);
+    wait_for_redundancy(&cluster);
+    cluster.run_command("balance 1").assert_code(0).assert_contains("11.00");
 }
