@@ -33,6 +33,11 @@ fn promises_hold_under_large_batches_and_overload() {
 }
 
 #[test]
+fn promises_hold_when_leaders_fail_with_several_entries_in_flight() {
+    check_scenario(Scenario::Pipeline);
+}
+
+#[test]
 fn promises_hold_while_history_is_damaged_or_unreachable() {
     check_scenario(Scenario::History);
 }

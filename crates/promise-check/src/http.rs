@@ -111,6 +111,16 @@ impl HttpClient {
         response.is_ok_and(|response| response.status().is_success())
     }
 
+    /// Returns the value of the sample `name`, which includes its labels.
+    pub fn read_metric(&self, node_index: usize, name: &str) -> Option<u64> {
+        let request = self.agent.get(self.build_url(node_index, "/metrics"));
+        let request =
+            request.header("authorization", format!("Bearer {}", self.get_config().token));
+        let text = request.call().ok()?.body_mut().read_to_string().ok()?;
+        let value = text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '))?;
+        value.parse::<f64>().ok().map(|value| value as u64)
+    }
+
     pub fn send_request<T: DeserializeOwned>(
         &self,
         node_index: usize,

@@ -56,6 +56,8 @@ pub struct NodeCounters {
     pub elections_won: u64,
     pub leader_handovers: u64,
     pub entries_proposed: u64,
+    /// Those that followed an entry in flight.
+    pub entries_pipelined: u64,
     pub wal_writes: u64,
     pub wal_bytes: u64,
     pub packets_sent: u64,
@@ -168,6 +170,8 @@ pub struct ReplicaStatus {
     pub repair_source_nodes: Vec<NodeId>,
     /// The nodes that retain a history of the shard, according to its log.
     pub retaining_nodes: Vec<NodeId>,
+    /// On the leader only: the entries that it has proposed and not applied.
+    pub entries_in_flight: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -44,6 +44,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("elections_won", Counter, "Terms in which a local replica became leader.", |node| node.counters.elections_won as f64),
     ("leader_handovers", Counter, "Leaderships handed to another node.", |node| node.counters.leader_handovers as f64),
     ("entries_proposed", Counter, "Log entries proposed.", |node| node.counters.entries_proposed as f64),
+    ("entries_pipelined", Counter, "Log entries proposed while another was in flight.", |node| node.counters.entries_pipelined as f64),
     ("wal_writes", Counter, "Synced WAL writes.", |node| node.counters.wal_writes as f64),
     ("wal_bytes", Counter, "Bytes written to the WAL.", |node| node.counters.wal_bytes as f64),
     ("packets_sent", Counter, "Packets sent to peers.", |node| node.counters.packets_sent as f64),
@@ -82,6 +83,7 @@ const REPLICA_METRICS: &[Metric<ReplicaStatus>] = &[
     ("replica_damaged_files", Gauge, "Damaged or missing files that are not repaired yet.", |replica| replica.damaged_file_count as f64),
     ("replica_damaged_objects", Gauge, "Damaged or missing objects of the shard in the archive, up to 64.", |replica| replica.damaged_objects.len() as f64),
     ("replica_id_index_missing", Gauge, "The replica needs the archive or a repair to complete its id index.", |replica| replica.is_missing_id_index().into()),
+    ("replica_entries_in_flight", Gauge, "Log entries that the leader has proposed and not applied.", |replica| replica.entries_in_flight as f64),
     ("replica_term", Gauge, "Raft term.", |replica| replica.term as f64),
     ("replica_applied_index", Gauge, "Last applied log index.", |replica| replica.applied_index as f64),
 ];

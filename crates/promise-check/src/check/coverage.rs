@@ -158,6 +158,11 @@ pub fn count_cases(record: &Record) -> BTreeMap<&'static str, usize> {
     };
     let mut counts: BTreeMap<_, _> =
         OPTIONAL_CASES.iter().map(count_case).filter(|&(_, count)| count > 0).collect();
+    for operation in &record.operations {
+        if let Call::CountPipelinedEntries { count } = operation.call {
+            *counts.entry("entry: behind another in flight").or_default() += count as usize;
+        }
+    }
     for &group in &record.case_groups {
         counts.extend(get_load_cases(group).iter().map(count_case));
         match group {

@@ -27,7 +27,8 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    pub fn start(bursa: &Path, directory: &Path, node_count: usize) -> Result<Self> {
+    /// `tuning` holds lines for each node's `[tuning]` table, which ends its `node.toml`.
+    pub fn start(bursa: &Path, directory: &Path, node_count: usize, tuning: &str) -> Result<Self> {
         let config_file = directory.join("cluster/client.toml");
         let (base_port, _port_reservations) = reserve_ports(node_count * PORTS_PER_NODE)?;
         let mut cluster = Self {
@@ -38,6 +39,10 @@ impl LocalCluster {
             processes: Vec::new(),
         };
         cluster.write_directories(&INIT_ARGUMENTS, node_count)?;
+        for node in cluster.list_nodes() {
+            let path = cluster.get_node_directory(node).join("node.toml");
+            fs::write(&path, fs::read_to_string(&path)? + tuning)?;
+        }
         cluster.start_nodes(&cluster.list_nodes())?;
         Ok(cluster)
     }

@@ -5,6 +5,7 @@ mod cluster;
 mod history_faults;
 mod injector;
 mod node_faults;
+mod pipeline;
 mod recovery_reports;
 mod resend;
 mod rewinds;
@@ -36,7 +37,7 @@ pub struct LocalOptions {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "nodes,bursts,history,rewinds,wallet-rewinds,archived-rewinds,resend,archived-resend"
+        default_value = "nodes,bursts,pipeline,history,rewinds,wallet-rewinds,archived-rewinds,resend,archived-resend"
     )]
     pub scenarios: Vec<Scenario>,
     /// The ways in which `state/` is restored from a copy.
@@ -62,6 +63,8 @@ pub enum Scenario {
     Nodes,
     /// Large concurrent batches to one shard, with leader kills and overload.
     Bursts,
+    /// Kills, pauses, wipes and reboots of a leader that has several log entries in flight.
+    Pipeline,
     /// Bit flips in the history of all replicas, and outages of the archive.
     History,
     /// The loss, restore or move of a majority, and the restore of a backup.
@@ -79,19 +82,24 @@ pub enum Scenario {
 impl Scenario {
     fn get_history_transfers(self) -> usize {
         match self {
-            Self::Nodes | Self::Bursts | Self::Rewinds | Self::WalletRewinds | Self::Resend => 0,
+            Self::Nodes
+            | Self::Bursts
+            | Self::Pipeline
+            | Self::Rewinds
+            | Self::WalletRewinds
+            | Self::Resend => 0,
             Self::History => 2 * SEGMENT_LENGTH,
             Self::ArchivedRewinds | Self::ArchivedResend => SEGMENT_LENGTH,
         }
     }
 
     fn has_wallet(self) -> bool {
-        matches!(self, Self::Nodes | Self::History | Self::WalletRewinds)
+        matches!(self, Self::Nodes | Self::Pipeline | Self::History | Self::WalletRewinds)
     }
 
     fn list_data_losses(self) -> Vec<DataLossScenario> {
         match self {
-            Self::Nodes | Self::Bursts | Self::History => Vec::new(),
+            Self::Nodes | Self::Bursts | Self::Pipeline | Self::History => Vec::new(),
             Self::Rewinds => [&rewinds::SCHEDULE[..], &[DataLossScenario::MoveMajority]].concat(),
             Self::WalletRewinds | Self::ArchivedRewinds => rewinds::SCHEDULE.into(),
             Self::Resend | Self::ArchivedResend => {
@@ -117,7 +125,8 @@ pub fn check_local_cluster(options: &LocalOptions) -> Result<Report> {
 }
 
 fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) -> Result<Report> {
-    let cluster = LocalCluster::start(&options.bursa, directory, options.nodes)?;
+    let tuning = if scenario == Scenario::Pipeline { pipeline::TUNING } else { "" };
+    let cluster = LocalCluster::start(&options.bursa, directory, options.nodes, tuning)?;
     let rng = StdRng::seed_from_u64(options.load.seed);
     let mut runner = Runner { scenario, options, cluster, rng, report: Report::default() };
     match scenario {
@@ -128,6 +137,10 @@ fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) ->
         })?,
         Scenario::Bursts => runner.check_run(|injector| {
             (0..options.rounds).try_for_each(|_| injector.inject_bursts())?;
+            Ok(None)
+        })?,
+        Scenario::Pipeline => runner.check_run(|injector| {
+            (0..options.rounds).try_for_each(|_| injector.inject_pipeline_faults())?;
             Ok(None)
         })?,
         Scenario::History => runner.check_run(|injector| {

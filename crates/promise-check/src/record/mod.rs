@@ -259,6 +259,10 @@ pub enum Call {
     ProbeReadiness {
         is_ready: bool,
     },
+    /// By the nodes' metrics, the entries that a leader proposed while another was in flight.
+    CountPipelinedEntries {
+        count: u64,
+    },
     InjectFault {
         name: String,
     },

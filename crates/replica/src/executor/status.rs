@@ -51,6 +51,7 @@ impl ShardExecutor {
                 .zip(machine)
                 .map(|(leader, machine)| leader.get_load(&machine.ledger)),
             verification: self.get_verification_status(),
+            entries_in_flight: self.pipeline.as_ref().map_or(0, |it| it.count_entries_in_flight()),
         }
     }
 

@@ -45,6 +45,10 @@ impl ShardPipeline {
         }
     }
 
+    pub fn count_entries_in_flight(&self) -> u64 {
+        self.in_flight.len() as u64
+    }
+
     pub fn propose_entry(&mut self, context: &mut PipelineContext) {
         let leader = self.leader.as_mut().expect("only a serving leader has an entry due");
         let machine = &mut *context.machine;
@@ -55,6 +59,9 @@ impl ShardPipeline {
         );
         let index =
             context.raft.propose_ledger_entry(data).expect("the leader is not handing over");
+        if !self.in_flight.is_empty() {
+            context.output.count(|counters| counters.entries_pipelined += 1);
+        }
         self.in_flight
             .push_back(EntryInFlight { index, reads: mem::take(&mut self.waiting_reads) });
         context.output.count(|counters| counters.entries_proposed += 1);

@@ -49,6 +49,7 @@ pub struct Tuning {
     pub seal_only: Option<bool>,
     pub routing: Option<Routing>,
     pub entry_interval_ms: Option<u64>,
+    pub pipelined_records_min: Option<u64>,
     pub dead_node_timeout_ms: Option<u64>,
     pub history_cache_mib: Option<u64>,
     pub log_cache_mib: Option<u64>,
@@ -87,6 +88,7 @@ impl Tuning {
         const MIB_MAX: u64 = 1 << 30;
         let fields: [(&str, Option<u64>, RangeInclusive<u64>); _] = [
             ("entry_interval_ms", self.entry_interval_ms, 1..=1000),
+            ("pipelined_records_min", self.pipelined_records_min, 1..=1 << 30),
             ("dead_node_timeout_ms", self.dead_node_timeout_ms, 2000..=1 << 40),
             ("history_cache_mib", self.history_cache_mib, 1..=MIB_MAX),
             ("log_cache_mib", self.log_cache_mib, 0..=MIB_MAX),
@@ -114,6 +116,9 @@ impl Tuning {
         let get_size = |mib, default: usize| get_bytes(mib, default as u64) as usize;
         let mut defaults = NodeOptions::default();
         defaults.leader.seal_only = self.seal_only.unwrap_or(defaults.leader.seal_only);
+        if let Some(record_count) = self.pipelined_records_min {
+            defaults.leader.pipelined_records_min = record_count as usize;
+        }
         let scrub = defaults.scrub;
         NodeOptions {
             routing: self.routing.unwrap_or(defaults.routing),
