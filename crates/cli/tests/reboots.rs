@@ -18,13 +18,16 @@ fn get_runtime_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
     cluster.directory.get_path().join(format!("runtime-{node}"))
 }
 
+fn get_settings_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
+    get_node_directory(&cluster.directory.get_data_directory(), node).join("node.toml")
+}
+
 /// Gives each node a runtime directory of its own.
 fn start_loaded_cluster() -> (TestCluster, Load) {
     let mut cluster = start_cluster(NODES.len(), &Tuning::default());
     for node in NODES {
         cluster.nodes.kill_node(node).unwrap();
-        let path =
-            get_node_directory(&cluster.directory.get_data_directory(), node).join("node.toml");
+        let path = get_settings_path(&cluster, node);
         let setting = format!("runtime_directory = {:?}\n", get_runtime_directory(&cluster, node));
         fs::write(&path, setting + &fs::read_to_string(&path).unwrap()).unwrap();
     }
@@ -145,7 +148,30 @@ fn a_reboot_beside_a_lost_voter_resumes_by_one_command_and_loses_nothing() {
     power_off_nodes(&mut cluster, &[0]);
     start_nodes(&mut cluster, &[0], "Unproven");
     assert_waits_for_node_2(&cluster);
-    cluster.run_command("cluster resume-shard --all --lost-nodes 2").assert_code(0);
+    cluster.run_command("status").assert_contains("resume-shard --all --lost-nodes 2");
+    let refusal = cluster.run_command("cluster resume-shard --all").assert_code(1);
+    refusal.assert_contains("add it to --lost-nodes");
+    assert_waits_for_node_2(&cluster);
+    let command = cluster.run_command("cluster resume-shard --all --lost-nodes 2");
+    command.assert_code(0).assert_contains("none was rewound");
+    load.assert_no_failure(&cluster);
+    // The node that was declared lost is rebuilt, although it has its disk.
+    start_nodes(&mut cluster, &[2], "Continued");
+    wait_until_healthy(&cluster);
+}
+
+#[test]
+fn trusted_disks_need_only_a_majority_after_a_power_loss() {
+    let (mut cluster, load) = start_loaded_cluster();
+    power_off_nodes(&mut cluster, &NODES);
+    for node in NODES {
+        let path = get_settings_path(&cluster, node);
+        let settings = fs::read_to_string(&path).unwrap();
+        fs::write(&path, settings.replace("rebooted_disks = false", "rebooted_disks = true"))
+            .unwrap();
+    }
+    start_nodes(&mut cluster, &[0, 1], "Unproven");
+    load.wait_for_progress();
     load.assert_no_failure(&cluster);
 }
 
