@@ -62,6 +62,7 @@ fn an_export_follows_each_move_and_fails_if_it_cannot() {
     assert_eq!((event_count, report["problems"].as_array().unwrap().len()), (0, 1), "{report}");
 
     drop(first);
+    assert_restore_refused(&store, "--export later.csv", &["latest URL as --old-archive"]);
     let (event_count, report) =
         export_events(&store, &format!("--old-archive {}", third.get_url()));
     assert_eq!((event_count, &report["next_url"]), (LATER_EVENT_COUNT, &Value::Null));
@@ -120,20 +121,24 @@ fn a_move_needs_the_record_in_the_former_store_unless_that_is_declared_lost() {
     cluster.run_command("status --wait 60s").assert_code(0);
 }
 
-#[test]
-fn concurrent_moves_leave_the_map_and_the_records_in_agreement() {
-    let [archive, first, second, store] = [(); 4].map(|()| Store::create());
-    let cluster = start_cluster_with_backup(&archive, &store);
+fn run_concurrent_moves(cluster: &TestCluster, archive: &Store, targets: [&Store; 2], flags: &str) {
     let directory = &cluster.directory;
     let exit_codes = std::thread::scope(|scope| {
-        let movers = [&first, &second].map(|new_archive| {
+        let movers = targets.map(|new_archive| {
             archive.copy_objects("markers", new_archive);
-            let command = format!("cluster set-archive {}", new_archive.get_url());
+            let command = format!("cluster set-archive {} {flags}", new_archive.get_url());
             scope.spawn(move || directory.run_command(&command).code)
         });
         movers.map(|mover| mover.join().unwrap())
     });
     assert!(exit_codes.contains(&0), "{exit_codes:?}");
+}
+
+#[test]
+fn concurrent_moves_leave_the_map_and_the_records_in_agreement() {
+    let [archive, first, second, store] = [(); 4].map(|()| Store::create());
+    let cluster = start_cluster_with_backup(&archive, &store);
+    run_concurrent_moves(&cluster, &archive, [&first, &second], "");
     send_credited_transfers(&cluster, 140_000);
     cluster.wait_for_eviction(1);
     let (event_count, report) = export_events(&store, "");
@@ -141,4 +146,16 @@ fn concurrent_moves_leave_the_map_and_the_records_in_agreement() {
         (event_count, &report["next_url"]),
         (LATER_EVENT_COUNT, &fetch_archive_url(&cluster).into())
     );
+}
+
+/// The command that loses the race for the record wins that for the map in about half of the rounds.
+#[test]
+fn old_store_lost_does_not_override_the_record_of_a_concurrent_move() {
+    let [archive, store] = [(); 2].map(|()| Store::create());
+    let cluster = start_cluster_with_backup(&archive, &store);
+    let rounds: [[Store; 2]; 12] = std::array::from_fn(|_| [(); 2].map(|()| Store::create()));
+    for targets in &rounds {
+        run_concurrent_moves(&cluster, &archive, targets.each_ref(), "--old-store-lost");
+        assert_eq!(export_events(&store, "").1["next_url"], fetch_archive_url(&cluster));
+    }
 }

@@ -174,10 +174,17 @@ async fn move_archive(
     // The former store comes first: of two concurrent commands, only one can create its record.
     let former_urls = BTreeSet::from([&old.url, &recorded.url]).into_iter();
     for former_url in former_urls.filter(|&it| is_new_move && it != url) {
-        let result = store.write_former_records(former_url, &config).await;
-        if let Err(error) = result
-            && !is_old_store_lost
-        {
+        let Err(error) = store.write_former_records(former_url, &config).await else { continue };
+        // A store that has recorded another move is not lost, and an export would follow that record.
+        let former = ArchiveConfig { url: former_url.clone(), ..recorded.clone() };
+        let other_moves = store.read_later_moves(&former).await.unwrap_or_default();
+        if let Some(other) = other_moves.iter().rfind(|it| it.to != *url) {
+            bail!(Refusal(format!(
+                "another command has moved the archive to {}; repeat this one",
+                other.to
+            )));
+        }
+        if !is_old_store_lost {
             let advice = format!(
                 "{former_url} must record the move, so the archive was not changed. Repeat this \
                  command, with --old-store-lost if that store is gone"

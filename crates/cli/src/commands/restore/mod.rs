@@ -97,7 +97,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let export = export.as_deref().map(|path| {
         let (url, history) = later_history
             .context("the backup names no archive, so --export needs --old-archive URL")?;
-        let history = history.with_context(|| format!("cannot export from the archive {url}"))?;
+        let history = history.with_context(|| {
+            format!(
+                "cannot export from the archive {url} (if it has moved, pass its latest URL as \
+                 --old-archive)"
+            )
+        })?;
         ensure!(
             history.problems.is_empty() || arguments.allow_incomplete,
             "--export may miss archived events, so nothing was changed: {}. Pass --allow-incomplete \
@@ -203,7 +208,8 @@ impl Report<'_> {
                 "Restored it onto {} nodes. The supply is {}, of which {} is in flight and will be credited.\n\
                  The new admin token is in {}\n\
                  Start each node as in: bursa node --data-dir {}\n\
-                 Before any client connects, pay what came after the cut with `bursa resend`.",
+                 Before any client connects, pay what came after the cut with `bursa resend`.\n\
+                 Then repeat the lost cancels, and run `bursa cluster release-payroll`.",
                 hosts.len(),
                 currency.format_signed_amount(audit.supply),
                 currency.format_amount(audit.in_flight),
