@@ -303,9 +303,11 @@ impl Resender<'_> {
     /// A later transfer may have been funded through a withheld one. If it took that one's funds,
     /// neither the operator nor a repetition could pay the withheld one.
     fn reserve_withheld_funds(&mut self) {
-        use RejectReason::{PayeeAlreadyPaid, UnknownAccount, UnknownOriginal};
+        use RejectReason::{BatchNotOpen, PayeeAlreadyPaid, UnknownAccount, UnknownOriginal};
         for (index, outcome) in self.outcomes.iter().enumerate() {
-            if let ResendOutcome::Withheld(PayeeAlreadyPaid | UnknownAccount | UnknownOriginal)
+            if let ResendOutcome::Withheld(
+                BatchNotOpen | PayeeAlreadyPaid | UnknownAccount | UnknownOriginal,
+            )
             | ResendOutcome::Unidentified = outcome
             {
                 let payer = self.transfers[index].transfer.from;

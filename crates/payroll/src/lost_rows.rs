@@ -30,6 +30,8 @@ pub enum LostRowState {
     Paid(Box<TransferStatus>),
     /// Its batch has paid its payee under another reference.
     PayeeClaimed,
+    /// Its batch no longer knows every payee that it has paid. A run of its file restores them.
+    ClaimsIncomplete,
     /// The row's ids before the listed one are rejected, and no later one is paid.
     Payable,
 }
@@ -52,12 +54,14 @@ pub async fn prepare_lost_rows(
     rows: &[(&RowId, AccountId)],
 ) -> Result<(PayrollClient, Vec<LostRowState>), ClientError> {
     let mut batch_client = client.create_payroll_client(payer, batch_name);
-    batch_client.start_session().await?;
+    let records = batch_client.start_session().await?.batches;
+    let lacks_claims = records.iter().any(|batch| batch.paid.count > 0 && !batch.has_all_claims);
     let payees = Vec::from_iter(rows.iter().map(|&(_, payee)| payee));
     // Before the search, so that it finds each row whose own payment has made the claim.
     let claimed = HashSet::from_iter(batch_client.find_claims(&payees, false).await?);
     let mut states = Vec::from_iter(payees.iter().map(|payee| match claimed.contains(payee) {
         true => LostRowState::PayeeClaimed,
+        false if lacks_claims => LostRowState::ClaimsIncomplete,
         false => LostRowState::Payable,
     }));
     for (index, _, status) in find_paid_ids(client, batch, rows, |it| (it.0.key.clone(), 0)).await?

@@ -1,5 +1,7 @@
 //! Payroll rows whose payments or rejections a recovery has lost: `resend`, and the release.
 
+use bursa_protocol::{PayrollOpening, PayrollPayments};
+
 use super::retried_rows::{load_payroll, pay_open_batch};
 use super::*;
 
@@ -255,11 +257,20 @@ fn resend_pays_a_version_8_id_only_as_an_ordinary_transfer_or_as_its_row() {
         ("kind,batch,row_reference", ",,"),
         ("shard,event,kind", "0,1,transfer"),
         ("shard,event,kind,is_payroll", "0,1,credit,true"),
+        // An export that has lost columns in a spreadsheet, and a log of the feed's credits.
+        ("kind,is_payroll", "transfer,true"),
+        ("kind,is_payroll", "transfer,TRUE"),
+        ("shard,kind", "0,transfer"),
+        ("kind", "credit"),
     ] {
         resend_row(columns, cells).assert_code(1).assert_contains("possible_payroll_row: It has");
     }
     let both = format!(",jan,7\n{id},0,2,1,transfer,,");
+    let contradiction = format!("transfer,true\n{id},0,2,1,transfer,");
     for (columns, cells, message) in [
+        ("kind,is_payroll", &*contradiction, "as a payroll row and as an ordinary"),
+        ("kind,Is Payroll", "transfer,true", "rename it"),
+        ("kind,is_payroll", "transfer,yes", "must be true or false"),
         ("batch", "jan", "needs both"),
         ("batch,Row Reference", "jan,7", "rename it"),
         ("batch,row_reference", "feb,7", "does not belong"),
@@ -276,7 +287,9 @@ fn resend_pays_a_version_8_id_only_as_an_ordinary_transfer_or_as_its_row() {
     );
     cluster.directory.write_file("rows.csv", format!("{ROW_HEADER}\n{id},0,2,1,jan,007\n"));
     assert_resent(&cluster, "export.csv rows.csv", 1);
-    assert_resent(&cluster, "export.csv", 0);
+    for paths in ["export.csv", "rows.csv export.csv"] {
+        assert_resent(&cluster, paths, 0);
+    }
     assert_eq!(get_balances(&cluster), [0, 100]);
 }
 
@@ -298,8 +311,11 @@ fn resend_pays_ordinary_transfers_and_mints_with_version_8_ids() {
 #[test]
 fn a_resent_ordinary_transfer_with_a_version_8_id_and_a_payroll_do_not_block_each_other() {
     let cluster = recover_after(10_000, |_| {});
-    let sources =
-        [(1, "kind", "transfer"), (2, "shard,event,kind,is_payroll", "0,1,transfer,false")];
+    let sources = [
+        (1, "kind", "transfer"),
+        (2, "shard,event,kind,is_payroll", "0,1,transfer,false"),
+        (3, "is_payroll", "FALSE"),
+    ];
     for (index, columns, cells) in sources {
         let id = uuid::Builder::from_custom_bytes([index; 16]).into_uuid();
         let text = format!("id,from,to,amount,{columns}\n{id},0,2,12.50,{cells}\n");
@@ -308,7 +324,7 @@ fn a_resent_ordinary_transfer_with_a_version_8_id_and_a_payroll_do_not_block_eac
         run_payroll(&cluster, "run", &format!("b{index}"), &format!("a,2,{index}\n"))
             .assert_code(0);
     }
-    assert_eq!(get_balances(&cluster), [0, 2800]);
+    assert_eq!(get_balances(&cluster), [0, 4350]);
 }
 
 #[test]
@@ -377,4 +393,32 @@ fn a_flag_releases_one_run_and_overrides_no_other_guard() {
     cluster.directory.write_file("other.csv", "reference,account,amount\na,3,1\n");
     cluster.run_json("payroll run other.csv --from 1 --batch other", 0);
     assert_eq!(get_balances(&cluster), [9_900, 500, 100, 500]);
+}
+
+/// The interrupted opening leaves the batch without its claims, as their expiry does.
+#[test]
+fn resend_withholds_the_rows_of_a_batch_that_lacks_its_claims_until_its_file_is_run() {
+    let cluster = start_cluster("");
+    let id = derive_row_id("jan", "A", 0);
+    cluster.run_json(&format!("transfer --from 0 --to 2 --amount 200 --id {id}"), 0);
+    let mut paid = PayrollPayments::default();
+    paid.add_payments(1, 20_000, 1);
+    let opening = PayrollOpening {
+        normalized_name: "jan".into(),
+        content: Default::default(),
+        paid,
+        has_pending_rows: false,
+        allows_similar_name: false,
+        allows_same_content: false,
+    };
+    let batch_client = cluster.client.create_payroll_client(0, "jan");
+    assert_eq!(cluster.block_on(batch_client.open_batch(opening, false, 0, 0, 0)), Ok(None));
+
+    list_rows(&cluster, "sent.csv", &[("a,2,200", 0), ("b,4,300", 1)]);
+    cluster.run_command("resend sent.csv").assert_code(1).assert_contains("Run its payroll file");
+    assert_eq!(get_balances(&cluster), [0, 20_000, 0, 0]);
+
+    run_payroll(&cluster, "run --reopen", "jan", "A,2,200\n").assert_code(0);
+    cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
+    assert_eq!(get_balances(&cluster), [0, 20_000, 0, 30_000]);
 }

@@ -20,10 +20,10 @@ use crate::context::Context;
 #[derive(Deserialize)]
 struct TransferRow {
     kind: Option<String>,
-    /// Only an export of `restore` has `shard` and `event`, and from version 0.4.0 on `is_payroll`.
+    /// Only an export of `restore` has `shard` and `event`.
     shard: Option<String>,
     event: Option<String>,
-    is_payroll: Option<bool>,
+    is_payroll: Option<String>,
     batch: Option<String>,
     row_reference: Option<String>,
     id: String,
@@ -53,8 +53,16 @@ struct AccountRow {
     account: String,
 }
 
-const OPTIONAL_COLUMNS: [&str; 7] =
-    ["kind", "reference", "refund_of", "leg_index", "leg_count", "batch", "row_reference"];
+const OPTIONAL_COLUMNS: [&str; 8] = [
+    "kind",
+    "reference",
+    "refund_of",
+    "leg_index",
+    "leg_count",
+    "is_payroll",
+    "batch",
+    "row_reference",
+];
 
 /// The `statement.csv` of the HTTP API has these, besides all that `resend` requires.
 const STATEMENT_COLUMNS: [&str; 4] = ["kind", "height", "unix_ms", "balance"];
@@ -96,13 +104,16 @@ pub fn read_transfers(
                 let mut details = parse_details(&row)?;
                 if let Some(declaration) = parse_declaration(&row, id, &details)? {
                     // A list that is made from a results file has a reference that no row has.
-                    details.reference.take_if(|_| declaration != Declaration::Ordinary);
+                    details.reference.take_if(|_| matches!(declaration, Declaration::Row(_)));
                     let known =
                         listed.declarations.entry((from, id)).or_insert(declaration.clone());
                     ensure!(
-                        *known == declaration,
+                        (*known == Declaration::Ordinary) == (declaration == Declaration::Ordinary),
                         "{id} is listed as a payroll row and as an ordinary transfer"
                     );
+                    if *known == Declaration::UnidentifiedRow {
+                        *known = declaration;
+                    }
                 }
                 list.push((Transfer { id, from, to, amount, max_fee }, details));
                 Ok(())
@@ -123,9 +134,20 @@ impl TransferRow {
     fn is_exported(&self) -> bool {
         self.kind.is_some() && self.shard.is_some() && self.event.is_some()
     }
+
+    /// Returns `None` if the row does not say. An export has the kind `transfer` for payroll rows too.
+    fn parse_is_payroll(&self) -> anyhow::Result<Option<bool>> {
+        let Some(cell) = &self.is_payroll else {
+            let is_own_list = self.shard.is_none() && self.event.is_none();
+            return Ok((is_own_list && self.kind.as_deref() == Some("transfer")).then_some(false));
+        };
+        // A spreadsheet saves booleans in upper case.
+        let is_payroll = cell.to_ascii_lowercase().parse().map(Some);
+        is_payroll.with_context(|| format!("is_payroll is {cell:?}, but must be true or false"))
+    }
 }
 
-/// Returns what `row` says about a payroll id. An export has `kind` for payroll rows too.
+/// Returns what `row` says about a payroll id.
 fn parse_declaration(
     row: &TransferRow,
     id: TransferId,
@@ -136,9 +158,11 @@ fn parse_declaration(
             !is_payroll_id(id) || row.batch.is_none() && row.row_reference.is_none(),
             "a payroll row needs both batch and row_reference"
         );
-        let is_ordinary =
-            if row.is_exported() { row.is_payroll == Some(false) } else { row.kind.is_some() };
-        return Ok((is_ordinary && is_payroll_id(id)).then_some(Declaration::Ordinary));
+        return Ok(match row.parse_is_payroll()?.filter(|_| is_payroll_id(id)) {
+            Some(true) => Some(Declaration::UnidentifiedRow),
+            Some(false) => Some(Declaration::Ordinary),
+            None => None,
+        });
     };
     ensure!(
         details.refund_of.is_none() && details.leg.is_none(),

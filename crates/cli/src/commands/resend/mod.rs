@@ -29,12 +29,17 @@ const PRINTED_ROWS_MAX: usize = 20;
 const UNIDENTIFIED_REASON: &str = "possible_payroll_row";
 
 /// By the reason of a withheld transfer.
-const ADVICE: [(&str, &str); 3] = [
+const ADVICE: [(&str, &str); 4] = [
     (
         UNIDENTIFIED_REASON,
         "It has a version 8 id, and a payroll run may pay that row under another one. Give a row \
-         the columns batch and row_reference, and any other transfer the kind \"transfer\". Then \
-         repeat this command.",
+         the columns batch and row_reference, and any other transfer the value false in a column \
+         is_payroll. Then repeat this command.",
+    ),
+    (
+        RejectReason::BatchNotOpen.get_name(),
+        "The row's batch no longer lists the payees that it has paid, perhaps under other \
+         references. Run its payroll file, and then repeat this command.",
     ),
     (
         RejectReason::PayeeAlreadyPaid.get_name(),
@@ -53,7 +58,7 @@ const ADVICE: [(&str, &str); 3] = [
 pub struct Arguments {
     /// CSV files with the columns id, from, to and amount (in major units), oldest row first.
     /// The columns reference, refund_of, leg_index and leg_count are optional. A version 8 id
-    /// needs the kind "transfer", or the batch and the row_reference of its payroll row
+    /// needs is_payroll=false, or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     /// A CSV file with the columns external_id and account. Each lost account is created again, and

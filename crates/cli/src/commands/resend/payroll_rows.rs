@@ -23,6 +23,8 @@ const CONFLICT: ResendOutcome = ResendOutcome::Withheld(RejectReason::IdConflict
 #[derive(Clone, PartialEq, Eq)]
 pub enum Declaration {
     Ordinary,
+    /// A payroll row whose batch and reference the list lacks.
+    UnidentifiedRow,
     Row(RowId),
 }
 
@@ -60,9 +62,10 @@ impl RowPlanner {
                     let batch = batches.entry((transfer.from, &*row.batch_name)).or_default();
                     batch.extend([(index, (row, transfer.to))]);
                 }
-                None if is_payroll_id(transfer.id)
-                    && details.refund_of.is_none()
-                    && details.legs.is_empty() =>
+                None | Some(Declaration::UnidentifiedRow)
+                    if is_payroll_id(transfer.id)
+                        && details.refund_of.is_none()
+                        && details.legs.is_empty() =>
                 {
                     planner.other_plans.insert(index, RowPlan::Replay);
                 }
@@ -123,6 +126,9 @@ impl RowPlanner {
             LostRowState::Paid(status) => status,
             LostRowState::PayeeClaimed => {
                 return Some(ResendOutcome::Withheld(RejectReason::PayeeAlreadyPaid));
+            }
+            LostRowState::ClaimsIncomplete => {
+                return Some(ResendOutcome::Withheld(RejectReason::BatchNotOpen));
             }
             LostRowState::Payable => return None,
         };
