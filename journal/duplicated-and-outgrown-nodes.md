@@ -32,7 +32,7 @@ Verifying again does not work either. A comparison orders logs by term and appli
 Chosen: if the committed map places shard 0 on this node alone, no other log can have added nodes. A peer's map with more nodes, and without an
 earlier recovery than this log's, therefore proves a rollback. Shard 0's leader decides that, since only it knows that it has applied its whole log. All
 replicas of the node then count as replaced, and report no state. The existing disposal does the rest: it rebuilds a replica whose events
-the real history contains, and stops the shard as `diverged` otherwise. In four runs the fork ended within 1.5 s of the other nodes' start.
+the real history contains, and stops the shard as `diverged` otherwise. In four runs the fork ended within 3 s of the other nodes' start.
 
 The cost: a drill on a copy of a one-node cluster can stop the live node, if the drill adds a node that reaches the live address.
 
