@@ -21,6 +21,7 @@ A recovery of shard 0 reverted the URL, a delayed write reverted the marker, and
 | The highest record names the upload target | A drill has the cluster's id, and may reach the live store. Its move would redirect the live uploads to a store that is deleted with the drill. | A record has its map's version. Nodes follow it only if shard 0 was recovered since, which is the one way for a map to lose a move. Any other record stops the uploads, and is reported. |
 | The export follows the records | A former store is normally deleted, but after an interrupted move it has segments that the new one lacks. The records look the same. | A completion object in the destination. Without it, the export needs the former store too. |
 | No more is needed for a backup store with a foreign marker | An older backup does not know its archive's id | Such an export needs `--allow-incomplete` |
+| `--old-store-lost` skips the former store's record | It also skipped a conflict with a concurrent command's record. The map and that store then disagreed, and an export missed the live store without an error, in 15 of 25 races. | After a failed write, the command reads that store's records, and another move refuses it: 0 of 25 |
 
 A retired marker of 0.3.0 reads as a record that is never followed automatically. The first new move supersedes it, so it is not rewritten.
 

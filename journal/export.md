@@ -53,4 +53,14 @@ The files of 0.3.0 were valid, but were only checked with DuckDB.
 Reinterpreting system ids as negative numbers would have avoided the nulls, but gives ids that the API does not know. pandas turns an integer column with
 a null into floats, so the Parquet files carry its metadata, which selects nullable integers.
 
-The cost is size: the 2 million events of a payroll run grew from 43 to 93 MiB, and a million balances from 4 to 6 MiB. The time was not measured.
+The cost is size: the 2 million events of a payroll run grew from 43 to 93 MiB, and a million balances from 4 to 6 MiB.
+
+Three alternating exports of 2,015,232 events, each from one node with 4 shards, on a 32-core machine with a load average of 54. The new build had the
+dev profile and 0.3.0 the release profile, so the times overstate the cost: CSV, whose encoding barely changed, shows how much.
+
+| | Wall time | CPU time | Peak memory | `events` file |
+|---|---|---|---|---|
+| Parquet, 0.3.0 | 0.28 to 0.50 s | 1.02 to 1.65 s | 293 to 332 MiB | 36 MiB |
+| Parquet, now | 0.39 to 0.87 s | 1.69 to 2.56 s | 416 to 479 MiB | 74 MiB |
+| CSV, 0.3.0 | 0.40 to 0.82 s | 1.17 to 1.31 s | 286 to 315 MiB | 202 MiB |
+| CSV, now | 0.65 to 1.38 s | 1.50 to 2.00 s | 301 to 331 MiB | 203 MiB |

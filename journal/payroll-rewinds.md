@@ -53,6 +53,14 @@ Two parts of the first design were wrong:
 - Only older batches were to keep the search beyond 16 ids. A batch whose record is lost has no age, so every search keeps that depth. It is at least 16, which makes it
   exact for every row that this version has sent.
 
+A later review found two double payments in what was built:
+
+- An export that had lost its column `shard` or `event` passed for the operator's own list, and was paid although `is_payroll` was `true`. That column now decides wherever it is set.
+- `resend` took an absent claim for an unpaid payee, also after the claims had expired. Like a run, it now needs a batch that has all its claims.
+
+Without the statement's search, `resend` no longer notices a payee that was paid under another batch name, or under another reference whose batch a second rewind has lost.
+Neither differs from a bonus, which it must pay.
+
 ## Removed, and the cost
 
 `resend`'s search of the statement and of replaced accounts (203 lines), the search for replaced rows (about 85), the list of rewinds in the protocol, and the ordering of

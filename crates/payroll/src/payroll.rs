@@ -302,7 +302,7 @@ impl Payroll {
     }
 
     fn check_payer(&self) -> Option<Problem> {
-        let (Account { id, held, frozen, status, .. }, available) =
+        let (Account { id, held, debt, frozen, status, .. }, available) =
             (&self.payer, self.payer.get_available());
         let currency = self.client.get_currency();
         let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
@@ -321,8 +321,15 @@ impl Payroll {
                 0 => String::new(),
                 _ => format!(", besides {} that holds reserve", currency.format_amount(*held)),
             };
+            let owed = match debt {
+                0 => String::new(),
+                _ => format!(
+                    "; a recovery has left it a debt of {}, which its funds repay first",
+                    currency.format_amount(*debt)
+                ),
+            };
             Problem::for_file(format!(
-                "insufficient funds: the pending rows total {}, but account {id} holds {}{reserved}",
+                "insufficient funds: the pending rows total {}, but account {id} holds {}{reserved}{owed}",
                 currency.format_amount(outstanding),
                 currency.format_amount(available)
             ))

@@ -48,10 +48,15 @@ pub fn lose_retried_rows(rows: &str) -> TestCluster {
     cluster
 }
 
+/// With 6 nodes, the two shards share no node.
+fn start_cluster_for_rewind() -> TestCluster {
+    let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
+    TestCluster::launch(TestDirectory::init_cluster(6, flags))
+}
+
 /// Returns a cluster that paid row `a` of batch `jan` before its only known rewind.
 pub fn rewind_after_paid_row() -> TestCluster {
-    let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
-    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    let mut cluster = start_cluster_for_rewind();
     cluster.run_json("mint --to 0 --amount 10000", 0);
     run_payroll(&cluster, "run", "jan", "a,2,200\n").assert_code(0);
     rewind_shard(&mut cluster, |_| {});
@@ -421,4 +426,25 @@ fn resend_withholds_the_rows_of_a_batch_that_lacks_its_claims_until_its_file_is_
     run_payroll(&cluster, "run --reopen", "jan", "A,2,200\n").assert_code(0);
     cluster.run_command("resend sent.csv").assert_code(1).assert_contains("payee_already_paid");
     assert_eq!(get_balances(&cluster), [0, 20_000, 0, 30_000]);
+}
+
+#[test]
+fn a_restored_row_whose_funding_was_lost_is_a_debt_until_resend_repays_it() {
+    let (rows, funding_id) = ("a,1,100\nb,4,200\n", create_transfer_id());
+    let mut cluster = start_cluster_for_rewind();
+    cluster.run_json("mint --to 2 --amount 300", 0);
+    let funding = format!("id,from,to,amount\n{funding_id},2,0,300\n");
+    cluster.directory.write_file("funding.csv", funding);
+    rewind_shard(&mut cluster, |cluster| {
+        assert_resent(cluster, "funding.csv", 1);
+        pay_and_list_rows(cluster, "jan", rows, "jan.csv");
+    });
+    let output = run_payroll(&cluster, "run --pay-pending", "jan", rows);
+    output.assert_code(1).assert_contains("a debt of 100.00");
+
+    assert_resent(&cluster, "funding.csv jan.csv", 2);
+    run_payroll(&cluster, "run", "jan", rows).assert_code(0).assert_contains("0 paid now");
+    wait_until("the debt is repaid", || cluster.get_balance(0) == 0);
+    assert_eq!(get_balances(&cluster), [10_000, 0, 0, 20_000]);
+    cluster.assert_audit(30_000);
 }
