@@ -27,6 +27,8 @@ survived rolling restarts. A real recovery's revocation could be taken for a dri
   counted as lost ones. The map now stores `previous_recovered_version`.
 - **Adding an unverified peer's nodes to the map.** They would have become permanent. They are only borrowed, until its version is superseded.
 - **Applying a merged removal only at the same address.** The removed node's certificate names the id, so the id must be retired. A new node with that id drains, and loses nothing.
+- **Taking the successor of the last admin token along with its revocation,** as 0.3.0 did. A drill that had replaced the admin token then gave the live cluster its own for good.
+  `create-admin-token` makes the exception unnecessary.
 
 Two failures in the first runs: a dead `removing` node that the recovered placement still named blocked its own drain until the dead-node timeout, so it now counts as dead once silent.
 And a node without replicas never appended to its WAL, so each of its restarts was unverified.

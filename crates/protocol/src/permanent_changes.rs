@@ -57,20 +57,11 @@ impl ClusterMap {
         (map != *self).then_some(map)
     }
 
+    /// Takes no valid token, not even the successor of the last admin token: `other` may be a drill's.
     fn merge_revocations(&mut self, other: &Self) {
-        let (had_admin_token, mut missing_digests) =
-            (self.has_admin_token(), other.get_revoked_digests());
+        let mut missing_digests = other.get_revoked_digests();
         for token in &mut self.tokens {
             token.is_revoked |= missing_digests.remove(&token.digest);
-        }
-        // The admin token that replaced a revoked one may be as new as the revocation.
-        if had_admin_token && !self.has_admin_token() {
-            let revoked_digests = self.get_revoked_digests();
-            let admin_tokens = other.get_valid_tokens().filter(|token| {
-                token.scope == Scope::Admin && !revoked_digests.contains(&token.digest)
-            });
-            let free_count = TOKEN_COUNT_MAX.saturating_sub(self.tokens.len());
-            self.tokens.extend(admin_tokens.take(free_count).cloned());
         }
         // A later recovery can continue from a map in which these tokens are valid.
         let create_token = |digest| TokenInfo {
@@ -212,10 +203,10 @@ mod tests {
     }
 
     #[test]
-    fn the_successor_of_the_last_admin_token_comes_with_its_revocation() {
+    fn the_revocation_of_the_last_admin_token_comes_without_its_successor() {
         let lost = create_map(7, &[(1, true), (2, false)]);
         let merged = create_map(900, &[(1, false)]).merge_permanent_changes(&lost);
-        assert_eq!(merged, Some(create_map(900, &[(1, true), (2, false)])));
+        assert_eq!(merged, Some(create_map(900, &[(1, true)])));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use bursa_protocol::{ArchiveMove, ClusterMap, NodeId, NodeState, Scope};
+use bursa_protocol::{ArchiveMove, ClusterMap, NodeId, NodeState};
 
 use crate::violation::{Verdict, require};
 
@@ -109,13 +109,9 @@ fn has_removal(state: NodeState) -> bool {
     matches!(state, NodeState::Removing | NodeState::Removed)
 }
 
-/// A merge adds a valid token only as the successor of the last admin token.
+/// A merge adds no valid token.
 fn has_tokens_of(map: &ClusterMap, other: &ClusterMap) -> bool {
-    let is_listed = |digest| map.tokens.iter().any(|token| token.digest == digest);
-    let mut admin_tokens = map.get_valid_tokens().filter(|token| token.scope == Scope::Admin);
-    let are_admins_revoked = admin_tokens.all(|token| other.is_revoked(&token.digest));
-    (other.get_valid_tokens())
-        .all(|token| is_listed(token.digest) || token.scope == Scope::Admin && are_admins_revoked)
+    other.get_valid_tokens().all(|token| map.tokens.iter().any(|it| it.digest == token.digest))
 }
 
 fn list_changes(map: &ClusterMap) -> BTreeSet<PermanentChange> {
@@ -133,7 +129,7 @@ fn list_changes(map: &ClusterMap) -> BTreeSet<PermanentChange> {
 
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::{LedgerConfig, TokenInfo};
+    use bursa_protocol::{LedgerConfig, Scope, TokenInfo};
 
     use super::*;
     use crate::{Cluster, ClusterOptions, create_archive_config, create_node_info};

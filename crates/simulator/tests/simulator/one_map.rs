@@ -250,6 +250,21 @@ fn the_leader_supersedes_a_verified_map_of_its_epoch_and_keeps_only_its_permanen
 }
 
 #[test]
+fn a_drill_that_replaced_the_last_admin_token_does_not_pass_on_its_own() {
+    let mut scenario = create_scenario(2, 7);
+    let (mut drill, node) = run_image_drill(&mut scenario, 5, |map| {
+        map.tokens[0].is_revoked = true;
+        map.tokens.push(create_admin_token(9));
+    });
+    connect_drill_machine(&mut scenario, &mut drill, node, Stop::Kill);
+    let drill_version = drill.cluster.get_map().version;
+    wait_for_maps(&mut scenario, |map| map.version > drill_version);
+    assert_eq!(fetch_committed_map(&mut scenario).find_token(&[9; 32]), None);
+    update_map(&mut scenario, |map| map.tokens.push(create_admin_token(3)));
+    assert_one_map(&mut scenario);
+}
+
+#[test]
 fn the_map_can_gain_an_admin_token_after_two_histories_have_revoked_each_others() {
     let mut scenario = create_scenario(2, 7);
     update_map(&mut scenario, |map| {
