@@ -44,6 +44,7 @@ struct NodeObservation {
     slowdown_percent: u64,
     /// Absent before the first report.
     has_state: Option<bool>,
+    retaining_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +92,7 @@ impl Controller {
         self.highest_map_version = self.highest_map_version.max(report.map_version);
         let node = self.nodes.entry(report.node).or_default();
         node.has_state = Some(report.has_state);
+        node.retaining_nodes.clone_from(&report.retaining_nodes);
         (node.received, node.is_congested) = (now, report.is_congested);
         (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
         node.slowdown_percent = match report.is_congested {
@@ -187,11 +189,14 @@ impl Controller {
     }
 
     /// Finds a node whose merged removal strands nothing: no shard votes with it, and it reports no
-    /// state. A node that is down holds only what it held at its first removal.
+    /// state. For a node that is down, the shards' logs tell whether it retains a history.
     fn find_removable_node(&self, map: &ClusterMap, observation: &Observation) -> Option<NodeId> {
         let is_empty = |node| match self.nodes[&node].has_state {
             Some(has_state) => !has_state,
-            None => observation.silent_nodes.contains(&node),
+            None => {
+                observation.silent_nodes.contains(&node)
+                    && self.nodes.values().all(|it| !it.retaining_nodes.contains(&node))
+            }
         };
         let (node, _) = map.get_members().find(|&(node, info)| {
             info.state == NodeState::Removing

@@ -323,6 +323,8 @@ pub struct Report {
     pub disk_stalled: bool,
     /// It has a replica or a retained history.
     pub has_state: bool,
+    /// The nodes whose retained histories the shards in `shards` have logged.
+    pub retaining_nodes: Vec<NodeId>,
     pub shards: Vec<ShardReport>,
 }
 

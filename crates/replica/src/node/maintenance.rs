@@ -140,6 +140,8 @@ impl Node {
     fn send_report(&mut self, summaries: &[ExecutorSummary]) {
         let host = &mut self.host;
         let shards = summaries.iter().filter_map(|summary| summary.report).collect();
+        let leaders = summaries.iter().filter(|summary| summary.report.is_some());
+        let retaining_nodes = leaders.flat_map(|summary| &summary.status.retaining_nodes);
         let report = Report {
             node: host.context.node,
             map_version: host.context.map.version,
@@ -147,6 +149,7 @@ impl Node {
             disk_full: host.context.is_disk_full(),
             disk_stalled: host.context.wal.is_stalled(host.get_time()),
             has_state: !summaries.is_empty() || !host.retained_ids.is_empty(),
+            retaining_nodes: retaining_nodes.copied().collect(),
             shards,
         };
         host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));

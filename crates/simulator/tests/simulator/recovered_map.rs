@@ -143,6 +143,11 @@ fn a_recovery_keeps_the_removal_of_a_node_that_it_assigns_a_shard() {
 /// No command lists the retained histories of a removed node.
 #[test]
 fn a_merged_removal_does_not_hide_a_retained_history() {
+    [false, true].into_iter().for_each(assert_retaining_node_stays_member);
+}
+
+/// With `is_down`, the leader that completes removals has never had a report from the node.
+fn assert_retaining_node_stays_member(is_down: bool) {
     let mut scenario = Scenario::new(1, 5);
     scenario.advance(Duration::from_secs(1));
     let replicas @ [leader, removed_node, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
@@ -166,10 +171,14 @@ fn a_merged_removal_does_not_hide_a_retained_history() {
     start_nodes(&mut scenario, [leader, replacement, removed_node]);
     let status = scenario.cluster.get_node_status(removed_node).unwrap();
     assert_eq!(status.history.retained_histories.len(), 1);
+    if is_down {
+        scenario.cluster.get_node_ids().for_each(|it| scenario.cluster.stop_node(it, Stop::Kill));
+        start_nodes(&mut scenario, [leader, replacement, survivor]);
+    }
     start_nodes(&mut scenario, [witness]);
     scenario.advance(Duration::from_secs(60));
-    let is_member = scenario.cluster.get_node(survivor).unwrap().get_map().is_member(removed_node);
-    assert!(is_member, "node {removed_node} was removed with a retained history");
+    let map = scenario.cluster.get_node(survivor).unwrap().get_map();
+    assert_eq!(map.nodes[removed_node as usize].state, NodeState::Removing, "is_down is {is_down}");
 }
 
 /// Peers know a node by the id in its certificate, which the removed node still has.
