@@ -25,7 +25,7 @@ use crate::overview::Overview;
 const LOSS_WARNING: &str = "The shard gets back every transfer that another shard still holds. \
     What else only the other replicas hold leaves the ledger: transfers within the shard, debits that \
     were not credited yet, rejections, freezes, the external ids of new accounts, and for shard 0 new \
-    nodes and tokens. If a node can come back with its disk, start it instead.";
+    tokens. If a node can come back with its disk, start it instead.";
 
 #[derive(clap::Args)]
 pub struct ShardSelection {
@@ -233,11 +233,16 @@ fn plan_step<'a>(
         (_, Some(command)) => {
             return Ok(Step { survey, node: command.node, command: Some(command) });
         }
-        (_, None) => {
-            let location =
-                chosen_node.map_or("any reachable node".into(), |it| format!("node {it}"));
-            format!("found no state of shard {shard} on {location}")
-        }
+        (_, None) => match chosen_node {
+            Some(node) => format!(
+                "found no state of shard {shard} on node {node}. Recover each shard by its number, \
+                 with a --node that holds it"
+            ),
+            None => format!(
+                "found no state of shard {shard} on any reachable node. Start a node that has its \
+                 disk, or restore a backup with `bursa restore`"
+            ),
+        },
     };
     Err(Refusal(format!("{reason}:\n{}", describe_survey(unknown_nodes, &survey, None).trim_end())))
 }
@@ -268,6 +273,14 @@ async fn run_command(client: &Client, command: RecoveryCommand) -> anyhow::Resul
     let RecoveryCommand { shard, node, .. } = command;
     let fences = command.list_fence_requests().into_iter();
     let results = join_all(fences.map(|(node, request)| client.request_node(node, request))).await;
+    for ((other_node, _), result) in command.fences.iter().zip(&results) {
+        if result.is_err() && *other_node != node {
+            eprintln!(
+                "node {other_node} has not fenced its replica of shard {shard}. If a repetition \
+                 fails there too, stop that node and add it to --lost-nodes."
+            );
+        }
+    }
     check_fence_results(shard, results)?;
     match client.request_node(node, command.create_recovery_request()).await {
         Ok(Response::ShardRecovered(end)) => Ok(RecoveredShard {

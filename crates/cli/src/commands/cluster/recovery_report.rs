@@ -20,6 +20,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Longer lists are complete only with `--json`.
 const LISTED_COUNT_MAX: usize = 20;
 
+const NEXT_STEPS: &str = "Next:
+  1. Start each lost node empty or with --recover, or remove it. Two that start with their disks stop the shard.
+  2. Pay what is missing with `bursa resend`, and run `bursa audit`.
+  3. Repeat the lost cancels, and run `bursa cluster release-payroll`. Pending payroll rows are refused until then.";
+
 #[derive(clap::Args)]
 pub struct ReportArguments {
     /// By default, every shard that was ever recovered
@@ -82,9 +87,10 @@ pub async fn report_recoveries(
     }
     text += match shards.iter().all(|shard| shard.is_lossless) {
         true => {
-            "Nothing that the copies held is lost. If they were old, `bursa cluster recovery-report` says where they end."
+            "Nothing that the copies held is lost. If they were old, `bursa cluster recovery-report` says where they end.\n\
+             Pending payroll rows are refused until you run `bursa cluster release-payroll`."
         }
-        false => "Next, start or remove the other nodes, and run `bursa audit`.",
+        false => NEXT_STEPS,
     };
     context.print_result(&json!({"recovered": items}), || text)?;
     Ok(get_exit(&outcomes))
@@ -106,7 +112,7 @@ pub async fn print_report(context: &Context, arguments: ReportArguments) -> anyh
     let items: Vec<_> = outcomes.iter().map(create_json).collect();
     context.print_result(&json!({"recovered": items}), || match text.is_empty() {
         true => "no recovery to report".into(),
-        false => text,
+        false => format!("{text}\n{NEXT_STEPS}"),
     })?;
     Ok(get_exit(&outcomes))
 }
@@ -226,13 +232,15 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
         let names = format_list(names.iter().map(|name| format!("{name:?}")));
         writeln!(
             text,
-            "  - New nodes and tokens, and revocations that no running node knows of. If one of these \
-             tokens was revoked {since}, revoke it again: {names}."
+            "  - New tokens, and revocations that no running node knows of. If one of these tokens was \
+             revoked {since}, revoke it again: {names}. If no admin token is left, run `bursa \
+             cluster create-admin-token`."
         )?;
         writeln!(
             text,
-            "  - Changes to the archive, and removals of nodes. If `bursa status` shows a former \
-             archive or a removed node, repeat `set-archive` or `remove-node`. Until then, delete no store."
+            "  - Changes to the archive and the nodes that no running node knows of. If `bursa status` \
+             shows a former archive or a removed node, repeat `set-archive` or `remove-node`. Until \
+             then, delete no store."
         )?;
     }
     if let Some(cursor) = &outcome.intact_cursor {
