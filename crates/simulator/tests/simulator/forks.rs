@@ -4,13 +4,14 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    NodeId, NodeState, RecoveryCommand, Response, Role, Transfer, TransferResult, Wait,
-    get_replica_node,
+    NodeId, NodeState, RecoveryCommand, Response, Role, Scope, TokenInfo, Transfer, TransferResult,
+    Wait, get_replica_node,
 };
 use bursa_replica::{get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{Cluster, Harness, Loss, RecoveredClone, Stop, create_transfer_operation};
 
 use crate::membership::update_map;
+use crate::recovered_map::wait_for_maps;
 use crate::rewinds::{assert_recovery, recover_from_survivor};
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT};
 
@@ -79,12 +80,16 @@ fn assert_clone_replaces_nothing(
     transfers: &[Transfer],
 ) {
     wait_for_drill(scenario, &clone);
-    let live_node = scenario.get_replica_nodes(0).into_iter().rfind(|&it| it != clone.node);
+    let (clone_node, live_nodes) = (clone.node, scenario.get_replica_nodes(0));
+    let live_node = live_nodes.into_iter().rfind(|&it| it != clone_node);
     let shards = Vec::from_iter(clone.epochs.iter().map(|&(shard, _)| shard));
     scenario.expect_loss(shards, Loss::Overridden).unwrap();
     scenario.replace_with_clone(clone);
     assert_divergence(scenario);
     keep_history(scenario, live_node.unwrap(), transfers);
+    scenario.advance(REPLACEMENT_DURATION);
+    let has_replica = scenario.get_replicas(0).iter().any(|&(node, _)| node == clone_node);
+    assert_eq!(has_replica, scenario.cluster.get_map().get_replica_nodes(0).contains(&clone_node));
 }
 
 #[test]
@@ -96,6 +101,40 @@ fn a_recovered_clone_replaces_nothing_whatever_its_clock_says() {
         let clone = scenario.cluster.recover_clone(original);
         let transfers = scenario.settle_new_transfers(0, 1, 5);
         assert_clone_replaces_nothing(&mut scenario, clone, &transfers);
+    }
+}
+
+#[test]
+fn a_recovered_clone_of_several_shards_changes_neither_the_ledger_nor_the_map() {
+    for (shard_count, node_count, restarts_nodes) in [(2, 3, false), (2, 3, true), (6, 7, false)] {
+        for index in 0..3 {
+            let mut scenario = Scenario::new(shard_count, node_count);
+            scenario.settle_new_transfers(0, 1, 5);
+            let clone = scenario.cluster.recover_clone(scenario.get_replica_nodes(0)[index]);
+            let shards = Vec::from_iter(clone.epochs.iter().map(|&(shard, _)| shard));
+            let mut transfers = scenario.settle_new_transfers(0, 1, 5);
+            transfers.extend(scenario.settle_new_transfers(0, shard_count.into(), 5));
+            let token = TokenInfo::new("later".into(), Scope::Read, [1; 32]);
+            update_map(&mut scenario, |map| map.tokens.push(token.clone()));
+            wait_for_drill(&mut scenario, &clone);
+            for node in scenario.cluster.get_node_ids().filter(|_| restarts_nodes) {
+                scenario.cluster.stop_node(node, Stop::Kill);
+                scenario.cluster.start_node(node);
+                scenario.assert_convergence();
+            }
+
+            scenario.expect_loss(shards.clone(), Loss::Overridden).unwrap();
+            scenario.replace_with_clone(clone);
+            assert_divergence(&mut scenario);
+            scenario.expect_loss(shards.clone(), Loss::Overridden).unwrap();
+            for shard in shards {
+                let live_node = scenario.find_best_log(shard, |epoch| epoch == 0).unwrap();
+                scenario.recover_shard_from(shard, live_node).unwrap();
+            }
+            scenario.assert_replayed(&transfers);
+            assert_recovery(&mut scenario);
+            wait_for_maps(&mut scenario, |map| map.tokens.contains(&token));
+        }
     }
 }
 

@@ -154,6 +154,27 @@ fn a_replica_that_returns_with_further_commits_retains_them_through_a_crash_at_a
 }
 
 #[test]
+fn a_replica_that_gives_up_its_epoch_by_itself_retains_it_through_a_crash_at_any_write() {
+    for write_count in (0..60).step_by(2) {
+        let mut scenario = Scenario::new(1, 3);
+        let ([leader, follower, survivor], expected) =
+            replace_history(&mut scenario, Duration::ZERO);
+        scenario.cluster.recover_node(leader);
+        scenario.cluster.fail_writes_after(follower, write_count, Some(Stop::PowerLoss));
+        scenario.cluster.start_node(follower);
+        scenario.advance(Duration::from_secs(5));
+        scenario.cluster.stop_node(follower, Stop::PowerLoss);
+        scenario.cluster.start_node(follower);
+        scenario.wait_until(Harness::is_healthy);
+        assert_recovery(&mut scenario);
+        for node in [leader, follower] {
+            assert_eq!(read_retained_events(&scenario, node), std::slice::from_ref(&expected));
+        }
+        assert!(read_retained_events(&scenario, survivor).is_empty());
+    }
+}
+
+#[test]
 fn a_replica_whose_rebuild_was_interrupted_has_its_own_segments_when_it_is_recovered() {
     let mut recovery_count = 0;
     for write_count in (0..200).step_by(3) {
