@@ -54,6 +54,9 @@ fn an_export_follows_each_move_and_fails_if_it_cannot() {
     drop(cluster);
     let (event_count, report) = export_events(&store, "");
     assert_eq!((event_count, &report["next_url"]), (LATER_EVENT_COUNT, &third.get_url().into()));
+    let output =
+        TestDirectory::create().run_command(&format!("restore {} --dry-run", store.get_url()));
+    output.assert_code(0).assert_contains(&format!("has moved to {}", third.get_url()));
 
     let second_url = second.get_url();
     drop(second);
