@@ -757,3 +757,21 @@ fn no_restarts_make_a_majority_of_copies_serve() {
         assert_no_leader(&mut scenario, 0);
     }
 }
+
+/// To the originals, this equals a pause during which node 2 has died.
+#[test]
+#[should_panic(expected = "the shard serves an old state")]
+fn known_issue_two_resumed_originals_serve_until_they_hear_from_the_third_voter() {
+    let mut scenario = Scenario::new(1, 3);
+    let mut originals = [0, 1].map(|node| {
+        let image = scenario.cluster.get_disk(node).get_image();
+        scenario.cluster.duplicate_machine(node, image)
+    });
+    start_nodes(&mut scenario, &[0, 1]);
+    scenario.settle_new_transfers(0, 1, 8);
+    scenario.expect_loss([0], Loss::Unnoticed).unwrap();
+    scenario.cluster.set_isolated(2, true);
+    (0..3).for_each(|node| scenario.cluster.drop_packets_in_flight(node));
+    originals.iter_mut().for_each(|original| scenario.cluster.swap_duplicate(original));
+    assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 8, "the shard serves an old state");
+}
