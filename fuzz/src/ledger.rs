@@ -143,7 +143,12 @@ fn create_payroll_operation(payer: u64, round: u64) -> LedgerOperation {
         2 => PayrollAction::RestoreClaims { payees: vec![5], payment_count: Some(2) },
         _ => PayrollAction::Complete { digest },
     };
-    LedgerOperation::Payroll(Box::new(PayrollRequest { payer, batch_name, action, expected_recovery: None }))
+    LedgerOperation::Payroll(Box::new(PayrollRequest {
+        payer,
+        batch_name,
+        action,
+        expected_recovery: None,
+    }))
 }
 
 /// Shard 0 is recovered halfway from an early state, so the later steps are of its reconciliation.

@@ -3,6 +3,7 @@
 import atexit
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -36,8 +37,18 @@ class LocalCluster:
 
     def start_node(self, node: int) -> None:
         command = [get_binary(), "node", "--data-dir", str(self.directory / f"node-{node}")]
+        environment = os.environ | {"BURSA_RUNTIME_DIR": str(self.get_runtime_directory(node))}
         with (self.directory / f"node-{node}.log").open("ab") as log:
-            self.processes[node] = subprocess.Popen(command, stdout=log, stderr=log)
+            self.processes[node] = subprocess.Popen(
+                command, stdout=log, stderr=log, env=environment
+            )
+
+    def get_runtime_directory(self, node: int) -> Path:
+        return self.directory / f"runtime-{node}"
+
+    def power_off_node(self, node: int) -> None:
+        self.kill_node(node)
+        shutil.rmtree(self.get_runtime_directory(node))
 
     def kill_node(self, node: int) -> None:
         process = self.processes.pop(node)

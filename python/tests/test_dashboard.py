@@ -334,7 +334,7 @@ def test_full_disks_stop_payments(page: Page, cluster: LocalCluster) -> None:
 def test_moved_replicas_name_their_command(page: Page, cluster: LocalCluster) -> None:
     open_dashboard(page, cluster)
     for node in range(3):
-        cluster.kill_node(node)
+        cluster.power_off_node(node)
     for node in range(3):
         state = cluster.directory / f"node-{node}" / "state"
         shutil.copytree(state.rename(state.with_name("original")), state)
