@@ -32,7 +32,6 @@ pub struct Model {
     pairs: BTreeMap<(ShardId, ShardId), Pair>,
     /// Of the receipts in flight that have any, by source, destination and sequence.
     receipt_details: BTreeMap<(ShardId, ShardId, u64), Details>,
-    shortfall: i128,
 }
 
 #[derive(Default)]
@@ -106,7 +105,6 @@ impl Model {
             holds,
             pairs,
             receipt_details: BTreeMap::new(),
-            shortfall: 0,
         }
     }
 
@@ -132,9 +130,10 @@ impl Model {
         &self.shards[shard as usize].ordinary_accounts
     }
 
-    /// Returns what the recovery account has paid, less the repayments.
-    pub fn get_shortfall(&self) -> i128 {
-        self.shortfall
+    /// Returns what the recovery account has paid on `shard` by `version`, less the repayments.
+    pub fn get_shortfall_at(&self, shard: ShardId, version: usize) -> i128 {
+        let events = &self.get_events(shard)[..version];
+        events.iter().map(|event| event.record.get_recovery_adjustment()).sum()
     }
 
     pub fn get_first_regular_height(&self, shard: ShardId) -> u64 {
@@ -251,7 +250,6 @@ impl Model {
                 | RecordKind::Rejected(_)
                 | RecordKind::PairResumed => {}
             }
-            self.shortfall += record.get_recovery_adjustment();
             for posting in record.get_postings(shard).into_iter().flatten() {
                 self.update_account(shard, posting.account, |state| {
                     state.balance = posting.apply_to(state.balance);
@@ -270,7 +268,6 @@ impl Model {
             (1..=it.debt.min(it.balance.saturating_sub(it.held))).contains(&amount)
         });
         require!(is_owed, "P3", "{record:?} debits {payer:?}");
-        self.shortfall -= i128::from(amount);
         self.update_account(shard, record.from, |state| {
             (state.balance, state.debt) = (state.balance - amount, state.debt - amount);
         })

@@ -209,6 +209,17 @@ impl Checker {
         shard: ShardId,
         capture: &AuditCapture,
     ) -> Verdict {
+        // Seals repay debts after the cut too, so the current shortfall can be lower.
+        let versions =
+            self.traces[shard as usize].get_cut_versions(epoch, self.model.get_version(shard));
+        let is_shortfall_expected = versions.clone().any(|version| {
+            self.model.get_shortfall_at(shard, version) == capture.recovery_adjustment
+        });
+        require!(
+            is_shortfall_expected,
+            "P3",
+            "epoch {epoch} captured {capture:?}, but shard {shard} had another shortfall in versions {versions:?}"
+        );
         let captures = self.audit_captures.entry(epoch).or_default();
         if let Some(earlier) = captures.insert(shard, capture.clone()) {
             require!(
@@ -218,11 +229,7 @@ impl Checker {
             );
         } else if captures.len() == self.model.config.shard_count as usize {
             let audit = Audit::from_captures(&captures.values().cloned().collect::<Vec<_>>());
-            require!(
-                audit.is_ok() && audit.recovery_adjustment == self.model.get_shortfall(),
-                "P3",
-                "epoch {epoch} has {audit:?}"
-            );
+            require!(audit.is_ok(), "P3", "epoch {epoch} has {audit:?}");
             self.counters.add("checks/audits", 1);
             self.counters.add("paths/audits with money in flight", u64::from(audit.in_flight > 0));
         }

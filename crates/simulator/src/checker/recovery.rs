@@ -261,7 +261,9 @@ impl Checker {
         }
         let unmatched = half_counts.iter().find(|&(_, &count)| count != 2);
         require!(unmatched.is_none(), "P1", "only one end has {unmatched:?}");
-        self.counters.add("paths/shortfalls", u64::from(model.get_shortfall() > 0));
+        let has_shortfall = (0..model.config.shard_count)
+            .any(|shard| model.get_shortfall_at(shard, model.get_version(shard)) > 0);
+        self.counters.add("paths/shortfalls", u64::from(has_shortfall));
         self.replace_model(model);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Follows what each replica applies, and compares the replicas with each other and the model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use bursa_ledger::{Ledger, Limits};
 use bursa_protocol::{ClusterMap, Event, NodeId, ReplicaStatus, Role, ShardId, ShardSummary};
@@ -27,6 +28,8 @@ pub struct ShardTrace {
     /// The digest, event count and summary at each applied index.
     states: BTreeMap<u64, (u64, u64, ShardSummary)>,
     leaders_by_term: BTreeMap<u64, NodeId>,
+    /// The audit epoch and the event count of each observed state.
+    audit_positions: BTreeSet<(u64, usize)>,
 }
 
 impl ShardTrace {
@@ -34,7 +37,16 @@ impl ShardTrace {
         self.leaders_by_term.last_key_value().map_or(0, |(&term, _)| get_recovery_epoch(term))
     }
 
+    /// Returns the versions from the last observed state before audit `epoch` to the first one in
+    /// it. They include its cut, which is not observed itself.
+    pub fn get_cut_versions(&self, epoch: u64, last_version: usize) -> RangeInclusive<usize> {
+        let before = self.audit_positions.range(..(epoch, 0)).next_back();
+        let after = self.audit_positions.range((epoch, 0)..).next();
+        before.map_or(0, |it| it.1)..=after.map_or(last_version, |it| it.1.min(last_version))
+    }
+
     pub fn forget_states(&mut self) {
+        self.audit_positions.clear();
         self.states.clear();
         self.leaders_by_term.clear();
     }
@@ -90,6 +102,8 @@ impl Checker {
             }
             let event_count = replica.event_count as usize;
             cursor.event_count = event_count;
+            let audit_position = (ledger.get_audit_epoch(), event_count);
+            self.traces[shard as usize].audit_positions.insert(audit_position);
 
             // Old segments are left to `check_full_history`, so as not to fill the node's cache.
             let is_continuous = previous.boot_count == boot_count && previous.digest.is_some();

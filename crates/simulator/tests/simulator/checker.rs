@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation};
+use bursa_protocol::{
+    CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, NodeId, Operation, Response, ShardId,
+};
 use bursa_replica::{get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{Harness, Loss, Stop, Verdict, create_node_info};
 use bursa_storage::{Disk, StoreFault, get_segment_name};
 
 use crate::forks::set_epoch;
 use crate::membership::update_map;
-use crate::scenario::{Scenario, TIMEOUT, create_options};
+use crate::rewinds::recover_from_survivor;
+use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
 
 #[test]
 fn a_majority_adds_a_node_after_a_recovery_that_it_has_not_heard_of() {
@@ -276,4 +279,62 @@ fn a_node_that_starts_after_a_recovery_is_its_witness_only_after_a_timeout() {
     recover_from_uninformed_node(Duration::from_millis(50)).unwrap();
     let violation = recover_from_uninformed_node(Duration::from_millis(1200)).unwrap_err();
     assert_eq!(violation.promise, "recovery report");
+}
+
+/// Returns a recovered cluster in which account 0 has a debt of 1, and account 2 can fund it.
+fn create_debt() -> Scenario {
+    let mut scenario = Scenario::new(2, 6);
+    let [leader, follower, survivor] = scenario.get_replica_nodes(0);
+    scenario.cluster.set_isolated(survivor, true);
+    scenario.settle_new_transfers(2, 0, 1);
+    let transfer = scenario.create_transfer(0, 1, INITIAL_BALANCE + 1);
+    scenario.settle_transfers(&[transfer]);
+    recover_from_survivor(&mut scenario, 0, survivor, [leader, follower]);
+    scenario.verify_recovery(TIMEOUT).unwrap();
+    scenario
+}
+
+fn audit_recovery_adjustment(scenario: &mut Scenario, shard: ShardId, epoch: u64) -> i128 {
+    match scenario.execute(shard, Operation::Ledger(LedgerOperation::Audit { epoch })) {
+        Response::Audit { capture: Some(capture), .. } => capture.recovery_adjustment,
+        response => panic!("expected a capture of epoch {epoch}, but got {response:?}"),
+    }
+}
+
+#[test]
+fn an_audit_includes_a_debt_that_is_repaid_after_its_cut() {
+    let mut scenario = create_debt();
+    let epoch = scenario.checker.get_unused_audit_epoch();
+    assert_eq!(audit_recovery_adjustment(&mut scenario, 0, epoch), 1);
+    scenario.settle_new_transfers(2, 0, 1);
+    scenario.advance(Duration::from_secs(1));
+    assert_eq!(audit_recovery_adjustment(&mut scenario, 1, epoch), 0);
+    assert_eq!(audit_recovery_adjustment(&mut scenario, 0, epoch), 1);
+    assert_eq!(audit_recovery_adjustment(&mut scenario, 0, epoch + 1), 0);
+    scenario.assert_convergence();
+}
+
+/// Both captures balance, and each has a shortfall that the shard had at some version.
+#[test]
+fn a_capture_with_the_shortfall_of_another_epoch_is_reported() {
+    for stale_index in [0, 1] {
+        let mut scenario = create_debt();
+        let first_epoch = scenario.checker.get_unused_audit_epoch();
+        let create_audit = |epoch| Operation::Ledger(LedgerOperation::Audit { epoch });
+        let first_response = scenario.execute(0, create_audit(first_epoch));
+        scenario.settle_new_transfers(2, 0, 1);
+        scenario.advance(Duration::from_secs(1));
+        let responses = [first_response, scenario.execute(0, create_audit(first_epoch + 1))];
+        let Response::Audit { capture, .. } = responses[stale_index].clone() else {
+            panic!("expected audits, but got {responses:?}");
+        };
+        let mut response = responses[1 - stale_index].clone();
+        if let Response::Audit { capture: replaced, .. } = &mut response {
+            *replaced = capture;
+        }
+        let epoch = first_epoch + 1 - stale_index as u64;
+        scenario.checker.record_request(u64::MAX, 0, create_audit(epoch));
+        let violation = scenario.checker.check_response(u64::MAX, &response).unwrap_err();
+        assert!(violation.to_string().contains("had another shortfall"), "{violation}");
+    }
 }
