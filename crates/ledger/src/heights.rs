@@ -39,6 +39,10 @@ impl Ledger {
         }
     }
 
+    pub fn list_heard_heights(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.heights.heard.keys().map(|&peer| (peer, self.get_heard_height(peer)))
+    }
+
     pub(crate) fn apply_height_update(&mut self, peer: ShardId, update: HeightUpdate) {
         match update {
             HeightUpdate::Reported(height) => {

@@ -14,6 +14,8 @@ pub struct ShardSurvey<'a> {
     pub unreached_nodes: Vec<NodeId>,
     /// The highest term of the shard that any reached node knows of, with or without a replica.
     highest_term: u64,
+    /// The greatest height of the shard that a reached witness has heard.
+    heard_height: u64,
 }
 
 /// The requests of one recovery. Every fence must be confirmed before the plan is sent.
@@ -64,7 +66,7 @@ impl<'a> ShardSurvey<'a> {
         statuses: impl IntoIterator<Item = &'a NodeStatus>,
     ) -> Self {
         let (mut replicas, mut reached_nodes) = (Vec::new(), BTreeSet::new());
-        let mut highest_term = 0;
+        let (mut highest_term, mut heard_height) = (0, 0);
         for status in statuses {
             reached_nodes.insert(status.node);
             let replica = status.replicas.iter().find(|replica| replica.shard == shard);
@@ -72,6 +74,9 @@ impl<'a> ShardSurvey<'a> {
             let announced_term = status.announced_terms.get(shard as usize).copied();
             let terms = announced_term.into_iter().chain(replica.map(|replica| replica.term));
             highest_term = terms.fold(highest_term, u64::max);
+            let heights = status.replicas.iter().flat_map(|replica| &replica.heard_heights);
+            let heights = heights.filter_map(|&(peer, height)| (peer == shard).then_some(height));
+            heard_height = heights.fold(heard_height, u64::max);
         }
         // The leader of a rewound shard has lost least, and otherwise the one that Raft would elect.
         replicas.sort_by_key(|(_, replica)| {
@@ -86,6 +91,7 @@ impl<'a> ShardSurvey<'a> {
             replicas,
             unreached_nodes: nodes.difference(&reached_nodes).copied().collect(),
             highest_term,
+            heard_height,
         }
     }
 
@@ -100,7 +106,10 @@ impl<'a> ShardSurvey<'a> {
             ShardCondition::Electing
         } else if self.replicas.iter().any(|(_, replica)| self.is_restarting(replica)) {
             ShardCondition::Restarting
-        } else if self.unreached_nodes.is_empty() && self.are_voters_moved(end) {
+        } else if self.unreached_nodes.is_empty()
+            && self.are_voters_moved(end)
+            && !self.is_outdated(best, end)
+        {
             ShardCondition::Moved
         } else {
             ShardCondition::Stopped
@@ -236,6 +245,13 @@ impl<'a> ShardSurvey<'a> {
             true => ShardCondition::Reconciling { leader },
             false => ShardCondition::Open { leader },
         })
+    }
+
+    /// Whether a witness has heard a height that the log of `replica` cannot reach. An entry seals at
+    /// most one block.
+    fn is_outdated(&self, replica: &ReplicaStatus, end: LogEnd) -> bool {
+        let unapplied_count = end.last_entry.index.saturating_sub(replica.applied_index);
+        replica.summary.is_some_and(|it| it.height + unapplied_count < self.heard_height)
     }
 
     /// Whether every voter has a log that lacks nothing, and a majority of some set are copies.

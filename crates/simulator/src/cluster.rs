@@ -27,7 +27,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 
-pub use self::clone::{DrillPackets, RecoveredClone};
+pub use self::clone::RecoveredClone;
 pub use self::costs::CostModel;
 pub use self::duplicate::SuspendedMachine;
 pub use self::faults::Stop;

@@ -14,7 +14,8 @@ const READY_LAG_ENTRIES: u64 = 64;
 impl ShardExecutor {
     pub fn get_status(&self, context: &NodeContext) -> ReplicaStatus {
         let (machine, membership) = (self.machine.as_ref(), self.consensus.raft.get_membership());
-        let pairs = machine.filter(|_| self.is_leading()).map(|machine| machine.ledger.get_pairs());
+        let leader_ledger = machine.filter(|_| self.is_leading()).map(|machine| &machine.ledger);
+        let pairs = leader_ledger.map(|ledger| ledger.get_pairs());
         let in_flight =
             pairs.into_iter().flatten().map(|pair| (pair.peer, pair.next_send - pair.acknowledged));
         ReplicaStatus {
@@ -52,6 +53,7 @@ impl ShardExecutor {
                 .map(|(leader, machine)| leader.get_load(&machine.ledger)),
             verification: self.get_verification_status(),
             entries_in_flight: self.pipeline.as_ref().map_or(0, |it| it.count_entries_in_flight()),
+            heard_heights: leader_ledger.iter().flat_map(|it| it.list_heard_heights()).collect(),
         }
     }
 

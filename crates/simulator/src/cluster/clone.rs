@@ -6,12 +6,12 @@ use std::time::Duration;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation, Request, ShardId, ShardSurvey,
 };
-use bursa_replica::{Input, get_recovery_epoch};
+use bursa_replica::get_recovery_epoch;
 use bursa_storage::{DiskImage, StoreFault};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use super::{Cluster, Event, Stop};
+use super::{Cluster, Stop};
 
 /// For the boot before the recovery, and again for the recovery.
 const DRILL_STEP_DURATION: Duration = Duration::from_secs(2);
@@ -29,36 +29,7 @@ pub struct RecoveredClone {
     pub end_time: Duration,
 }
 
-/// What the running nodes of a drill sent to each other, with each receiver.
-pub struct DrillPackets {
-    inputs: Vec<(NodeId, Input)>,
-    /// The simulated time at which the drill ends. The cluster must run until then.
-    pub end_time: Duration,
-}
-
 impl Cluster {
-    /// Recovers copies of all nodes together, and captures their packets for `duration`.
-    pub fn capture_drill_packets(&self, duration: Duration) -> DrillPackets {
-        let mut drill = self.run_drill(&Vec::from_iter(self.get_node_ids()), Duration::ZERO);
-        drill.run_unobserved(5 * DRILL_STEP_DURATION);
-        let (mut inputs, end_time) = (Vec::new(), drill.now + duration);
-        while let Some((time, event)) = drill.events.pop_due(end_time) {
-            drill.now = time;
-            if let Event::Input { node, input: Input::Packet { peer, packet }, .. } = &event {
-                inputs.push((*node, Input::Packet { peer: *peer, packet: packet.clone() }));
-            }
-            drill.handle_event(event);
-        }
-        DrillPackets { inputs, end_time }
-    }
-
-    /// Delivers `packets` to the originals of their receivers, as if the drill's isolation had failed.
-    pub fn deliver_drill_packets(&mut self, packets: DrillPackets) {
-        for (node, input) in packets.inputs {
-            self.schedule_input(self.now, node, input);
-        }
-    }
-
     /// Exchanges the disk and the process of `node` with those in `other`, which has the same time.
     /// Each process must be stopped, or paused for long enough to have deferred all its events.
     pub fn swap_machine(&mut self, other: &mut Self, node: NodeId) {

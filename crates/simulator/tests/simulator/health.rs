@@ -56,11 +56,13 @@ fn a_follower_that_restarts_within_a_term_is_not_ready_until_it_has_caught_up() 
     }
 }
 
-/// A replica on copied files votes only with all others, until it has persisted that it is valid.
+/// A replica on copied files votes only with all others, until it has persisted that it is valid. Only
+/// a power loss drops an unsynced record, and a majority then serves only with trusted disks.
 #[test]
 fn a_moved_node_forms_a_majority_after_a_restart_as_soon_as_the_cluster_is_healthy() {
-    for seed in 0..20 {
+    for (seed, stop) in (0..20).flat_map(|seed| [(seed, Stop::Kill), (seed, Stop::PowerLoss)]) {
         let mut options = ClusterOptions { seed, ..create_options(1, 3) };
+        options.node.trusts_rebooted_disks = stop == Stop::PowerLoss;
         options.wal_latency = Duration::from_millis(2)..=Duration::from_millis(40);
         let mut scenario = Scenario::with_options(options);
         let transfers = scenario.settle_new_transfers(0, 1, 8);
@@ -71,7 +73,7 @@ fn a_moved_node_forms_a_majority_after_a_restart_as_soon_as_the_cluster_is_healt
         scenario.cluster.start_node(moved_node);
         scenario.step_until(Harness::is_healthy);
 
-        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+        (0..3).for_each(|node| scenario.cluster.stop_node(node, stop));
         [leader, moved_node].into_iter().for_each(|node| scenario.cluster.start_node(node));
         scenario.assert_replayed(&transfers);
     }

@@ -1,0 +1,87 @@
+//! All disks of shard 1 go back, and only shard 0, on other nodes, knows how far it had come.
+
+use std::time::Duration;
+
+use bursa_protocol::{LedgerOperation, NodeId, Operation};
+use bursa_simulator::{Call, Loss, Stop};
+use bursa_storage::{DiskImage, MemoryDisk};
+
+use crate::scenario::{Scenario, TIMEOUT};
+use crate::verification::{assert_no_leader, move_files, start_nodes, stop_nodes};
+
+const ALL_NODES: [NodeId; 6] = [0, 1, 2, 3, 4, 5];
+
+/// Long enough for the witness to commit a height.
+const REPORT_DURATION: Duration = Duration::from_secs(2);
+
+/// Returns the scenario and the stopped voters of shard 1, whose disks lack confirmed transfers.
+fn roll_back_voters(restore: fn(&MemoryDisk, DiskImage)) -> (Scenario, [NodeId; 3]) {
+    let mut scenario = Scenario::new(2, 6);
+    let voters = scenario.get_replica_nodes(1);
+    scenario.advance(REPORT_DURATION);
+    let images = voters.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(1, 3, 8);
+    scenario.advance(REPORT_DURATION);
+    scenario.expect_loss([1], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &voters, Stop::Reboot);
+    images.into_iter().for_each(|(node, image)| restore(scenario.cluster.get_disk(node), image));
+    (scenario, voters)
+}
+
+#[test]
+fn a_rolled_back_shard_answers_no_read_before_its_witness_stops_it() {
+    let (mut scenario, voters) = roll_back_voters(MemoryDisk::restore_image);
+    start_nodes(&mut scenario, &voters);
+    let operation = Operation::Ledger(LedgerOperation::GetAccounts { accounts: vec![3] });
+    let calls = scenario.execute_all(vec![(1, operation)], TIMEOUT, Call::is_answered);
+    assert_eq!(calls.err().map(|violation| violation.promise), Some("liveness"));
+    assert!(scenario.needs_recovery(1));
+}
+
+/// The witness is down during the restarts, so the copies look like moved files until it returns.
+#[test]
+fn no_restarts_make_old_copies_pass_for_moved_ones() {
+    let (mut scenario, voters) = roll_back_voters(MemoryDisk::copy_image);
+    stop_nodes(&mut scenario, &ALL_NODES, Stop::Kill);
+    for _ in 0..2 {
+        stop_nodes(&mut scenario, &voters, Stop::Kill);
+        start_nodes(&mut scenario, &voters);
+        scenario.advance(Duration::from_secs(5));
+    }
+    start_nodes(&mut scenario, &ALL_NODES);
+    assert_no_leader(&mut scenario, 1);
+    assert!(!scenario.plan_recovery(1, &ALL_NODES).unwrap().plan.is_lossless);
+}
+
+/// The copies hold every entry, but may not know yet that the last report is committed.
+#[test]
+fn current_copies_pass_for_moved_ones_right_after_a_report() {
+    for delay_ms in (0..1200).step_by(20) {
+        let mut scenario = Scenario::new(2, 6);
+        let voters = scenario.get_replica_nodes(1);
+        scenario.settle_new_transfers(1, 3, 8);
+        scenario.advance(Duration::from_millis(delay_ms));
+        stop_nodes(&mut scenario, &voters, Stop::PowerLoss);
+        voters.into_iter().for_each(|node| drop(move_files(&mut scenario, node)));
+        assert_no_leader(&mut scenario, 1);
+        let plan = scenario.plan_recovery(1, &ALL_NODES).unwrap().plan;
+        assert!(plan.is_lossless, "delay_ms is {delay_ms}");
+    }
+}
+
+/// The height that it has heard belongs to the history that the recovery has replaced.
+#[test]
+fn a_witness_that_returns_after_the_recovery_stops_nothing() {
+    let (mut scenario, voters) = roll_back_voters(MemoryDisk::copy_image);
+    stop_nodes(&mut scenario, &ALL_NODES, Stop::Kill);
+    start_nodes(&mut scenario, &voters);
+    assert_no_leader(&mut scenario, 1);
+    scenario.recover_shard(1).unwrap();
+    scenario.advance(Duration::from_secs(10));
+
+    stop_nodes(&mut scenario, &voters, Stop::Kill);
+    start_nodes(&mut scenario, &ALL_NODES);
+    let transfers = scenario.settle_new_transfers(1, 3, 8);
+    scenario.advance(REPORT_DURATION);
+    scenario.assert_replayed(&transfers);
+}
