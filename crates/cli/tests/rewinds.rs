@@ -534,6 +534,39 @@ fn a_lost_node_that_returns_with_its_disk_is_rebuilt_once_the_other_returns_empt
     assert_eq!(cluster.run_json("cluster retained list", 0)["retained"][0]["node"], returning_node);
 }
 
+/// A recovery from the rebooted leader of shard 1 would omit its last transfer.
+#[test]
+fn a_shard_that_has_lost_one_voter_is_not_rewound_with_one_that_has_lost_two() {
+    for is_resumed_first in [false, true] {
+        let (mut cluster, [first, second, lost_node]) = start_cluster(6);
+        let other_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+        let transfers = settle_new_transfer(&cluster, 1, 3, 7);
+        stop_nodes(&mut cluster, &[0, 1, 2, 3, 4, 5]);
+        (0..6).for_each(|node| cluster.nodes.erase_runtime_record(node).unwrap());
+        start_nodes(&mut cluster, &[first, second, other_nodes[0]]);
+        wait_until("both voters wait for the lost one", || {
+            let output = cluster.run_command("status").stdout;
+            let create_note = |node| format!("node {lost_node} to verify node {node}: shard 1");
+            [first, second].into_iter().all(|node| output.contains(&create_note(node)))
+        });
+        let refusal = cluster.run_command(&cluster.append_lost_nodes(RECOVER));
+        refusal.assert_code(1).assert_contains("resume-shard 1");
+
+        if is_resumed_first {
+            let command = cluster.append_lost_nodes("cluster resume-shard --all --timeout 60s");
+            let output = cluster.run_command(&command);
+            output.assert_code(1).assert_contains("resumed shards [1]");
+            assert_replayed(&cluster, &transfers);
+        }
+        let command = "cluster recover-shard --all --accept-data-loss --timeout 60s";
+        cluster.run_command(&cluster.append_lost_nodes(command)).assert_code(0);
+        assert_replayed(&cluster, &transfers);
+        let report = cluster.run_json("cluster recovery-report", 0);
+        let shards = report["recovered"].as_array().unwrap().iter().map(|it| &it["shard"]);
+        assert_eq!(Vec::from_iter(shards), [0]);
+    }
+}
+
 #[test]
 fn recover_shard_ranks_the_copies_by_their_whole_logs() {
     let (mut cluster, [newer, older, erased]) = start_cluster(6);

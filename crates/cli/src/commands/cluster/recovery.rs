@@ -84,20 +84,33 @@ pub async fn recover_shards(
     arguments: RecoverArguments,
 ) -> anyhow::Result<Exit> {
     let session = arguments.selection.connect(options).await?;
-    run_steps(&session, options, plan_recoveries(&session, &arguments)?).await
+    let (waiting, others): (Vec<_>, Vec<_>) =
+        select_shards(&session.overview, arguments.selection.shard)?
+            .into_iter()
+            .partition(|survey| arguments.selection.all && survey.awaits_unreached_nodes());
+    let steps = plan_recoveries(&session, others, &waiting, &arguments)?;
+    resume_waiting_shards(&session, options, &waiting, steps.is_empty()).await?;
+    run_steps(&session, options, steps).await
 }
 
 fn plan_recoveries<'a>(
-    session: &'a KeySession,
+    session: &KeySession,
+    surveys: Vec<ShardSurvey<'a>>,
+    waiting: &[ShardSurvey],
     arguments: &RecoverArguments,
 ) -> anyhow::Result<Vec<Step<'a>>> {
-    let surveys = select_shards(&session.overview, arguments.selection.shard)?;
     let steps =
         surveys.into_iter().map(|survey| plan_step(&session.unknown_nodes, survey, arguments.node));
     let steps = steps.collect::<Result<Vec<_>, _>>()?;
-    let text = String::from_iter(
+    let mut text = String::from_iter(
         steps.iter().map(|it| describe_survey(&session.unknown_nodes, &it.survey, Some(it.node))),
     );
+    for ShardSurvey { shard, unreached_nodes, .. } in waiting {
+        writeln!(
+            text,
+            "  shard {shard} has an intact majority, and resumes without nodes {unreached_nodes:?}"
+        )?;
+    }
     ensure!(
         arguments.accept_data_loss,
         Refusal(format!(
@@ -118,24 +131,33 @@ pub async fn resume_shards(
         .into_iter()
         .partition(ShardSurvey::awaits_unreached_nodes);
     waiting.iter().try_for_each(|survey| check_lost_nodes(survey, &selection.key.lost_nodes))?;
-    let steps = plan_resumptions(&session, others, &selection)?;
-    ensure!(
-        !steps.is_empty() || !waiting.is_empty(),
-        Refusal("no shard waits on copied files".into())
-    );
+    // The waiting shards serve without the others, so a refusal of those must not stop them.
+    let steps = plan_resumptions(&session, others, &selection);
+    let is_last_step = steps.as_ref().is_ok_and(Vec::is_empty);
+    ensure!(!is_last_step || !waiting.is_empty(), Refusal("no shard waits on copied files".into()));
+    resume_waiting_shards(&session, options, &waiting, is_last_step).await?;
+    run_steps(&session, options, steps?).await
+}
 
+/// Resumes the shards whose intact majority waits for unreached nodes. With `is_last_step`, that is
+/// the command's result.
+async fn resume_waiting_shards(
+    session: &KeySession,
+    options: &ClientOptions,
+    waiting: &[ShardSurvey<'_>],
+    is_last_step: bool,
+) -> anyhow::Result<()> {
     let (context, timeout) = (&session.context, options.timeout.max(DEFAULT_TIMEOUT));
     let resume = |survey| resume_without_unreached_nodes(&context.client, survey, timeout);
     collect_results(join_all(waiting.iter().map(resume)).await)?;
     let shards = Vec::from_iter(waiting.iter().map(|survey| survey.shard));
     let describe = || format!("resumed shards {shards:?} without the lost nodes; none was rewound");
-    if steps.is_empty() {
-        context.print_result(&json!({"resumed_shards": shards}), describe)?;
-        return Ok(Exit::Done);
+    if is_last_step {
+        context.print_result(&json!({"resumed_shards": shards, "recovered": []}), describe)?;
     } else if !shards.is_empty() {
         eprintln!("{}", describe());
     }
-    run_steps(&session, options, steps).await
+    Ok(())
 }
 
 /// An unreached node may hold commits that a rolled-back survivor lacks, so the operator must name it.
@@ -226,6 +248,12 @@ fn plan_step<'a>(
              disks, and may then elect a leader. If that does not end, check the network between \
              their nodes"
         ),
+        // A recovery would omit the commits that its replica cannot show to be on a majority.
+        _ if survey.awaits_unreached_nodes() => format!(
+            "a majority of the replicas of shard {shard} is intact, so it needs no recovery. Start \
+             the other nodes, or run `bursa cluster resume-shard {shard}` with --lost-nodes. If \
+             those replicas were restored from disk images, restart their nodes with --recover first"
+        ),
         _ if chosen_node.is_none() && survey.has_conflicting_epochs() => format!(
             "the replicas of shard {shard} hold the histories of different recoveries. Choose one \
              with --node; the others are retained"
@@ -252,6 +280,9 @@ async fn run_steps(
     options: &ClientOptions,
     steps: Vec<Step<'_>>,
 ) -> anyhow::Result<Exit> {
+    if steps.is_empty() {
+        return Ok(Exit::Done);
+    }
     let run_step = async |Step { survey: ShardSurvey { shard, .. }, node, command }| match command {
         Some(command) => run_command(&session.context.client, command).await,
         None => Ok(RecoveredShard { shard, node, end: None, is_lossless: false }),
