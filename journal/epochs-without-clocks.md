@@ -40,6 +40,10 @@ snapshot. Each patch had a case in which a clock, a restart or a pause made the 
 The simulator's report checker took the order of epochs for the order in time. With random epochs it skipped a later recovery that had drawn a lower
 one, which only the checker's own test showed. It now numbers epochs as they take effect.
 
+A shard whose two rebooted voters wait for a dead third counted as stopped, so `recover-shard --all` rewound it along with a shard that had lost its majority,
+and `resume-shard --all` refused both. The rebooted leader no longer knew its commit index, so the recovery omitted a confirmed transfer. Both commands now
+resume such a shard, and naming it to `recover-shard` is refused.
+
 ## Removed
 
 The clone detector and its node glue (404 lines), the accepted losses and the write decision (103), and 219 of the 491 lines of `executor/recovery.rs`.

@@ -146,8 +146,12 @@ impl<'a> ShardSurvey<'a> {
     pub fn awaits_unreached_nodes(&self) -> bool {
         let Some((.., end)) = self.get_logs().next() else { return false };
         let has_majority = |voter_ids: &Vec<u64>| {
-            let logs = self.get_voter_logs(voter_ids);
-            logs.filter(|it| it.condition == LogCondition::Intact).count() > voter_ids.len() / 2
+            let logs = self.get_logs().filter(|(_, replica, it)| {
+                it.condition == LogCondition::Intact
+                    && replica.fence_epoch.is_none()
+                    && voter_ids.contains(&it.replica_id)
+            });
+            logs.count() > voter_ids.len() / 2
         };
         self.get_condition() == ShardCondition::Stopped
             && self.list_verification_waits().any(|(node, _)| self.unreached_nodes.contains(&node))
@@ -343,8 +347,14 @@ mod tests {
 
     fn get_condition(replicas: [ReplicaStatus; 2]) -> ShardCondition {
         let replicas = (0..).zip(&replicas).collect();
-        ShardSurvey { shard: 0, replicas, unreached_nodes: vec![2], highest_term: 1 }
-            .get_condition()
+        ShardSurvey {
+            shard: 0,
+            replicas,
+            unreached_nodes: vec![2],
+            highest_term: 1,
+            heard_height: 0,
+        }
+        .get_condition()
     }
 
     #[test]
@@ -357,8 +367,13 @@ mod tests {
                 ..ReplicaStatus::default()
             };
             let replicas = nodes.iter().map(|&node| (node, &replica)).collect();
-            let survey =
-                ShardSurvey { shard: 0, replicas, unreached_nodes: Vec::new(), highest_term: 1 };
+            let survey = ShardSurvey {
+                shard: 0,
+                replicas,
+                unreached_nodes: Vec::new(),
+                highest_term: 1,
+                heard_height: 0,
+            };
             assert_eq!(survey.is_condition_transient(), expected, "nodes are {nodes:?}");
         }
     }
@@ -401,6 +416,19 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_fenced_replica_completes_no_majority_that_could_resume() {
+        for fence_epoch in [None, Some(5)] {
+            let mut replicas = [1, 2].map(|id| create_replica(id, &[1, 2, 3], 8, 8));
+            replicas.iter_mut().for_each(|replica| replica.role = Role::Recovering);
+            replicas[0].verification =
+                Some(VerificationStatus { awaited_nodes: vec![2], is_blocked: false });
+            replicas[1].fence_epoch = fence_epoch;
+            let survey = ShardSurvey { unreached_nodes: vec![2], ..create_survey(&replicas) };
+            assert_eq!(survey.awaits_unreached_nodes(), fence_epoch.is_none());
+        }
+    }
+
     /// Replica 4 replaces replica 3, and replicas 1 to 4 run on copies.
     fn create_joint_copies(last_indexes: [u64; 4]) -> Vec<ReplicaStatus> {
         let create_copy = |(replica_id, last_index)| {
@@ -419,7 +447,13 @@ mod tests {
 
     fn create_survey(replicas: &[ReplicaStatus]) -> ShardSurvey<'_> {
         let replicas = (0..).zip(replicas).collect();
-        ShardSurvey { shard: 0, replicas, unreached_nodes: Vec::new(), highest_term: 1 }
+        ShardSurvey {
+            shard: 0,
+            replicas,
+            unreached_nodes: Vec::new(),
+            highest_term: 1,
+            heard_height: 0,
+        }
     }
 
     #[test]
