@@ -12,3 +12,9 @@
   that stays leaderless for over 10 s after a fault. The simulator's check and the destinations' own are unchanged. A machine that starves only
   a link or a destination for over 7 s can still fail the benchmark's check.
 - **Test:** `a_delay_passes_only_as_far_as_its_source_has_stalled`, whose last case is the former check.
+
+## The allowance was too wide
+
+It had no cap and needed no fault, so a product that stalled excused itself. It now applies only to a debit that is stamped during an injected fault or the 10 s after it, and adds at most 5 s.
+`excused_receipts` counts the receipts that met the bound only through a fault's allowance. The test is `a_stalled_source_excuses_a_delay_only_during_a_fault_and_up_to_5_s`.
+The price is the original symptom: a machine that stalls a source for over 2 s plus the bound, outside a fault, fails the check again.

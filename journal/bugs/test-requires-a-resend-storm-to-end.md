@@ -39,3 +39,8 @@ So the timeout of 1 s cannot be restored: the generator alone can fail it. These
 | `an_overload_by_resends_ends_if_16_batches_fit_in_the_timeout` | 275 clients with a timeout of 1 s are all answered, within twice the CPU time of their batches. The gate is real, the CPU and the time are simulated | None is answered |
 
 No test requires all of this together on real processes with a timeout of 1 s. The two runs with the binary client have their drain timeout of 20 s again, and the test passed 10 of 10 runs on one core shared with 8 busy loops.
+
+## The run with 1 s requires credits again
+
+It passed with nothing credited, so it could not show the overload that it was written for. As `an_overload_by_http_clients_that_resend_every_second_ends`, it requires a final answer for
+every transfer that was sent, and credits for over half of the load, within a drain timeout of 120 s. A generator that cannot finish one request in 1 s for two minutes fails it, as in the table above.
