@@ -1,0 +1,80 @@
+# The interactive benchmark
+
+Every published rate came from large batches through our own client. A wallet backend sends one payment per HTTPS request, and reads around it. The tool for that load must
+measure 0.3.0 too, check every read, and share a machine with six nodes at 500,000 requests/s and more.
+
+## Only HTTP
+
+The binary protocol changes with every version, so the prefill, the readiness wait, the leader lookup, the history, the balances and the audit all use HTTP, and `init` runs as a
+command of the nodes' executable. Three things that the binary check had are missing there:
+
+| Missing | Replacement | Cost |
+|---|---|---|
+| An event count, to mark the start of the run | The run starts at the first event whose id decodes into the plan. The baseline is replayed from the events before it | The cluster must have exactly the workload's accounts. A statement can show any line, so the whole history had to be read anyway |
+| Balances in bulk | One request per account | 4 million requests after the frozen workload |
+| Each replica's digest | `replica_mismatch` and `health` of `/v1/status` | It trusts the node's comparison, which is a few seconds old |
+
+A block height as the mark was rejected, since it needs idle shards to keep sealing. A time would have made the verdict depend on clocks.
+
+## The schedule
+
+The checker regenerates transfers from their positions, so Poisson arrivals need random access. A table holds the sum of the exponential gaps before every 16th arrival, and the rest
+of a group is one logarithm of a product. That takes half a byte per arrival. Scaling the sum to the stream's length keeps the counts exact.
+
+The transfers of a request share one arrival. Filling a batch from single arrivals would have charged payroll for the generator's wait: 600 ms at the rate of 0.3.0, against a deadline of 1 s.
+
+Reads are functions of the same positions, with cursors of their own. A queue of reads that are due in 300 ms would grow without bound under overload, and the generator may shed nothing.
+
+## The check of reads
+
+Bounds per account, from the confirmed and the possible transfers, were the first idea. On a merchant's account that leaves thousands of valid balances, and it misses a read that goes back behind
+another read. The shard's history already orders the writes, so the check needs no search: in order of their sends, each read takes the shortest prefix that gives its answer, holds
+all that was confirmed or read before, and holds nothing that was scheduled after its answer. A longer prefix could only constrain later reads, so this is exact.
+
+It treats a shard as one object, as the API promises. A design that served each account from its own point in the log would fail it.
+
+A page is logged as 64 bits: a polynomial of its lines' hashes, its two balances and its length. The checker keeps that polynomial's running value per line, so any page costs one multiplication.
+The API allows a short page, which would let a node meet the deadline by returning less. Such a page is therefore correct, but late.
+
+The tests corrupt one answer in 6,400, by one missing line, and require exactly one violation. End to end, a proxy replays answers from before the prefill. Answers from earlier in the load would be
+provably stale only if the machine is fast enough.
+
+## The generator
+
+Each thread has its own runtime, connections and logs, and takes whole streams of whole shards. HTTP/1.1 is written directly and parsed with `httparse`; HTTP/2 uses `h2`. A `timerfd` replaces tokio's timer,
+whose rounding to 1 ms is twice the floor of a read. Connections are used in turn. Reusing the last one would be cheaper at both ends, and would measure 100 connections instead of 16,384.
+
+**The aim of a few microseconds per request was not reached in any measurement.** All of them are of the dev profile, with debug assertions and no LTO, on 32 cores at a load average of 40 to 210.
+One thread sent the frozen workload's mix to six mock nodes over TLS, with pages of 20 lines:
+
+| Requests/s | Protocol | User, µs per request | Kernel | Runs |
+|---|---|---|---|---|
+| 19,300 | HTTP/1.1 | 16 to 21 | 15 to 21 | 3 |
+| 19,300; the thread fell behind | HTTP/2 | 27 to 31 | 11 to 13 | 3 |
+| 9,700 | HTTP/1.1 | 20 to 27 | 20 to 26 | 5 |
+| 9,700 | HTTP/2 | 34 to 42 | 18 to 23 | 5 |
+
+Against real nodes it took 37 to 55 µs, which was 8 to 12% of their CPU time. Half is the kernel's write and read, and no function of the rest has over 3%. A pop from a heap of 800 entries took about 500 ns,
+so cache misses inflate all of this. A release build on a quiet machine was not measured; `generator_cpu_us_per_request` shows it in every run.
+
+| Tried or considered | Result |
+|---|---|
+| Waking at most every 400 µs | At 9,700/s, 0 to 10% less in six pairs of runs, and once 2% more. At 19,300/s, from 21% less to the same. That is within the noise, and it adds latency, so it was removed. It is a `thread::sleep` in the runtime's `on_thread_park`, and may gain more on an idle machine |
+| One thread per 40,000 requests/s | It fell 9 to 14 s behind in 8 s. Now 20,000 |
+| Putting a tick's requests on one HTTP/2 connection | Not built. It would save the nodes system calls that 1,024 independent connections cost them |
+| Writing HTTP/2 frames directly | Not built. It could save the 10 to 13 µs of user time by which `h2` exceeds HTTP/1.1 |
+
+## First runs against 0.3.0
+
+Six nodes and the generator on 8 busy cores, with 16,384 connections and 2 million prefilled. They show that the tool works, and are no baseline.
+
+| Scale | Result |
+|---|---|
+| 0.02 | All 140,000 transfers credited and 252,700 reads checked. 86 to 88% of the reads were on time |
+| 0.08 | Overloaded: the generator fell 33 s behind in 580 MiB, and 18% stayed unsent. 821,980 reads were checked |
+
+Neither had a violation.
+
+## Not built
+
+`slow_disk` and `slow_link` need delays inside the node, and `replica_count` needs the map to have one. The workload parser refuses them by name.
