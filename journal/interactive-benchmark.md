@@ -59,7 +59,7 @@ so cache misses inflate all of this. A release build on a quiet machine was not 
 
 | Tried or considered | Result |
 |---|---|
-| Waking at most every 400 µs | At 9,700/s, 0 to 10% less in six pairs of runs, and once 2% more. At 19,300/s, from 21% less to the same. That is within the noise, and it adds latency, so it was removed. It is a `thread::sleep` in the runtime's `on_thread_park`, and may gain more on an idle machine |
+| Waking at most every 400 µs | At 9,700/s, from 10% less to 2% more in six pairs of runs. At 19,300/s, from 21% less to the same. That is within the noise, and it adds latency, so it was removed. It is a `thread::sleep` in the runtime's `on_thread_park`, and may gain more on an idle machine |
 | One thread per 40,000 requests/s | It fell 9 to 14 s behind in 8 s. Now 20,000 |
 | Putting a tick's requests on one HTTP/2 connection | Not built. It would save the nodes system calls that 1,024 independent connections cost them |
 | Writing HTTP/2 frames directly | Not built. It could save the 10 to 13 µs of user time by which `h2` exceeds HTTP/1.1 |
