@@ -211,13 +211,23 @@ fn discard_unused_appends(
         let is_live = log.live_files.iter().any(|live| live.file == scanned.file);
         let unused = scanned.appends.iter().filter(|append| !is_live || append.range.end > log.end);
         let mut offsets: Vec<_> = unused.map(|append| append.range.start - scanned.start).collect();
-        if !is_live {
-            offsets.push(0);
-            log.spare_files.push(scanned.file);
-        }
+        // After a restore, even those from the file's earlier use can lie beyond the log's end.
+        let other_headers = scanned.other_headers.iter().filter(|&&(offset, position)| {
+            position >= log.end && (!is_live || scanned.start + offset >= log.end)
+        });
+        offsets.extend(other_headers.map(|&(offset, _)| offset));
+        offsets.retain(|&offset| is_live || offset > 0);
         let handle = disk.open_file(&scanned.file.get_name(), OpenMode::Direct)?;
-        for offset in offsets {
+        for &offset in &offsets {
             buffer.write_parts(&*handle, offset, &[&[0; BLOCK_BYTES]])?;
+        }
+        if !is_live {
+            // Without its first block, the next start would not read the file.
+            if !offsets.is_empty() {
+                handle.sync()?;
+            }
+            buffer.write_parts(&*handle, 0, &[&[0; BLOCK_BYTES]])?;
+            log.spare_files.push(scanned.file);
         }
     }
     // A file that was unreadable may fill a gap at the next start.

@@ -12,6 +12,8 @@ pub struct ScannedFile {
     pub start: u64,
     /// In log order.
     pub appends: Vec<Append>,
+    /// The offset and the position of each header outside `appends`, as an earlier use leaves them.
+    pub other_headers: Vec<(u64, u64)>,
 }
 
 pub struct Scan<'a> {
@@ -75,15 +77,19 @@ impl<'a> Scan<'a> {
             self.spare_files.push(file);
             return Ok(());
         };
-        let (mut appends, mut offset) = (Vec::new(), 0);
+        let (mut appends, mut other_headers, mut offset) = (Vec::new(), Vec::new(), 0);
         while offset < bytes.len() {
             let append = decode_append(&bytes[offset..], start.saturating_add(offset as u64));
+            if append.is_none() {
+                let position = decode_position(&bytes[offset..]);
+                other_headers.extend(position.map(|position| (offset as u64, position)));
+            }
             offset += append.as_ref().map_or(BLOCK_BYTES, Append::get_length);
             appends.extend(append);
         }
         // Of two files with one start, which only a copy can produce, the longer log comes last.
         let get_order = |file: &ScannedFile| (file.start, file.appends.len());
-        self.files.push(ScannedFile { file, start, appends });
+        self.files.push(ScannedFile { file, start, appends, other_headers });
         self.files.sort_by_key(get_order);
         Ok(())
     }

@@ -240,3 +240,38 @@ fn the_markers_of_format_6_are_read_once() {
         }
     }
 }
+
+/// A reused file holds appends of two positions, and a restore can make the log reach either again.
+#[test]
+fn no_append_of_an_abandoned_log_continues_the_restored_one() {
+    const FILE_BLOCKS: u64 = 16;
+    let options = WalOptions { file_bytes: FILE_BLOCKS * BLOCK_BYTES as u64 };
+    let mode = CopyMode { deletes_others: false, ..CopyMode::REPLACE_ALL };
+    for abandoned_count in (4 * FILE_BLOCKS..10 * FILE_BLOCKS).step_by(13) {
+        // The first start after the restore crashes at each of its writes in turn.
+        for write_count in 0.. {
+            let (model, mut wal) = WalModel::create_with_options(0, options);
+            append_and_record_end(&mut wal);
+            let image = model.disk.get_image();
+            for _ in 0..abandoned_count {
+                append_record(&mut wal, "abandoned");
+                wal.release(wal.get_position().saturating_sub(2 * options.file_bytes)).unwrap();
+            }
+            model.disk.copy_files(&image, mode, |_| true);
+            model.disk.fail_writes_after(write_count);
+            let is_complete = model.open().is_ok();
+            model.disk.clear_failure();
+
+            let mut wal = model.open().unwrap().0;
+            for _ in 0..4 * FILE_BLOCKS {
+                append_record(&mut wal, "body");
+                let end = wal.get_position();
+                wal = model.open().unwrap().0;
+                assert_eq!(wal.get_position(), end, "{abandoned_count} abandoned appends");
+            }
+            if is_complete {
+                break;
+            }
+        }
+    }
+}
