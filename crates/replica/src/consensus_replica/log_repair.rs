@@ -274,19 +274,17 @@ impl ConsensusReplica {
     /// Gives up the lost end of the log if no other voter ever had it, since it was not committed.
     fn drop_uncommitted_promise(&mut self, output: &mut ReplicaOutput) {
         let (id, last_entry) = (self.raft.get_id(), self.raft.get_last_position());
+        let Some(promise) = self.raft.get_unmet_promise() else { return };
         let voters = &self.raft.get_membership().voters;
-        let is_not_ahead = |voter: &ReplicaId| {
-            *voter == id
-                || self.log_repair.peer_ends.get(voter).is_some_and(|&end| end <= last_entry)
+        let lacks_lost_entries = |voter: &ReplicaId| {
+            let is_disjoint = |&end| !may_share_lost_entry(last_entry, promise.last_entry, end);
+            *voter == id || self.log_repair.peer_ends.get(voter).is_some_and(is_disjoint)
         };
         if voters.len() > 1
-            && voters.iter().all(is_not_ahead)
+            && voters.iter().all(lacks_lost_entries)
             && self.is_membership_stable()
             && self.state.is_complete()
-            && self
-                .raft
-                .get_unmet_promise()
-                .is_some_and(|promise| promise.commit_index <= last_entry.index)
+            && promise.commit_index <= last_entry.index
         {
             tracing::info!(shard = self.shard, "the lost entries were never committed");
             self.raft.drop_promise();
@@ -323,5 +321,63 @@ impl ConsensusReplica {
             tracing::info!(shard = self.shard, entry_count, is_complete, "repaired the log");
             output.add_count(|counters| &mut counters.entries_repaired, entry_count as u64);
         }
+    }
+}
+
+/// Whether a peer's log that ends at `peer_end` may share a committed entry with the log that ended at
+/// `promised_end`, which the one that ends at `readable_end` lacks.
+fn may_share_lost_entry(
+    readable_end: LogPosition,
+    promised_end: LogPosition,
+    peer_end: LogPosition,
+) -> bool {
+    // The peer's log then extends the readable one, and forks from the promised one at its last entry.
+    let is_forked = peer_end.term == readable_end.term
+        && promised_end.term > peer_end.term
+        && promised_end.index <= readable_end.index + 1;
+    peer_end > readable_end && !is_forked
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns every log of up to 5 entries in terms 1 to 4, as the term of each entry.
+    fn list_logs() -> Vec<Vec<u64>> {
+        let mut logs = vec![vec![1]];
+        for index in 0.. {
+            let Some(log) = logs.get(index).cloned() else { break };
+            let terms = (log[log.len() - 1]..=4).filter(|_| log.len() < 5);
+            logs.extend(terms.map(|term| [&log[..], &[term]].concat()));
+        }
+        logs
+    }
+
+    /// A term has one leader, so of two logs' prefixes that end in one term, one contains the other.
+    fn are_consistent(first: &[u64], second: &[u64]) -> bool {
+        let get_prefix = |log: &[u64], term| log[..log.partition_point(|&it| it < term)].to_vec();
+        let mut shared_terms = first.iter().filter(|term| second.contains(term));
+        shared_terms.all(|&term| get_prefix(first, term) == get_prefix(second, term))
+    }
+
+    #[test]
+    fn a_longer_log_is_ignored_only_if_the_readable_one_has_all_shared_entries() {
+        let get_end =
+            |log: &[u64]| LogPosition { term: log[log.len() - 1], index: log.len() as u64 };
+        let (logs, mut ignored_count) = (list_logs(), 0);
+        let pairs = logs.iter().flat_map(|first| logs.iter().map(move |second| (first, second)));
+        for (promised, peer) in pairs.filter(|(promised, peer)| are_consistent(promised, peer)) {
+            let shared_count = promised.iter().zip(peer).take_while(|(a, b)| a == b).count();
+            for readable in logs.iter().filter(|log| get_end(log) < get_end(peer)) {
+                if are_consistent(readable, peer)
+                    && !may_share_lost_entry(get_end(readable), get_end(promised), get_end(peer))
+                {
+                    let is_kept = readable.starts_with(&peer[..shared_count]);
+                    assert!(is_kept, "readable {readable:?}, promised {promised:?}, peer {peer:?}");
+                    ignored_count += 1;
+                }
+            }
+        }
+        assert!(ignored_count > 0);
     }
 }

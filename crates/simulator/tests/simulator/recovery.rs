@@ -6,7 +6,7 @@ use std::time::Duration;
 use bursa_protocol::{
     HistoryQuery, LogCondition, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
 };
-use bursa_simulator::{Loss, Stop};
+use bursa_simulator::{Loss, Stop, create_transfer_operation};
 use bursa_storage::{
     BLOCK_BYTES, CopyMode, Disk, DiskImage, MemoryDisk, OpenMode, parse_segment_name, read_file,
 };
@@ -79,11 +79,7 @@ impl MinorityCommit {
     #[track_caller]
     fn assert_no_election_until_a_returns(mut self) {
         self.scenario.cluster.start_node(self.b);
-        for _ in 0..300 {
-            self.scenario.advance(Duration::from_millis(100));
-            assert_eq!(self.scenario.cluster.find_leader(0), None);
-        }
-        assert!(self.scenario.plan_recovery(0, &[0, 1, 2]).is_some(), "recovery is refused");
+        assert_no_election(&mut self.scenario);
         self.scenario.cluster.start_node(self.a);
         self.assert_intact();
         self.scenario.assert_convergence();
@@ -94,6 +90,15 @@ impl MinorityCommit {
         assert_eq!(self.scenario.get_balance(2), INITIAL_BALANCE + 1);
         self.scenario.assert_replayed(&[self.transfer]);
     }
+}
+
+#[track_caller]
+fn assert_no_election(scenario: &mut Scenario) {
+    for _ in 0..300 {
+        scenario.advance(Duration::from_millis(100));
+        assert_eq!(scenario.cluster.find_leader(0), None);
+    }
+    assert!(scenario.plan_recovery(0, &[0, 1, 2]).is_some(), "recovery is refused");
 }
 
 /// Also erases the start of the WAL, from which the state could be rebuilt.
@@ -316,15 +321,108 @@ fn list_wal_blocks(disk: &MemoryDisk) -> BTreeSet<(String, usize)> {
     blocks
 }
 
+fn erase_wal_blocks(disk: &MemoryDisk, blocks: BTreeSet<(String, usize)>) {
+    for (name, index) in blocks {
+        disk.corrupt_file(&name, |bytes| bytes[index * BLOCK_BYTES..][..BLOCK_BYTES].fill(0))
+            .unwrap();
+    }
+}
+
+/// Kills `node`, and erases the blocks that its WAL has beside `earlier_blocks`.
+fn erase_later_appends(
+    scenario: &mut Scenario,
+    node: NodeId,
+    earlier_blocks: &BTreeSet<(String, usize)>,
+) {
+    scenario.cluster.stop_node(node, Stop::Kill);
+    let disk = scenario.cluster.get_disk(node);
+    erase_wal_blocks(disk, &list_wal_blocks(disk) - earlier_blocks);
+}
+
+fn create_cluster_without_snapshots() -> Scenario {
+    let mut options = create_options(1, 3);
+    (options.node.wal_bytes_max, options.node.log_cache_bytes) = (64 << 20, 1 << 20);
+    Scenario::with_options(options)
+}
+
+/// Each lost end is above the other replica's readable log, but they share no entry.
+#[test]
+fn two_leaders_that_each_lost_an_unreplicated_end_give_both_up() {
+    let mut scenario = create_cluster_without_snapshots();
+    let nodes @ [first_leader, second_leader, follower] = scenario.get_replica_nodes(0);
+    let transfers = scenario.settle_new_transfers(0, 1, 5);
+    scenario.get_balance(0);
+    scenario.cluster.set_isolated(first_leader, true);
+    scenario.advance(Duration::from_millis(10));
+    let earlier_blocks = nodes.map(|node| list_wal_blocks(scenario.cluster.get_disk(node)));
+    let uncommitted = scenario.create_transfers(0, 1, 1);
+    scenario.send_to_node(first_leader, 0, create_transfer_operation(uncommitted, Wait::Saved));
+    scenario.cluster.network.control_only_sender = Some(second_leader);
+    scenario.step_until(|harness| harness.cluster.find_leader(0) == Some(second_leader));
+    scenario.advance(Duration::from_millis(10));
+
+    erase_later_appends(&mut scenario, first_leader, &earlier_blocks[0]);
+    erase_later_appends(&mut scenario, second_leader, &earlier_blocks[1]);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    scenario.cluster.network.clear_faults();
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+/// The lost end of the second leader starts with a commit that only the first one shared.
+#[test]
+fn two_leaders_that_lost_a_shared_commit_elect_no_leader() {
+    let mut scenario = create_cluster_without_snapshots();
+    let nodes @ [first_leader, second_leader, follower] = scenario.get_replica_nodes(0);
+    scenario.get_balance(0);
+    scenario.cluster.set_isolated(follower, true);
+    scenario.advance(Duration::from_millis(10));
+    let earlier_blocks = nodes.map(|node| list_wal_blocks(scenario.cluster.get_disk(node)));
+    let transfer = scenario.create_transfer(0, 1, 1);
+    scenario.send_transfers(&[transfer], Wait::Saved);
+    scenario.step_until(|harness| is_committed(harness, &transfer));
+    erase_later_appends(&mut scenario, first_leader, &earlier_blocks[0]);
+    scenario.cluster.set_isolated(follower, false);
+    scenario.cluster.network.control_only_sender = Some(second_leader);
+    scenario.step_until(|harness| {
+        harness.get_replicas(0).iter().any(|(_, replica)| replica.role == Role::Leader)
+    });
+    scenario.advance(Duration::from_millis(10));
+    erase_later_appends(&mut scenario, second_leader, &earlier_blocks[1]);
+    scenario.cluster.network.clear_faults();
+    [first_leader, second_leader].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    assert_no_election(&mut scenario);
+}
+
+/// The same disks result if the stale replica never had the entry, which is then uncommitted.
+#[test]
+fn a_lost_end_is_not_given_up_on_the_answer_of_a_stale_replica() {
+    let mut scenario = create_cluster_without_snapshots();
+    let [leader, stale_node, follower] = scenario.get_replica_nodes(0);
+    scenario.get_balance(0);
+    scenario.cluster.set_isolated(follower, true);
+    scenario.advance(Duration::from_millis(10));
+    let earlier_blocks = list_wal_blocks(scenario.cluster.get_disk(leader));
+    let old_image = scenario.cluster.get_disk(stale_node).get_image();
+    let transfer = scenario.create_transfer(0, 1, 1);
+    scenario.send_transfers(&[transfer], Wait::Saved);
+    scenario.step_until(|harness| is_committed(harness, &transfer));
+    erase_later_appends(&mut scenario, leader, &earlier_blocks);
+    scenario.cluster.stop_node(stale_node, Stop::Kill);
+    scenario.cluster.get_disk(stale_node).copy_image(old_image);
+    scenario.cluster.set_isolated(follower, false);
+    [leader, stale_node].into_iter().for_each(|node| scenario.cluster.start_node(node));
+    assert_no_election(&mut scenario);
+}
+
 /// The only snapshot precedes the replacement of both followers. Its replica must apply those
 /// changes before it knows whom to ask about the lost end of its log, which `append_uncommitted`
 /// writes on the leader alone. Returns the restarted cluster and its confirmed transfers.
 fn damage_logs_after_membership_changes(
     append_uncommitted: fn(&mut Scenario, [NodeId; 3]),
 ) -> (Scenario, Vec<Transfer>) {
-    let mut options = create_options(1, 3);
-    (options.node.wal_bytes_max, options.node.log_cache_bytes) = (64 << 20, 1 << 20);
-    let mut scenario = Scenario::with_options(options);
+    let mut scenario = create_cluster_without_snapshots();
     let nodes @ [leader, followers @ ..] = scenario.get_replica_nodes(0);
     let disk = scenario.cluster.get_disk(leader).clone();
     let transfers = scenario.settle_new_transfers(0, 1, 5);
@@ -349,10 +447,7 @@ fn damage_logs_after_membership_changes(
     scenario.advance(Duration::from_millis(50));
     nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
     lost_blocks.append(&mut (&list_wal_blocks(&disk) - &earlier_blocks));
-    for (name, index) in lost_blocks {
-        disk.corrupt_file(&name, |bytes| bytes[index * BLOCK_BYTES..][..BLOCK_BYTES].fill(0))
-            .unwrap();
-    }
+    erase_wal_blocks(&disk, lost_blocks);
     followers.into_iter().for_each(|node| erase_snapshot(scenario.cluster.get_disk(node)));
     (0..3).for_each(|node| scenario.cluster.start_node(node));
     (scenario, transfers)
