@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use bursa_ledger::Ledger;
 use bursa_protocol::{HistoryPoint, Stamp};
-use bursa_storage::{Disk, StorageError, Wal, WalOptions, WalRecovery};
+use bursa_storage::{Continuity, Disk, StorageError, Wal, WalOptions, WalRecovery};
 
+use crate::node::check_continuity;
+use crate::node_file::NodeFile;
 use crate::raft_types::{EntryKind, GENESIS, LogEntry, LogPosition};
 use crate::retained::{list_retained_histories, read_retained_parts};
 use crate::snapshot::{get_snapshot_name, read_snapshot_header};
@@ -29,6 +31,8 @@ pub struct LogInventory {
     pub retained: Vec<(LogPosition, Vec<LogPosition>)>,
     /// The replica knows its term, its vote and the end of its log.
     pub is_state_final: bool,
+    /// A start finds evidence that the disk has lost appends, so its log may have been longer.
+    pub is_stale: bool,
     /// The term and the end of the log in the last readable state record.
     pub last_state: Option<(u64, LogPosition)>,
     /// The replica has recorded that it is lost, which a removed one does too.
@@ -42,9 +46,14 @@ pub fn read_inventories(
     disk: Arc<dyn Disk>,
     shard_count: u32,
 ) -> Result<Vec<LogInventory>, StorageError> {
-    let recovery = match Wal::open(disk.clone(), WalOptions::default()) {
-        Err(error) if error.is_damage() => WalRecovery::default(),
-        result => result?.1,
+    let (recovery, continuity) = match Wal::open(disk.clone(), WalOptions::default()) {
+        Err(error) if error.is_damage() => (WalRecovery::default(), Continuity::Stale),
+        result => {
+            let ((wal, recovery), file) = (result?, NodeFile::read(&*disk)?);
+            let continuity =
+                check_continuity(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
+            (recovery, continuity)
+        }
     };
     let files = disk.list_files()?;
     let retained_ids = list_retained_histories(&*disk)?;
@@ -93,6 +102,7 @@ pub fn read_inventories(
                 .map(|linked| (linked.entry.position, linked.get_previous()))
                 .collect(),
             is_state_final,
+            is_stale: continuity == Continuity::Stale,
             last_state: state.map(|state| (state.term, state.last_entry)),
             is_lost: state.is_some_and(|state| state.validity.is_lost()),
             has_snapshot_file: files.contains(&get_snapshot_name(shard)),

@@ -28,7 +28,7 @@ use bursa_storage::{HistoryView, StorageError};
 use self::file_writer::NodeFileWriter;
 use self::history::HistoryState;
 use self::map_gossip::MapGossip;
-pub use self::open::{create_state, write_first_snapshot};
+pub use self::open::{check_continuity, create_state, write_first_snapshot};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::host::Host;

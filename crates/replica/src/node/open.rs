@@ -111,11 +111,7 @@ impl Node {
         let map_file = read_map(&*disk, initial_map.cluster_id)?;
         remove_temporary_files(&*disk)?;
         let (mut wal, recovery) = open_wal(&disk, &options)?;
-        let is_restored = detect_restore(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
-        let continuity = match recovery.continuity {
-            Continuity::Unproven if is_restored => Continuity::Stale,
-            continuity => continuity,
-        };
+        let continuity = check_continuity(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
         wal.record_start(continuity, seed)?;
         let wal_nonce = wal.get_nonce();
         tracing::debug!(?continuity, "opened the WAL");
@@ -242,13 +238,13 @@ fn restore_commits(
     Ok(())
 }
 
-/// Returns whether any file comes from a copy.
-fn detect_restore(
+/// Returns the WAL's verdict, or `Stale` if it is unproven and any file comes from a copy.
+pub fn check_continuity(
     disk: &dyn Disk,
     file: Option<&NodeFile>,
     wal_end: u64,
     recovery: &WalRecovery,
-) -> Result<bool, StorageError> {
+) -> Result<Continuity, StorageError> {
     let is_restored =
         recovery.is_restored || file.map_or(Ok(true), |file| file.detect_restore(disk, wal_end))?;
     if is_restored {
@@ -257,7 +253,10 @@ fn detect_restore(
             disk.open_file(&name, OpenMode::Cached)?.sync()?;
         }
     }
-    Ok(is_restored)
+    Ok(match recovery.continuity {
+        Continuity::Unproven if is_restored => Continuity::Stale,
+        continuity => continuity,
+    })
 }
 
 fn read_map(disk: &dyn Disk, cluster_id: Uuid) -> Result<Option<MapFile>, StorageError> {

@@ -105,10 +105,12 @@ fn can_resume(intact: &[&LogInventory], damaged: &[&LogInventory]) -> bool {
         return false;
     }
     let Some(snapshot) = voters.iter().filter_map(|log| log.snapshot).max() else { return false };
-    // An entry on one replica is known to be uncommitted only if two others can say so.
+    // An entry on one replica is known to be uncommitted only if two others can say so, which a
+    // stale one cannot.
     let holder_count_min = if voters.len() >= 3 { 2 } else { 1 };
     let is_required = |position| {
-        let holders = intact.iter().filter(|log| log.entries.contains_key(position));
+        let holders = (intact.iter().zip(damaged))
+            .filter(|(intact, damaged)| intact.entries.contains_key(position) || damaged.is_stale);
         holders.count() >= holder_count_min
     };
     let entries =
@@ -188,6 +190,18 @@ mod tests {
             is_state_final: true,
             ..LogInventory::default()
         }
+    }
+
+    #[test]
+    fn an_entry_of_one_replica_needs_a_copy_only_beside_another_that_is_stale() {
+        let holder = create_inventory(Some((6, 28)), &[(6, 6, 29)]);
+        let other = create_inventory(Some((6, 28)), &[]);
+        let stale = LogInventory { is_stale: true, ..other.clone() };
+        let intact = [&holder, &other, &other];
+        assert!(can_resume(&intact, &[&other, &other, &other]));
+        assert!(can_resume(&intact, &[&stale, &other, &other]));
+        assert!(can_resume(&intact, &[&holder, &stale, &other]));
+        assert!(!can_resume(&intact, &[&other, &stale, &other]));
     }
 
     #[test]
