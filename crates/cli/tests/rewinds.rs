@@ -527,6 +527,16 @@ fn a_lost_node_that_returns_with_its_disk_is_rebuilt_once_the_other_returns_empt
     wait_until("status explains the wait", || cluster.run_command("status").stdout.contains(&note));
     let transfers = settle_new_transfer(&cluster, 1, 0, 20);
 
+    // After a reboot the only voter waits too, but no history conflicts with its own.
+    stop_nodes(&mut cluster, &[survivor]);
+    cluster.nodes.erase_runtime_record(survivor).unwrap();
+    start_nodes(&mut cluster, &[survivor]);
+    let command = format!("cluster resume-shard --all --lost-nodes {erased_node}");
+    wait_until("status names the command", || {
+        let output = cluster.run_command("status").stdout;
+        output.contains(&command) && !output.contains("conflicting commits")
+    });
+
     cluster.nodes.wipe_node(erased_node).unwrap();
     start_nodes(&mut cluster, &[erased_node]);
     wait_until_healthy(&cluster);

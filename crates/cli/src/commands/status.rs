@@ -105,7 +105,9 @@ fn create_node_json(node: &NodeOverview) -> Value {
 /// Explains what the tables cannot.
 fn list_notes(overview: &Overview) -> Vec<String> {
     let shards = (0..).zip(&overview.health.shards);
-    let diverged = shards.filter(|(_, health)| **health == ShardHealth::Diverged);
+    let diverged = shards.filter(|&(shard, health)| {
+        *health == ShardHealth::Diverged && !overview.survey_shard(shard).awaits_unreached_nodes()
+    });
     let mut notes = Vec::from_iter(diverged.map(|(shard, _): (ShardId, _)| {
         format!(
             "Shard {shard} has stopped: its replicas hold conflicting commits, as after a restored disk \
@@ -139,7 +141,11 @@ fn list_notes(overview: &Overview) -> Vec<String> {
 
 fn list_recovery_notes(overview: &Overview) -> impl Iterator<Item = String> {
     let shards = (0..).zip(&overview.health.shards);
-    let leaderless = shards.filter(|(_, health)| **health == ShardHealth::Leaderless);
+    // Beside an intact majority, a diverged replica is only one that a recovery has missed.
+    let leaderless = shards.filter(|&(shard, health)| match health {
+        ShardHealth::Diverged => overview.survey_shard(shard).awaits_unreached_nodes(),
+        _ => *health == ShardHealth::Leaderless,
+    });
     let surveys = Vec::from_iter(leaderless.map(|(shard, _)| overview.survey_shard(shard)));
     let others = surveys.iter().filter(|survey| !survey.awaits_unreached_nodes());
     let conditions = Vec::from_iter(others.map(|survey| (survey.shard, survey.get_condition())));
