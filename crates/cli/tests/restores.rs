@@ -126,6 +126,35 @@ fn a_disk_image_waits_for_the_absent_peer_after_a_restart_or_a_reboot() {
 }
 
 #[test]
+fn a_trusted_disk_image_that_lost_commits_stops_the_shard_when_the_absent_peer_returns() {
+    let copy = "cp -a state copy; ln -f state/node copy";
+    let restore = "rm -r state; mv copy state
+        sed -i 's/trust_rebooted_disks = false/trust_rebooted_disks = true/' node.toml";
+    let mut cluster = TestCluster::start(FLAGS);
+    wait_until_healthy(&cluster);
+    cluster.nodes.kill_node(2).unwrap();
+    run_paused(&mut cluster, 0, copy);
+    send_credited_transfers(&cluster);
+    // Node 1 persists that the transfers are committed with the next block.
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.nodes.kill_node(1).unwrap();
+    reboot_with(&mut cluster, 0, restore);
+    cluster.nodes.start_node(2).unwrap();
+    assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [1000, 1000]);
+
+    cluster.nodes.start_node(1).unwrap();
+    wait_until("both shards have stopped", || get_roles(&cluster, 1) == [Role::Diverged; 2]);
+    wait_until("node 2 knows", || get_roles(&cluster, 2) == [Role::Diverged; 2]);
+    wait_until("no shard has a leader", || !get_roles(&cluster, 0).contains(&Role::Leader));
+    let status = cluster.run_command("status").assert_code(1);
+    status.assert_contains("conflicting commits").assert_contains("bursa cluster recover-shard 1");
+    cluster.run_json("cluster recover-shard --all --node 1 --accept-data-loss", 0);
+    wait_until_healthy(&cluster);
+    assert_eq!([0, 1].map(|account| cluster.get_balance(account)), [900, 1100]);
+    cluster.assert_audit(4000);
+}
+
+#[test]
 fn files_that_are_copied_on_their_own_machines_need_no_operator() {
     let mut cluster = TestCluster::start(FLAGS);
     send_credited_transfers(&cluster);

@@ -294,14 +294,11 @@ fn assert_leaderships_stay(delay_max_ms: u64) {
     let mut scenario = Scenario::new(8, 3);
     let get_terms =
         |scenario: &Scenario| (0..8).map(|shard| scenario.get_replica(0, shard).term).sum::<u64>();
-    let set_delays = |scenario: &mut Scenario, delay_max_ms| {
-        let delay_max = Duration::from_millis(delay_max_ms);
-        (0..3).for_each(|node| scenario.cluster.set_disk_delay(node, delay_max));
-    };
-    // Each node must first be seen to stall twice, which shorter delays rarely cause.
-    set_delays(&mut scenario, delay_max_ms.max(1100));
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.set_disk_delay(node, Duration::from_millis(delay_max_ms));
+    }
+    // Each node must first be seen to stall twice.
     scenario.advance(Duration::from_secs(120));
-    set_delays(&mut scenario, delay_max_ms);
     let first_terms = get_terms(&scenario);
     scenario.advance(Duration::from_secs(120));
     assert_eq!(
