@@ -1,11 +1,25 @@
-# Reproductions that need another setup in 0.3.0
+# Reproductions that need another setup in 0.4.0
 
-The scripts that showed the bugs of 0.2.0 are not part of the project. Six of them stop in their setup on 0.3.0, because of intended changes.
-With these edits, they reach their verdict.
+The scripts that showed the bugs of earlier releases are not part of the project. Of the 115, four depend on behavior that 0.4.0 replaces on purpose, as does
+the external promise checker. A second model read each edit but N68's, and found it as strict.
 
-| Bug | What changed | Edit |
+| Script | What changed | Edit |
 |---|---|---|
-| R13, R15, N79 | The binary protocol | Upgrade to `bursa/4`, and send `timeout_ms` after a frame's tag. `GetEventChecksum` is query 7, and payroll is operation 14. `Open` has three more fields and `Pay` one. N79 no longer reaches the entry budget, since most of its requests are shed. |
-| N44 | A cluster of one node is `no_redundancy` | Accept that as healthy |
-| N72 | A shard's time never goes back | Read the corrected clock from `/v1/status` instead of the last block |
-| N78 | A revocation that was not recorded exits with 3 | Accept that code, and repeat the command as its message says |
+| N83 | A recovered shard refuses pending payroll rows until they are released | After the lost nodes are healthy again, add `require_success(cluster.run_cli("cluster", "release-payroll"))`. |
+| N72 | The same. The original passes on that refusal alone, and no longer reaches the guard that it tests. | The same line, at the same step |
+| R3 | The revocation of an admin token is pending while a node is down | The setup required exit code 0 from `token revoke`. It now repeats that with `--json --timeout 3` for up to 30 s, and requires exit code 3 or 4 until `pending_shards` is `[]` and `pending_nodes` is `[2]`. |
+| N68, only with `--replace` | A recovered clone at a live address stops its shards. The original takes the unanswered lookup for a lost payment. | 3 s after the clone's start, look the payment up on each node, and fail on a 404. Then run `cluster recover-shard --all --node 0 --accept-data-loss`. The payment must be found, as before, and the cluster must now be healthy too. |
+| `check_promises.py`, PR14 | As N83 | In `finish_record`, run `cluster release-payroll` if the record has a loss window, and fail PR14 if that fails. With `--payroll-rejections`, first call `set_frozen(payer, False, timeout_s=15)` for each payroll payer, since a fault can fail or lose the last unfreeze. |
+
+`check_promises.py` also knows no `repayment` event, so it reports a run in which a rewind causes a shortfall. It was not adapted to that.
+
+## Restores with a reboot
+
+The scripts restore a node's files but keep its runtime record, which exposes the restore by itself. N2, N3, N67, R1, both R6 and R7 also pass if each node has its own
+`BURSA_RUNTIME_DIR`, and `restore_states` deletes it.
+
+## N73's setup error
+
+N73 once stopped with "expected no bid of VOID_BID to lose the auction". Its 65 bids need four auctions in a row, each with the window that the destination grants at its seal.
+Pausing the destination's leader for about 0.3 s gives the same error: in 2 of 2 runs on 0.3.0, and in 1 of 12 on 0.4.0, with various times of the pause. The remaining bids then
+get `retry_later`, one `congested` and the others `fee_too_low`, which fits an auction that had no window. The script depends on timing, and is unchanged. No log of the original failure was found.

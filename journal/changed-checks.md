@@ -227,3 +227,62 @@ Another model, which wrote none of them, read these:
 | `ae1edab`, `protocol_tests.rs` | As strict. Packets carry a watermark, and no assertion changed. |
 | `c61a0ad`, `a_vote_counts_unless_a_copy_has_taken_over_the_voter` | Stricter overall, as a second model read it. It dropped the case of an image and then its original, which is back, with two new cases in which a copy or an image follows a drill's clone. |
 | `c61a0ad`, `the_vote_of_an_original_does_not_count_after_its_reports_have_stopped` | Removed with the rule that it tested: a witness admitted an original until its reports had stopped for 1 s. No release had that test. |
+
+## 0.4.0
+
+A second model, which wrote none of them, compared the changed tests, checkers and fault injectors of starts, storage and verification with those at `546154a`.
+
+### Weaker, and repaired
+
+| Check | Weakness | Now |
+|---|---|---|
+| `no_restarts_make_old_copies_pass_for_moved_ones` | Dropped, which hid a regression: `resume-shard` took three old copies for moved ones, although a witness shard had heard a later height | The survey compares the best log with that height. The test is back, on two shards, and another requires that current copies pass at any time after a report. |
+| `a_node_outside_the_shard_exposes_a_rollback_of_its_disks` | Its successor allowed answers before the shard stopped | `a_rolled_back_shard_answers_no_read_before_its_witness_stops_it` |
+| A witness that returns after the recovery; a drill's disk on a node without replicas | Dropped, or no longer followed by a commit and a restart | `witness_shards.rs` and `drills.rs`, which also cover two former known issues |
+| A moved node forms a majority as soon as the cluster is healthy | A kill replaced the power loss, and keeps the unsynced record that the test is about | Both; the power loss with trusted disks |
+| `a_disk_image_that_lost_commits_stops_the_shard_…` | It was the only real-node test of the status of a diverged shard | Back, with trusted disks |
+| `leaderships_stay_while_every_disk_is_slow` | Its 600 ms case warmed up with delays of 1,100 ms | The original workload, which passes on 16 of 16 seeds |
+| WAL damage on every node | The injector read each WAL without its runtime record. It took killed nodes for rolled back, and undid damage that the product must survive. | It reads the record too |
+
+### Weaker by design
+
+| Check | What it no longer requires |
+|---|---|
+| Silent loss in a WAL, and the seeds' WAL damage | That damage to the last append is reported after a power loss, [with one sync per append](continuity.md#one-sync-per-append). The seeds count that as a rollback, and allow one per shard. Seed 1799 had one beside a lost WAL, and elected two leaders in a term. |
+| The files of an abandoned or a longer log | That the node itself knows them to be stale. They are unproven, and its peers verify them. |
+| A redeployed first state, or old copies, on every voter | That a node without a replica objects. Only another shard can, so the tests have two shards, the seeds allow an unnoticed loss, and one shard is a known issue. |
+| `images_from_before_a_membership_change_…` | That no operator is needed, if one of the three images is a current voter. The transfers are still required. |
+| Two images of three voters | That the shard stops. They wait for the third, and must then have its transfers. |
+| The commit probe, `a_wiped_voter`, a source replica's commit after a power loss | That they hold with the default settings. They trust rebooted disks, since the verification otherwise comes first. |
+| Any two nodes serve after a power loss; the seeds' progress with one node down | That the third stays silent. It answers empty or is declared lost, and the seeds first require every verification within the same timeout. |
+| Three tests of a running drill's packets | That replicas ignore them. Ported, all three fail with no leader. The server now refuses such a process, which only its own tests and real nodes cover. |
+| A recovered clone in the seeds | That nothing is lost. The shard must stop, and then keep every event from before the last second. |
+
+### As strict or stricter
+
+| Check | Reason |
+|---|---|
+| Storage's other tests of restores, crashes and formats | Each old case has a verdict of at least its strength, most now after both a kill and a power loss. The old append is still pinned and read. |
+| Resumed originals, the originals of moved files, restarts after a rollback | The same steps or more, now under the checker. Expected failures of lost commits and outages became ordinary tests. The overwrite runs 200 seeds instead of 2,000, which searched for surviving markers. |
+| The replica's tests of watermarks and comparisons; the server's test of displaced processes | Their mechanisms are gone. Each rule that replaces them has a test, and the server's use real connections. |
+| Planted bugs | Three of the witnesses became four of the verification. None is a restart that forgets an unproven start; `no_restarts_hide_a_rollback_even_on_a_full_disk` covers that. |
+| The checker's exemptions | That for wrong clocks is gone. An intact replica may be `Recovering` only while it is unverified and its log is intact. An audit's shortfall is compared per shard, within the versions around its cut. |
+| The seeds' faults | Rollbacks no longer wait for a healthy cluster or for marks to spread, and restores use every copy mode at any time |
+| The promise check's image | It requires the start's verdict instead of a peer's log line, with and without a reboot. The record's check is unchanged. |
+| `a_leader_steps_down_after_a_minute_…` | A pause of 5 ms puts both batches into one entry, as its comment assumed. The limits are the same. |
+| `known_issue_near_peak_load_…` | It stopped failing at its one quota, and takes the worst of three. The limit is the same, so a fix must do more. |
+| The benchmark's delay check and its HTTP overload | Stricter: a stall excuses a delay only during a fault and for 5 s, and the overload must end |
+
+### Payroll, the archive, the API and files
+
+Another model, which wrote none of them, read these.
+
+| Check | Verdict |
+|---|---|
+| The mock shard's two tests of `resend`, and those of a listed rerun and of two ids | Weaker: they also covered a payee that was paid under another reference beyond the claims. Repaired for expired claims. After a second rewind, or under another batch name, that is a stated limit. |
+| `restore_exports_from_a_retired_store_…` | Weaker: nothing checked the text report's "has moved to". Repaired. |
+| `a_concurrent_run_and_resend_pay_a_payee_once` | Narrower alone, and as strict with two real-node tests |
+| Lost rejections, withheld rows, retries, and the tests that now release payroll first | As strict. None passes only on the refusal after a rewind. After a release, a replaced row is paid unless it was cancelled. |
+| Moves, retired stores, trust anchors and wrong copies | As strict. A wrongly mounted node may evict, but the real store must have the history. |
+| Cancels, statements and holds | As strict. A hung archive gives 503 where 0.3.0 gave 409, and never `cancelled`. The retries allow 300 calls for 260,000 lines, instead of 200 for 180,000. |
+| Titles, conditional formats, drawings and widths | As strict: each hidden case is refused without a total, and with a wrong one |
