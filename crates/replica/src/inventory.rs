@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bursa_ledger::Ledger;
 use bursa_protocol::{HistoryPoint, Stamp};
-use bursa_storage::{Continuity, Disk, StorageError, Wal, WalOptions, WalRecovery};
+use bursa_storage::{Continuity, Disk, RuntimeStore, StorageError, Wal, WalOptions, WalRecovery};
 
 use crate::node::check_continuity;
 use crate::node_file::NodeFile;
@@ -41,12 +41,15 @@ pub struct LogInventory {
     pub has_snapshot_file: bool,
 }
 
-/// Returns the inventory of each shard. `disk` must be a copy, since opening a WAL writes to it.
+/// Returns the inventory of each shard. `disk` and `runtime_store` must be copies, since opening a
+/// WAL writes to them.
 pub fn read_inventories(
     disk: Arc<dyn Disk>,
+    runtime_store: Option<Arc<dyn RuntimeStore>>,
     shard_count: u32,
 ) -> Result<Vec<LogInventory>, StorageError> {
-    let (recovery, continuity) = match Wal::open(disk.clone(), WalOptions::default()) {
+    let result = Wal::open_with_runtime_store(disk.clone(), WalOptions::default(), runtime_store);
+    let (recovery, continuity) = match result {
         Err(error) if error.is_damage() => (WalRecovery::default(), Continuity::Stale),
         result => {
             let ((wal, recovery), file) = (result?, NodeFile::read(&*disk)?);

@@ -33,7 +33,7 @@ use bursa_protocol::{
 use bursa_storage::MemoryDisk;
 
 use self::closures::ClosureHistory;
-pub use self::copies::{CopyTracker, MountedDisk, take_inventories};
+pub use self::copies::{CopyTracker, MountedDisk, take_inventories_with_store};
 use self::delay::BacklogTrace;
 use self::details::DetailChecker;
 use self::fees::FeeChecker;

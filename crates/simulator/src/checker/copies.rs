@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bursa_protocol::{LogPosition, ShardId};
 use bursa_replica::{LogInventory, Node, get_recovery_epoch, read_inventories};
-use bursa_storage::MemoryDisk;
+use bursa_storage::{MemoryDisk, RuntimeStore};
 
 use crate::violation::{Verdict, require};
 
@@ -47,10 +47,20 @@ struct RecoverySnapshot {
 }
 
 /// Returns the inventory of each shard on `disk`, which stays unchanged.
-pub fn take_inventories(disk: &MemoryDisk, shard_count: u32) -> Vec<LogInventory> {
+fn take_inventories(disk: &MemoryDisk, shard_count: u32) -> Vec<LogInventory> {
+    take_inventories_with_store(disk, None, shard_count)
+}
+
+/// Like [`take_inventories`], but reads the WAL as a start with `runtime_store` does.
+pub fn take_inventories_with_store(
+    disk: &MemoryDisk,
+    runtime_store: Option<Arc<dyn RuntimeStore>>,
+    shard_count: u32,
+) -> Vec<LogInventory> {
     let copy = MemoryDisk::new();
     copy.restore_image(disk.get_image());
-    read_inventories(Arc::new(copy), shard_count).expect("a memory disk without faults is readable")
+    read_inventories(Arc::new(copy), runtime_store, shard_count)
+        .expect("a memory disk without faults is readable")
 }
 
 impl CopyTracker {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bursa_protocol::{ClusterMap, NodeId, Role, ShardId};
 use bursa_replica::{Input, Node, NodeConfig, NodeOptions};
-use bursa_storage::StorageError;
+use bursa_storage::{MemoryRuntimeStore, StorageError};
 use rand::Rng;
 
 use super::machine::{Machine, Process};
@@ -108,6 +108,10 @@ impl Cluster {
                 }
             }
         }
+    }
+
+    pub fn copy_runtime_store(&self, node: NodeId) -> MemoryRuntimeStore {
+        self.machines[node as usize].runtime_store.fork()
     }
 
     /// Makes the next start of `node`, which must be stopped, follow a reboot.

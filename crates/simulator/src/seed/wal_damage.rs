@@ -1,5 +1,6 @@
 //! Damage to the WALs and snapshots of all nodes at once, which must cost no committed entry.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{LogPosition, NodeId};
@@ -10,7 +11,8 @@ use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{CONVERGENCE_TIMEOUT, SeedRun, pick};
-use crate::checker::take_inventories;
+use crate::checker::take_inventories_with_store;
+use crate::cluster::Cluster;
 use crate::harness::Harness;
 use crate::violation::Verdict;
 
@@ -49,7 +51,7 @@ impl SeedRun {
 
         for _ in 0..self.rng.random_range(0..2 * nodes.len()) {
             let (node, stop) = (pick(&mut self.rng, &nodes), self.draw_stop());
-            // A power loss before the first start would add to the damage, by taking the markers.
+            // A power loss before the first start would add to the damage, by taking the runtime record.
             if self.harness.cluster.get_node(node).is_some() {
                 self.harness.cluster.stop_node(node, stop);
             }
@@ -67,15 +69,18 @@ impl SeedRun {
     fn damage_stopped_nodes(&mut self, nodes: &[NodeId]) {
         let (cluster, rng) = (&mut self.harness.cluster, &mut self.rng);
         let map = cluster.get_map().clone();
-        let disks: Vec<_> =
-            cluster.get_node_ids().map(|node| cluster.get_disk(node).clone()).collect();
-        let take = |disk: &MemoryDisk| take_inventories(disk, map.ledger.shard_count);
-        let intact: Inventories = disks.iter().map(take).collect();
+        // The runtime record of a killed node reveals damage to its last appends.
+        let take = |cluster: &Cluster, node| {
+            let store = Arc::new(cluster.copy_runtime_store(node));
+            take_inventories_with_store(cluster.get_disk(node), Some(store), map.ledger.shard_count)
+        };
+        let intact: Inventories = cluster.get_node_ids().map(|node| take(cluster, node)).collect();
         let mut damaged = intact.clone();
         for &node in nodes.iter().cycle().take(nodes.len() * rng.random_range(1..=4)) {
-            let (disk, image) = (&disks[node as usize], disks[node as usize].get_image());
-            let name = damage_file(disk, rng);
-            let previous = std::mem::replace(&mut damaged[node as usize], take(disk));
+            let disk = cluster.get_disk(node).clone();
+            let image = disk.get_image();
+            let name = damage_file(&disk, rng);
+            let previous = std::mem::replace(&mut damaged[node as usize], take(cluster, node));
             let is_survivable = (0..).zip(&map.placement).all(|(shard, nodes)| {
                 let [intact, damaged] = [&intact, &damaged].map(|inventories| {
                     nodes.iter().map(|&node| &inventories[node as usize][shard]).collect::<Vec<_>>()
