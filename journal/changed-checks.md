@@ -286,3 +286,19 @@ Another model, which wrote none of them, read these.
 | Moves, retired stores, trust anchors and wrong copies | As strict. A wrongly mounted node may evict, but the real store must have the history. |
 | Cancels, statements and holds | As strict. A hung archive gives 503 where 0.3.0 gave 409, and never `cancelled`. The retries allow 300 calls for 260,000 lines, instead of 200 for 180,000. |
 | Titles, conditional formats, drawings and widths | As strict: each hidden case is refused without a total, and with a wrong one |
+
+### Recoveries, the cluster map and tokens
+
+A third model, which wrote none of them, read these.
+
+| Check | Verdict |
+|---|---|
+| Recovered clones | Weaker: no test had several shards with cross-shard transfers and a later token, and none required the clone's replica to leave an unplaced node. Repaired. |
+| A retention through a crash at any write | Weaker: both starts used `--recover`. Repaired by a test in which the replica gives up its epoch by itself. |
+| Missed majorities, returning replicas, two recoveries | As strict on data. They expect a stop where the old ones expected service. |
+| Aborted recoveries, now interrupted ones | As strict on data. A failed command now leaves no voter, and a stalled recovery stops a returned majority. |
+| Drills' and recovered maps | As strict, and they require one map. The clone's own map gets 20 s instead of 12 s. A new node with a removed one's id has the opposite outcome, without loss. |
+| The checker's maps | Stricter for verified maps. For unverified ones it requires only that the version does not fall. |
+| Tokens and the operator's commands on real nodes | As strict or stricter |
+
+That model reversed one test itself: a merge no longer takes the successor of the last admin token. The second model read the checker's part of that change, which removes an exemption.
