@@ -269,6 +269,7 @@ A second model, which wrote none of them, compared the changed tests, checkers a
 | The checker's exemptions | That for wrong clocks is gone. An intact replica may be `Recovering` only while it is unverified and its log is intact. An audit's shortfall is compared per shard, within the versions around its cut. |
 | The seeds' faults | Rollbacks no longer wait for a healthy cluster or for marks to spread, and restores use every copy mode at any time |
 | The promise check's image | It requires the start's verdict instead of a peer's log line, with and without a reboot. The record's check is unchanged. |
+| `a_recovery_survives_a_power_loss_at_the_moment_of_its_answer`; `a_lost_payer_that_no_peer_had_counted_is_recreated` | The first starts the empty nodes earlier, and requires the recovery's epoch instead of its leader. The second also checks the remaining debt. |
 | `a_leader_steps_down_after_a_minute_…` | A pause of 5 ms puts both batches into one entry, as its comment assumed. The limits are the same. |
 | `known_issue_near_peak_load_…` | It stopped failing at its one quota, and takes the worst of three. The limit is the same, so a fix must do more. |
 | The benchmark's delay check and its HTTP overload | Stricter: a stall excuses a delay only during a fault and for 5 s, and the overload must end |
