@@ -222,3 +222,47 @@ The seeds 12200000..12272500 passed at `3248659`, and 12300000..12310000 at `bc6
 |---|---|---|
 | 12330268 | Shard 0 stays leaderless | Damage took the only entry of the last term from both logs that had it. That is [the remainder of K14](bugs/K14-repaired-log-stays-leaderless.md). |
 | 12343302 | Shard 1 stays leaderless, and shard 0 waits for it | A node's clock had jumped back, so both of its recoveries [passed for a clone's](bugs/N68-recovered-clone-fences-live-cluster.md). |
+
+## Sweeps of 0.4.0
+
+At `fda4689`, three of the seeds 20001000..20021000 failed, and two of 21000000..21020000. Each passes with its fix.
+
+| Seed | Report | At fault | Cause |
+|---|---|---|---|
+| 20006204, 20009161, 20017465 | P3: an audit's `recovery_adjustment` | Checker | A seal repaid a debt after the cut |
+| 21008665 | A replica is never verified | Product | A restart adopted an append of an abandoned log |
+| 21014575 | Shard 0 stays leaderless | Fault injection | An entry lost its only copy beside a stale replica |
+| 12330268, on 0.3.0 | Shard 0 stays leaderless | Product | Two leaders had each lost an unreplicated end |
+
+### A shortfall after the cut
+
+The checker compared the sum of the captures with the model's current shortfall, which was constant until debts could be repaid. It now compares each
+shard's capture with that shard's shortfall between the last observed state before the epoch and the first one in it. Accepting any earlier shortfall would
+have passed a capture of the wrong epoch. The three seeds keep their history digests.
+
+### An append from a file's earlier use
+
+A partial restore left a later WAL file in place. The start erased the appends that continue its first block, but the file had been reused, and its
+rest held appends from a lower position, still beyond the restored end. The log reached that position in the same file. After a kill, the next block passed for an
+append that was synced without its record. The replica came back in term 2 instead of 6, and stale, beside another stale one.
+
+| Option | Verdict |
+|---|---|
+| A new salt after each restore, required of every later append | An old append could still stand in for a damaged one |
+| Delete such files | They are the reserve of a full disk |
+| **Erase every header at or beyond the end, and the file's first block last** | Chosen. A crash in between leaves a file that the next start reads again |
+
+My first test passed without the fix, since the log never took the same file at the same position. It now varies the abandoned log's length.
+
+### A stale replica cannot deny an entry
+
+Only the leader had entry 121, and damage took it. Other damage cut a follower's WAL below the position in its `node` file, so that it was stale. The same disks
+result if both had committed the entry, and the shard rightly waited. The promise requires a copy "unless all other replicas know that they never had it", but the seed
+counted the stale one as knowing. It now undoes that damage. A rollback that no start detects is drawn as before.
+
+### Two lost ends
+
+The leader of term 2 had lost its entries 21 to 25, and the leader of term 3 its own entry 25. The third replica had 24. A replica gave up its lost end only if no peer's log
+ended above its readable one, so each waited for the other. But a single lost entry of term 3 is in no log that ends in term 2. The rule now asks whether the peer may
+share a lost entry, and a test enumerates all short logs. If the later leader has lost two entries, the first may be of term 2, and the shard must still wait.
+The earlier reading of this seed, as a remainder of K14, was wrong: that one needs an unapplied membership change, and stays.
