@@ -223,7 +223,7 @@ pub enum CommitVerdict {
 pub struct GapQuery {
     /// Repeated in the reply, which proves that the reply is fresh.
     pub nonce: u64,
-    /// Present if damage has left the sender's log behind it.
+    /// The log that the sender requires of a candidate, if damage or its vote floor leaves it behind that.
     pub promise: Option<LogPromise>,
     pub gaps: Vec<LogGap>,
 }

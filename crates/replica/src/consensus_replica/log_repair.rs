@@ -14,7 +14,7 @@ use crate::log_fragments::{LinkedEntry, LogFragments, LogGap};
 use crate::message::{GapQuery, GapReply, ShardMessage};
 use crate::output::ReplicaOutput;
 use crate::raft_group::LogPromise;
-use crate::raft_types::{LogEntry, LogPosition, ReplicaId, get_recovery_epoch};
+use crate::raft_types::{LogEntry, LogPosition, ReplicaId, get_node, get_recovery_epoch};
 
 const GAPS_PER_QUERY_MAX: usize = 1024;
 
@@ -185,11 +185,11 @@ impl ConsensusReplica {
     }
 
     fn send_gap_query(&mut self, peers: &[NodeId], has_snapshot: bool, output: &mut ReplicaOutput) {
-        let mut query = GapQuery {
-            nonce: self.query_nonce,
-            promise: self.raft.get_unmet_promise(),
-            gaps: Vec::new(),
-        };
+        // A peer gets this replica's vote only with a log that reaches its floor too.
+        let floor = self.log_repair.peer_promises.get(&get_node(self.raft.get_id())).copied();
+        let promises = floor.into_iter().chain(self.raft.get_unmet_promise());
+        let promise = promises.max_by_key(|promise| promise.last_entry);
+        let mut query = GapQuery { nonce: self.query_nonce, promise, gaps: Vec::new() };
         // Without a snapshot, entries are of no use.
         if has_snapshot && self.get_promises().next().is_some() {
             query.gaps = self.log_repair.fragments.find_gaps(

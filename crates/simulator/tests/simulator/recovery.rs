@@ -6,7 +6,7 @@ use std::time::Duration;
 use bursa_protocol::{
     HistoryQuery, LogCondition, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
 };
-use bursa_simulator::{Loss, Stop, create_transfer_operation};
+use bursa_simulator::{ClusterOptions, Loss, Stop, create_transfer_operation};
 use bursa_storage::{
     BLOCK_BYTES, CopyMode, Disk, DiskImage, MemoryDisk, OpenMode, parse_segment_name, read_file,
 };
@@ -339,16 +339,16 @@ fn erase_later_appends(
     erase_wal_blocks(disk, &list_wal_blocks(disk) - earlier_blocks);
 }
 
-fn create_cluster_without_snapshots() -> Scenario {
+fn create_options_without_snapshots() -> ClusterOptions {
     let mut options = create_options(1, 3);
     (options.node.wal_bytes_max, options.node.log_cache_bytes) = (64 << 20, 1 << 20);
-    Scenario::with_options(options)
+    options
 }
 
 /// Each lost end is above the other replica's readable log, but they share no entry.
 #[test]
 fn two_leaders_that_each_lost_an_unreplicated_end_give_both_up() {
-    let mut scenario = create_cluster_without_snapshots();
+    let mut scenario = Scenario::with_options(create_options_without_snapshots());
     let nodes @ [first_leader, second_leader, follower] = scenario.get_replica_nodes(0);
     let transfers = scenario.settle_new_transfers(0, 1, 5);
     scenario.get_balance(0);
@@ -373,7 +373,7 @@ fn two_leaders_that_each_lost_an_unreplicated_end_give_both_up() {
 /// The lost end of the second leader starts with a commit that only the first one shared.
 #[test]
 fn two_leaders_that_lost_a_shared_commit_elect_no_leader() {
-    let mut scenario = create_cluster_without_snapshots();
+    let mut scenario = Scenario::with_options(create_options_without_snapshots());
     let nodes @ [first_leader, second_leader, follower] = scenario.get_replica_nodes(0);
     scenario.get_balance(0);
     scenario.cluster.set_isolated(follower, true);
@@ -395,10 +395,41 @@ fn two_leaders_that_lost_a_shared_commit_elect_no_leader() {
     assert_no_election(&mut scenario);
 }
 
+/// The rebooted replica's floor includes entries that only a damaged log has. Neither of the two has a
+/// snapshot to apply them to, so the third replica must fetch them.
+#[test]
+fn the_only_replica_with_a_snapshot_fetches_the_log_up_to_the_floor_of_a_peer() {
+    let mut options = create_options_without_snapshots();
+    options.node.leader.pipelined_records_min = 1;
+    let mut scenario = Scenario::with_options(options);
+    let nodes @ [leader, follower, rebooted_node] = scenario.get_replica_nodes(0);
+    let transfers = scenario.settle_new_transfers(0, 1, 5);
+    scenario.get_balance(0);
+    scenario.cluster.network.control_only_sender = Some(leader);
+    let mut earlier_blocks = BTreeSet::new();
+    for _ in 0..2 {
+        earlier_blocks = list_wal_blocks(scenario.cluster.get_disk(leader));
+        let uncommitted = scenario.create_transfers(0, 1, 1);
+        scenario.send_transfers(&uncommitted, Wait::Saved);
+        scenario.advance(Duration::from_millis(50));
+        assert_ne!(list_wal_blocks(scenario.cluster.get_disk(leader)), earlier_blocks);
+    }
+    scenario.cluster.stop_node(rebooted_node, Stop::Reboot);
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    scenario.cluster.network.clear_faults();
+    erase_later_appends(&mut scenario, leader, &earlier_blocks);
+    for node in [leader, rebooted_node] {
+        erase_snapshot(scenario.cluster.get_disk(node));
+    }
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
 /// The same disks result if the stale replica never had the entry, which is then uncommitted.
 #[test]
 fn a_lost_end_is_not_given_up_on_the_answer_of_a_stale_replica() {
-    let mut scenario = create_cluster_without_snapshots();
+    let mut scenario = Scenario::with_options(create_options_without_snapshots());
     let [leader, stale_node, follower] = scenario.get_replica_nodes(0);
     scenario.get_balance(0);
     scenario.cluster.set_isolated(follower, true);
@@ -422,7 +453,7 @@ fn a_lost_end_is_not_given_up_on_the_answer_of_a_stale_replica() {
 fn damage_logs_after_membership_changes(
     append_uncommitted: fn(&mut Scenario, [NodeId; 3]),
 ) -> (Scenario, Vec<Transfer>) {
-    let mut scenario = create_cluster_without_snapshots();
+    let mut scenario = Scenario::with_options(create_options_without_snapshots());
     let nodes @ [leader, followers @ ..] = scenario.get_replica_nodes(0);
     let disk = scenario.cluster.get_disk(leader).clone();
     let transfers = scenario.settle_new_transfers(0, 1, 5);
