@@ -266,3 +266,12 @@ The leader of term 2 had lost its entries 21 to 25, and the leader of term 3 its
 ended above its readable one, so each waited for the other. But a single lost entry of term 3 is in no log that ends in term 2. The rule now asks whether the peer may
 share a lost entry, and a test enumerates all short logs. If the later leader has lost two entries, the first may be of term 2, and the shard must still wait.
 The earlier reading of this seed, as a remainder of K14, was wrong: that one needs an unapplied membership change, and stays.
+
+### Directed seeds
+
+At `6c91e14`, 3,000 seeds from 21100000 drew only WAL damage on every node and one other kind of fault. Three failed.
+
+| Seed | At fault | Cause |
+|---|---|---|
+| 21101206 | Product | A rebooted replica's floor included entries that only a log without a snapshot had, and it lagged too far to fetch them. The third replica could have, but heard only of that log's lost end. A gap query now carries the floor too. |
+| 21102457, 21102979 | Fault injection | Two of three replicas were stale or lost, which waits for the operator. The seed had missed that a WAL's lost appends make every replica on it stale, whichever shard they belonged to. |

@@ -102,8 +102,9 @@ impl SeedRun {
 fn can_resume(intact: &[&LogInventory], damaged: &[&LogInventory]) -> bool {
     let voters: Vec<_> = damaged.iter().filter(|log| log.is_state_final).collect();
     // Damage to the last appends before a power loss passes for a torn write, which is a rollback.
+    // A stale replica cannot tell that the lost appends were another shard's.
     let is_rolled_back = |(intact, damaged): (&&LogInventory, &&LogInventory)| {
-        damaged.is_state_final && damaged.last_state != intact.last_state
+        damaged.is_state_final && (damaged.is_stale || damaged.last_state != intact.last_state)
     };
     let rollback_count = intact.iter().zip(damaged).filter(|&logs| is_rolled_back(logs)).count();
     if 2 * (rollback_count + damaged.len() - voters.len()) >= damaged.len() {
@@ -207,6 +208,14 @@ mod tests {
         assert!(can_resume(&intact, &[&stale, &other, &other]));
         assert!(can_resume(&intact, &[&holder, &stale, &other]));
         assert!(!can_resume(&intact, &[&other, &stale, &other]));
+    }
+
+    #[test]
+    fn a_stale_majority_cannot_resume_even_with_unchanged_logs() {
+        let intact = create_inventory(Some((6, 28)), &[]);
+        let stale = LogInventory { is_stale: true, ..intact.clone() };
+        assert!(can_resume(&[&intact; 3], &[&stale, &intact, &intact]));
+        assert!(!can_resume(&[&intact; 3], &[&stale, &stale, &intact]));
     }
 
     #[test]
