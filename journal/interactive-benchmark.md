@@ -75,6 +75,16 @@ Six nodes and the generator on 8 busy cores, with 16,384 connections and 2 milli
 
 Neither had a violation.
 
+## Two ways in which it reported too well
+
+A review against the definition of the rate found both by reading.
+
+- **A node without a free connection was skipped.** That is load balancing by least connections, and not a random ready node. With HTTP/1.1 at `--scale 2`, a node has 2,730 connections for
+  80,000 requests/s, so a stall of 300 ms delayed 2,730 requests instead of its share of 24,000. Now the node is drawn first, and the request waits in that node's queue. Blocking the whole thread
+  instead would have charged the stall to the other nodes' requests. A thread's queues hold 131,072 transfers and reads; beyond that the backlog stays in the plan.
+- **The node's return could fall outside the run.** A node that needed more than the remaining 15 s to become ready got no request and took back no leadership, and the run was sustained on five
+  nodes. `missed_returns` now fails such a run.
+
 ## Not built
 
 `slow_disk` and `slow_link` need delays inside the node, and `replica_count` needs the map to have one. The workload parser refuses them by name.

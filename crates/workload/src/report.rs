@@ -23,8 +23,8 @@ pub struct Report {
     /// The first few for each promise.
     pub violations: Vec<Violation>,
     pub violation_count: u64,
-    /// No violation, and every stream and judged read on time. Without `credit_deadline_ms`, every
-    /// fault must also be within the recovery limits.
+    /// No violation, and every stream and judged read on time. With `credit_deadline_ms`,
+    /// `missed_returns` must be 0. Without it, every fault must be within the recovery limits.
     pub sustained: bool,
     /// The nominal length of the load.
     pub duration_ms: u64,
@@ -43,6 +43,9 @@ pub struct Report {
     pub written_bytes_per_transfer: f64,
     /// Nodes that gave no status before or after the load. The figures miss some of their usage.
     pub unmeasured_nodes: u64,
+    /// Killed or stopped nodes that were restarted during an interactive load, but were not ready
+    /// before its end.
+    pub missed_returns: u64,
     pub elections: u64,
     pub generator_cpu_seconds: f64,
     pub generator_cpu_us_per_request: f64,
@@ -193,6 +196,8 @@ pub struct Usage {
     /// Leader changes during the load, handovers included.
     pub elections: u64,
     pub request_count: u64,
+    /// The maximum over parts, since each probes all nodes.
+    pub missed_returns: u64,
     pub generator_cpu_ms: u64,
     /// The maximum over parts.
     pub generator_peak_rss_bytes: u64,
@@ -214,7 +219,11 @@ impl Report {
             && self
                 .list_reads()
                 .all(|(_, it)| !it.judged || is_on_time(it.on_time_fraction, it.tail))
-            && (has_deadlines || self.faults.iter().all(|fault| fault.within_limits));
+            && match has_deadlines {
+                true => usage.missed_returns == 0,
+                false => self.faults.iter().all(|fault| fault.within_limits),
+            };
+        self.missed_returns = usage.missed_returns;
         self.checked_reads = self.list_reads().map(|(_, reads)| reads.answered).sum();
         self.requests = usage.request_count;
         self.cpu_us_per_request = divide(usage.cpu_ms * 1000, usage.request_count);
@@ -361,6 +370,13 @@ impl Display for Report {
         for fault in &self.faults {
             writeln!(formatter, "Fault       {fault}")?;
         }
+        if self.missed_returns > 0 {
+            let count = self.missed_returns;
+            writeln!(
+                formatter,
+                "Incomplete  {count} restarted nodes were not ready before the load ended"
+            )?;
+        }
         if self.cpu_seconds > 0.0 {
             self.write_usage(formatter)?;
         }
@@ -505,6 +521,7 @@ impl AddAssign for Usage {
         self.stored_records += other.stored_records;
         self.elections += other.elections;
         self.request_count += other.request_count;
+        self.missed_returns = self.missed_returns.max(other.missed_returns);
         self.generator_cpu_ms += other.generator_cpu_ms;
         self.generator_peak_rss_bytes =
             self.generator_peak_rss_bytes.max(other.generator_peak_rss_bytes);

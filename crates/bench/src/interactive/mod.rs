@@ -150,7 +150,7 @@ impl<'a> InteractiveBenchmark<'a> {
             UsageMeter::start(self.cluster, self.binary_client.clone(), self.options.part).await;
         let mut load = self.plan_load(prefill, first_views.iter().map(|view| view.height))?;
 
-        let probes = readiness.spawn_probes(&self.client);
+        let probes = readiness.spawn_probes(&self.client, load.clock, self.workload.get_duration());
         let (windows, logs) = tokio::select! {
             result = self.run_load(&mut load, generator) => result?,
             never = meter.sample_nodes() => never,
@@ -158,6 +158,7 @@ impl<'a> InteractiveBenchmark<'a> {
         drop(probes);
         let mut usage = meter.finish(self.cluster).await;
         usage.request_count = logs.iter().map(|log| log.response_count).sum();
+        usage.missed_returns = readiness.count_missed_returns(&self.workload, &windows);
         let last_views = fetch_shards(&self.client, &self.shards).await?;
         let term_counts = last_views
             .iter()

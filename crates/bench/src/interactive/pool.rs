@@ -1,6 +1,6 @@
 //! One thread's connections to all nodes.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -34,6 +34,8 @@ struct NodePool {
     share: NodeShare,
     /// The connections that can take a request. They are used in turn, so that all carry load.
     available: RefCell<VecDeque<Connection>>,
+    /// Includes the busy connections, and the broken ones that no request has tried yet.
+    open_count: Cell<usize>,
     handshakes: Semaphore,
     last_error: RefCell<Option<anyhow::Error>>,
 }
@@ -62,6 +64,7 @@ impl Pool {
             endpoint,
             share,
             available: RefCell::default(),
+            open_count: Cell::new(0),
             handshakes: Semaphore::new(HANDSHAKE_COUNT_MAX),
             last_error: RefCell::default(),
         };
@@ -89,28 +92,42 @@ impl Pool {
         &self.nodes[node].endpoint
     }
 
-    /// Returns a connection to a random ready node that has a free one. `failed_node` is used only
-    /// if no other is ready, and an ejected node only if all are ejected.
-    pub fn acquire(&self, failed_node: Option<usize>) -> Option<Lease> {
-        let get_rank = |node: usize| {
-            (
-                !self.readiness.is_ready(node),
-                Some(node) == failed_node,
-                !self.nodes[node].share.is_preferred,
-            )
-        };
-        let best_rank = (0..self.nodes.len()).map(get_rank).min()?;
-        let (mut random, mut selected, mut candidate_count) = (self.random.borrow_mut(), None, 0);
-        // Reservoir sampling, since the ranks can change between two passes.
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Whether `node` is ready and has an open connection.
+    pub fn is_reachable(&self, node: usize) -> bool {
+        self.readiness.is_ready(node) && self.nodes[node].open_count.get() > 0
+    }
+
+    /// Returns a random reachable node, however busy it is: skipping a busy one would hide its
+    /// latency. `failed_node` is used only if no other is reachable, and an ejected node only if all
+    /// are ejected.
+    pub fn select_node(&self, failed_node: Option<usize>) -> usize {
+        let (mut random, mut best, mut candidate_count) = (self.random.borrow_mut(), None, 0_u32);
+        // One pass of reservoir sampling, since another thread changes the readiness.
         for (index, node) in self.nodes.iter().enumerate() {
-            if get_rank(index) == best_rank && !node.available.borrow().is_empty() {
+            let rank = (
+                !self.readiness.is_ready(index),
+                node.open_count.get() == 0,
+                Some(index) == failed_node,
+                !node.share.is_preferred,
+            );
+            if best.is_none_or(|(best_rank, _)| rank < best_rank) {
+                (best, candidate_count) = (Some((rank, index)), 1);
+            } else if best.is_some_and(|(best_rank, _)| rank == best_rank) {
                 candidate_count += 1;
-                if random.random_range(0..candidate_count) == 0_u32 {
-                    selected = Some(index);
+                if random.random_range(0..candidate_count) == 0 {
+                    best = Some((rank, index));
                 }
             }
         }
-        let node = selected?;
+        best.expect("a cluster has a node").1
+    }
+
+    /// Absent if `node` has no free connection.
+    pub fn acquire(&self, node: usize) -> Option<Lease> {
         let mut available = self.nodes[node].available.borrow_mut();
         let connection = available.pop_front()?;
         if let Connection::Http2(shared) = &connection {
@@ -127,7 +144,7 @@ impl Pool {
         let mut available = self.nodes[node].available.borrow_mut();
         match &connection {
             Connection::Http1(Some(_)) => available.push_back(connection),
-            Connection::Http1(None) => self.add_connection(node),
+            Connection::Http1(None) => self.replace_connection(node),
             Connection::Http2(shared) => {
                 let stream_count = shared.stream_count.replace(shared.stream_count.get() - 1);
                 if shared.is_closed.get() {
@@ -135,13 +152,18 @@ impl Pool {
                         |it| !matches!(it, Connection::Http2(it) if Rc::ptr_eq(it, shared)),
                     );
                     if stream_count == 1 {
-                        self.add_connection(node);
+                        self.replace_connection(node);
                     }
                 } else if stream_count == shared.stream_count_max {
                     available.push_back(connection);
                 }
             }
         }
+    }
+
+    fn replace_connection(self: &Rc<Self>, index: usize) {
+        self.nodes[index].open_count.update(|count| count - 1);
+        self.add_connection(index);
     }
 
     fn add_connection(self: &Rc<Self>, index: usize) {
@@ -154,7 +176,10 @@ impl Pool {
                     .await
                     .unwrap_or_else(|it| Err(it.into()))
                 {
-                    Ok(connection) => return node.available.borrow_mut().push_back(connection),
+                    Ok(connection) => {
+                        node.open_count.update(|count| count + 1);
+                        return node.available.borrow_mut().push_back(connection);
+                    }
                     Err(error) => node.last_error.replace(Some(error)),
                 };
                 sleep(CONNECT_RETRY_DELAY).await;

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use bursa_client::{ClientConfig, create_crypto_provider};
 use bursa_workload::HttpVersion::{self, Http1, Http2};
-use bursa_workload::{Plan, PlanOptions, ReadPlan, Source, Status, Workload};
+use bursa_workload::{
+    Fault, FaultAction, FaultTarget, FaultWindow, Plan, PlanOptions, ReadPlan, Source, Status,
+    Workload,
+};
 use bytes::Bytes;
 use http::{Response, StatusCode};
 use http_body_util::{BodyExt, Full};
@@ -19,11 +22,13 @@ use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
+use tokio::task::LocalSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::Endpoint;
 use super::generator::{Generator, GeneratorOptions};
+use super::pool::{NodeShare, Pool};
 use super::readiness::Readiness;
 use super::worker::WorkerLog;
 use crate::Part;
@@ -222,6 +227,15 @@ impl MockCluster {
         Self { nodes, config, _ca_file: ca_file }
     }
 
+    fn spawn_probes(
+        &self,
+        readiness: &Arc<Readiness>,
+        end_time: Duration,
+    ) -> tokio::task::JoinSet<()> {
+        let client = Arc::new(HttpClient::new(&self.config, None).unwrap());
+        readiness.spawn_probes(&client, Clock::new(0), end_time)
+    }
+
     /// Requires that every transfer is credited and every request answered.
     async fn run_load(&self, version: HttpVersion) -> WorkerLog {
         let workload =
@@ -325,11 +339,49 @@ async fn a_node_without_http_2_is_named() {
 async fn probes_eject_and_readmit_a_node() {
     let cluster = MockCluster::start(&[Behavior::NotReady]).await;
     let readiness = Arc::new(Readiness::new([true]));
-    let _probes =
-        readiness.spawn_probes(&Arc::new(HttpClient::new(&cluster.config, None).unwrap()));
+    let _probes = cluster.spawn_probes(&readiness, Duration::MAX);
     wait_until(|| !readiness.is_ready(0)).await;
     *cluster.nodes[0].behavior.lock() = Behavior::Answer;
     wait_until(|| readiness.is_ready(0)).await;
+}
+
+#[tokio::test]
+async fn a_node_without_a_free_connection_gets_its_share_of_the_requests() {
+    let cluster = MockCluster::start(&[Behavior::Answer; 2]).await;
+    let endpoints = Endpoint::create_all(&cluster.config, Http1).unwrap();
+    let shares = vec![NodeShare { connection_count: 1, is_preferred: true }; 2];
+    let check = async {
+        let pool = Pool::open(endpoints, shares, Readiness::new([true; 2]).into()).await.unwrap();
+        let _lease = pool.acquire(0).unwrap();
+        assert!(pool.acquire(0).is_none());
+        // The standard deviation is 50.
+        let selection_count = (0..10_000).filter(|_| pool.select_node(None) == 0).count();
+        assert!((4500..5500).contains(&selection_count), "{selection_count}");
+        assert!((0..100).all(|_| pool.select_node(Some(1)) == 0));
+    };
+    LocalSet::new().run_until(check).await;
+}
+
+#[tokio::test]
+async fn a_return_is_missed_unless_the_node_is_ready_before_the_load_ends() {
+    let workload = Workload::parse(WORKLOAD).unwrap();
+    let count_missed_returns = |readiness: &Readiness, action, duration_blocks| {
+        let fault = Fault { at_block: 0, action, target: FaultTarget::Node(0), duration_blocks };
+        let window = FaultWindow { fault, node: 0, start: Duration::ZERO, shards: [].into() };
+        readiness.count_missed_returns(&workload, &[window])
+    };
+    let cluster = MockCluster::start(&[Behavior::Answer]).await;
+    let readiness = Arc::new(Readiness::new([false]));
+    let probes = cluster.spawn_probes(&readiness, Duration::ZERO);
+    wait_until(|| readiness.is_ready(0)).await;
+    drop(probes);
+    assert_eq!(count_missed_returns(&readiness, FaultAction::Kill, 1), 1);
+    assert_eq!(count_missed_returns(&readiness, FaultAction::Pause, 1), 0);
+    // This fault lasts until the end of the load.
+    assert_eq!(count_missed_returns(&readiness, FaultAction::Kill, 2), 0);
+
+    let _probes = cluster.spawn_probes(&readiness, Duration::MAX);
+    wait_until(|| count_missed_returns(&readiness, FaultAction::Kill, 1) == 0).await;
 }
 
 async fn wait_until(condition: impl Fn() -> bool) {

@@ -1,7 +1,7 @@
 //! A thread that sends its share of the load in an open loop, on connections of its own.
 //!
-//! It sheds nothing. While no connection is free, due requests stay ungenerated in the plan, so the
-//! open requests bound its memory, and the wait counts as latency.
+//! It sheds nothing. A request waits in its node's queue for a free connection, and the wait counts as
+//! latency. While the queues are full, due requests stay ungenerated in the plan, which bounds memory.
 
 use std::cell::RefCell;
 use std::cmp::Reverse;
@@ -29,7 +29,7 @@ use crate::clock::Clock;
 use crate::http_client::is_permanent_error;
 use crate::json::{TRANSFERS_PATH, decode_answer, decode_outcomes, encode_transfers};
 
-/// A request is abandoned after this long, and resent to another node.
+/// A request goes to another node after this long in a queue, or without a response.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Requests that are due sooner share a wake-up.
@@ -40,6 +40,10 @@ const SLEEP_MAX: Duration = Duration::from_millis(2);
 
 /// A thread that lags handles responses after each of these many sends.
 const BURST_LENGTH_MAX: usize = 32;
+
+/// The most transfers and reads in a thread's queues. It exceeds the load of one `REQUEST_TIMEOUT`,
+/// so that a slow node does not delay the requests to the others.
+const QUEUED_OPERATION_COUNT_MAX: usize = 1 << 17;
 
 const CONTRADICTION_COUNT_MAX: usize = 10;
 
@@ -88,6 +92,9 @@ struct State {
     schedule: BinaryHeap<Reverse<(Duration, usize)>>,
     /// Each with the node that failed it.
     resends: VecDeque<(Request, usize)>,
+    /// By node: the requests that wait for a connection, each with the start of its wait.
+    queues: Vec<VecDeque<(Request, Duration)>>,
+    queued_operation_count: usize,
     open_count: usize,
     log: WorkerLog,
     error: Option<anyhow::Error>,
@@ -143,10 +150,20 @@ impl Feed {
     }
 }
 
+impl Request {
+    fn count_operations(&self) -> usize {
+        match &self.content {
+            Content::Transfers { transfers, .. } => transfers.len(),
+            Content::Read(_) => 1,
+        }
+    }
+}
+
 impl Worker {
     async fn run(pool: Rc<Pool>, assignment: Assignment) -> anyhow::Result<WorkerLog> {
         let Assignment { clock, deadline, plan, feeds } = assignment;
         let mut state = State { due_times: vec![None; feeds.len()], feeds, ..State::default() };
+        state.queues.resize_with(pool.get_node_count(), VecDeque::new);
         (0..state.feeds.len()).for_each(|feed| state.schedule_feed(feed));
         let worker = Rc::new(Self { pool, clock, plan, state: state.into() });
         let timer = PreciseTimer::new()?;
@@ -168,23 +185,52 @@ impl Worker {
     /// Returns how long nothing more can be sent, or `None` if more is due.
     fn send_due_requests(self: &Rc<Self>, now: Duration) -> Option<Duration> {
         let state = &mut *self.state.borrow_mut();
+        let mut wait = None;
         for _ in 0..BURST_LENGTH_MAX {
-            let failed_node = state.resends.front().map(|&(_, node)| node);
-            if failed_node.is_none() {
-                let Some(&Reverse((due, _))) = state.schedule.peek() else {
-                    return Some(SLEEP_MAX);
-                };
-                if due > now {
-                    return Some(due - now);
+            let (request, failed_node) = match state.take_resend() {
+                Some((request, node)) => (Some(request), Some(node)),
+                None => {
+                    wait = state.get_wait(now);
+                    if wait.is_some() {
+                        break;
+                    }
+                    (state.take_request(&self.plan, now), None)
                 }
-            }
-            let Some(lease) = self.pool.acquire(failed_node) else { return Some(SLEEP_MIN) };
-            match state.take_resend().or_else(|| state.take_request(&self.plan, now)) {
-                Some(request) => drop(spawn_local(Rc::clone(self).send_request(lease, request))),
-                None => self.pool.release(lease),
+            };
+            if let Some(request) = request {
+                state.queued_operation_count += request.count_operations();
+                state.queues[self.pool.select_node(failed_node)].push_back((request, now));
             }
         }
-        None
+        for node in 0..state.queues.len() {
+            if !self.drain_queue(state, node, now) {
+                wait = None;
+            }
+        }
+        // A released connection wakes nothing.
+        wait.map(|wait| if state.queued_operation_count > 0 { SLEEP_MIN } else { wait })
+    }
+
+    /// Sends the requests that wait for `node`, or moves them to other nodes. Returns false if it
+    /// stopped at `BURST_LENGTH_MAX`.
+    fn drain_queue(self: &Rc<Self>, state: &mut State, node: usize, now: Duration) -> bool {
+        for _ in 0..BURST_LENGTH_MAX {
+            let Some(&(_, queued_time)) = state.queues[node].front() else { return true };
+            let is_abandoned =
+                !self.pool.is_reachable(node) || now >= queued_time + REQUEST_TIMEOUT;
+            let other_node = is_abandoned.then(|| self.pool.select_node(Some(node)));
+            if let Some(other) = other_node.filter(|&it| it != node && self.pool.is_reachable(it)) {
+                let (request, _) = state.queues[node].pop_front().expect("the queue has a request");
+                state.queues[other].push_back((request, now));
+            } else if let Some(lease) = self.pool.acquire(node) {
+                let (request, _) = state.queues[node].pop_front().expect("the queue has a request");
+                state.queued_operation_count -= request.count_operations();
+                spawn_local(Rc::clone(self).send_request(lease, request));
+            } else {
+                return true;
+            }
+        }
+        false
     }
 
     async fn send_request(self: Rc<Self>, mut lease: Lease, request: Request) {
@@ -234,12 +280,25 @@ impl State {
         }
     }
 
-    fn take_resend(&mut self) -> Option<Request> {
-        let (mut request, _) = self.resends.pop_front()?;
+    /// Returns how long no new request can be taken, or `None` if one is due.
+    fn get_wait(&self, now: Duration) -> Option<Duration> {
+        match self.schedule.peek() {
+            Some(&Reverse((due, _)))
+                if self.queued_operation_count < QUEUED_OPERATION_COUNT_MAX =>
+            {
+                (due > now).then(|| due - now)
+            }
+            _ => Some(SLEEP_MAX),
+        }
+    }
+
+    /// Also returns the node that failed the request.
+    fn take_resend(&mut self) -> Option<(Request, usize)> {
+        let (mut request, node) = self.resends.pop_front()?;
         if let Content::Transfers { feed, batch, .. } = &mut request.content {
             self.get_source(*feed).lock().repeat_batch(batch);
         }
-        Some(request)
+        Some((request, node))
     }
 
     /// Absent if the first entry of the schedule is obsolete.

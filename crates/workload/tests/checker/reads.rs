@@ -33,6 +33,7 @@ const SECOND: Duration = Duration::from_secs(1);
 struct Run {
     model: Model,
     plan: ReadPlan,
+    usage: Usage,
 }
 
 /// An answer, and its delay from the scheduled send.
@@ -51,7 +52,8 @@ impl Run {
         model.run_load(|model, transfer| {
             Some(model.execute(transfer)).filter(|_| !silence.contains(&model.now))
         });
-        Self { plan: ReadPlan::new(model.plan.clone(), Some(prefill), &SHARDS).unwrap(), model }
+        let plan = ReadPlan::new(model.plan.clone(), Some(prefill), &SHARDS).unwrap();
+        Self { model, plan, usage: Usage::default() }
     }
 
     fn confirmed() -> Self {
@@ -145,7 +147,7 @@ impl Run {
             reads.merge(&ReadTallies::count_offers(&self.plan, feed, &model.windows));
         }
         let mut tally = Tally::new(&model.plan, None, checks.into());
-        tally.reads = reads;
+        (tally.reads, tally.usage) = (reads, self.usage);
         tally.into_report()
     }
 
@@ -186,6 +188,15 @@ fn correct_reads_pass_and_are_counted() {
         [Balance, Status, Statement].map(|kind| (reads[&kind].offered, reads[&kind].answered));
     assert_eq!(counts, [(2400, 2400), (2400, 2400), (1200, 1200)]);
     assert_eq!((report.read_streams["storm"].answered, report.checked_reads), (400, 6400));
+}
+
+#[test]
+fn a_run_that_misses_the_return_of_a_node_is_not_sustained() {
+    let mut run = Run::confirmed();
+    run.usage.missed_returns = 1;
+    let report = run.check(Run::reply_correctly);
+    assert_eq!((report.violation_count, report.missed_returns, report.sustained), (0, 1, false));
+    assert!(report.to_string().contains("1 restarted nodes were not ready"), "{report}");
 }
 
 #[test]
