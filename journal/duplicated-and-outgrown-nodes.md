@@ -34,6 +34,13 @@ earlier recovery than this log's, therefore proves a rollback. Shard 0's leader 
 replicas of the node then count as replaced, and report no state. The existing disposal does the rest: it rebuilds a replica whose events
 the real history contains, and stops the shard as `diverged` otherwise. In four runs the fork ended within 3 s of the other nodes' start.
 
+That fix still compared versions. After 12 token creations on the image, its map had the higher one. It then ignored the map of rebooted peers and
+served the fork for good, and restarted peers adopted its placement and began to remove their voters. A map with one member now becomes unverified when
+it meets more nodes at a version that it has reached. The real leader supersedes it, and its revocations are kept.
+
+Still open: an image from the seconds between `add-node` and the first placement change lists the new nodes, so nothing proves the rollback.
+In three runs, every shard stopped at the first contact and needed `recover-shard`.
+
 The cost: a drill on a copy of a one-node cluster can stop the live node, if the drill adds a node that reaches the live address.
 
 ## Several entries in flight

@@ -219,6 +219,18 @@ fn an_image_from_before_the_growth_of_a_single_node_is_rebuilt_at_the_first_cont
 }
 
 #[test]
+fn such_an_image_is_rebuilt_although_its_map_has_reached_a_higher_version() {
+    let mut cluster = start_image_from_before_growth();
+    for index in 0..20 {
+        cluster.run_command(&format!("token create reader-{index} --scope read")).assert_code(0);
+    }
+    start_nodes(&mut cluster, &[1, 2], "Unproven");
+    wait_for_redundancy(&cluster);
+    cluster.run_command("balance 1").assert_code(0).assert_contains("11.00");
+    cluster.assert_audit(2000);
+}
+
+#[test]
 fn such_an_image_stops_its_shards_at_the_first_contact_if_it_has_confirmed_a_transfer() {
     let mut cluster = start_image_from_before_growth();
     cluster.run_command("transfer --from 0 --to 1 --amount 5").assert_code(0);

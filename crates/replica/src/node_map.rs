@@ -41,8 +41,8 @@ pub struct NodeMap {
     map: Arc<ClusterMap>,
     revision: MapRevision,
     state: MapState,
-    /// A peer's unverified map with a higher version and more nodes. Without their addresses, this node
-    /// could not verify their replicas.
+    /// A peer's map with more nodes, which this node has not adopted. Without their addresses, it could
+    /// not verify their replicas.
     address_source: Option<Arc<ClusterMap>>,
 }
 
@@ -105,13 +105,28 @@ impl NodeMap {
         if other.cluster_id != own.cluster_id {
             return;
         }
+        if self.is_fork_of(other) && self.state != Initial {
+            // A verified fork would replace the peers' maps, and place every shard on this node alone.
+            (self.state, self.address_source) = (Unverified, Some(other.clone()));
+            return;
+        }
+        let is_fork = self.address_source.as_ref().is_some_and(|it| self.is_fork_of(it));
+        // A local leader offers the fork again until its replica is abandoned.
+        if is_fork
+            && other.nodes.len() <= own.nodes.len()
+            && other.recovered_version <= own.recovered_version
+        {
+            return;
+        }
         match (source, self.state) {
             (MapSource::Verified, Verified) | (MapSource::Local, Initial | Unverified) => {
                 self.merge_by_revision(other)
             }
             (MapSource::Verified, _) if other.version >= own.version => {
                 self.state = Verified;
-                self.set_map(other, Some(&own).filter(|own| other.may_have_lost_changes_of(own)));
+                // The fork may have confirmed revocations.
+                let has_lost_changes = is_fork || other.may_have_lost_changes_of(&own);
+                self.set_map(other, has_lost_changes.then_some(&own));
             }
             (MapSource::Verified, _) | (MapSource::UnverifiedPeer, Initial) => {
                 self.state = Unverified;
@@ -133,6 +148,15 @@ impl NodeMap {
                 }
             }
         }
+    }
+
+    /// Whether the own map has one member, and has reached the version of `other` without its added
+    /// nodes. That member then runs on an image from before the cluster grew.
+    fn is_fork_of(&self, other: &ClusterMap) -> bool {
+        other.version <= self.map.version
+            && other.nodes.len() > self.map.nodes.len()
+            && other.recovered_version >= self.map.recovered_version
+            && self.map.get_members().count() == 1
     }
 
     /// Continues with the map of the higher revision, and the permanent changes of both.
@@ -210,6 +234,26 @@ mod tests {
             let successor = create_map(6, 0, false);
             map.receive_map(&successor, MapSource::Verified);
             assert_eq!(map.create_routing_map(), successor);
+        }
+    }
+
+    #[test]
+    fn the_only_member_takes_the_added_nodes_of_a_lower_version_and_stays_unverified() {
+        for source in [MapSource::Verified, MapSource::UnverifiedPeer] {
+            let mut grown = ClusterMap::clone(&create_map(5, 0, false));
+            grown.nodes = vec![grown.nodes[0].clone(); 3];
+            let nodes = grown.nodes[..1].to_vec();
+            let fork = Arc::new(ClusterMap { nodes, ..(*create_map(9, 0, true)).clone() });
+            let mut map = NodeMap::new(fork.clone(), MapState::Verified);
+            map.receive_map(&Arc::new(grown.clone()), source);
+            map.receive_map(&fork, MapSource::Verified);
+            assert!(map.has_nodes_missing_from(&fork), "source is {source:?}");
+            assert_eq!(map.get_verified(), None);
+
+            let successor = Arc::new(ClusterMap { version: 10, ..grown });
+            map.receive_map(&successor, MapSource::Verified);
+            let expected = ClusterMap { tokens: fork.tokens.clone(), ..(*successor).clone() };
+            assert_eq!(map.get_verified(), Some(&Arc::new(expected)));
         }
     }
 
