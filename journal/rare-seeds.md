@@ -275,3 +275,6 @@ At `6c91e14`, 3,000 seeds from 21100000 drew only WAL damage on every node and o
 |---|---|---|
 | 21101206 | Product | A rebooted replica's floor included entries that only a log without a snapshot had, and it lagged too far to fetch them. The third replica could have, but heard only of that log's lost end. A gap query now carries the floor too. |
 | 21102457, 21102979 | Fault injection | Two of three replicas were stale or lost, which waits for the operator. The seed had missed that a WAL's lost appends make every replica on it stale, whichever shard they belonged to. |
+
+At `a7242b3`, one of 5,000 such seeds from 21200000 failed. In 21203723, two voters had lost their snapshots, and with them the membership. The third had been down so long
+that the placement no longer named it, so their verifications never asked it. A replica without a membership now also asks each node that has queried it.

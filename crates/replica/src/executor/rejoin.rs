@@ -156,6 +156,7 @@ impl ShardExecutor {
             self.consensus.record_join_request(peer, id, context.get_time());
         }
         self.consensus.send_promise_if_unlisted(peer, context, &mut self.output);
+        self.record_possible_voter(peer);
         // A history that was given up must not stop a lower epoch.
         let Some(machine) = self.machine.as_ref().filter(|_| self.get_held_epoch().is_some())
         else {

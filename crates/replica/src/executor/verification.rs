@@ -35,6 +35,8 @@ pub struct Verification {
     first_state_deadline: Option<Duration>,
     /// An operator has declared them lost.
     lost_nodes: BTreeSet<NodeId>,
+    /// See [`ComparisonInput::possible_voter_nodes`].
+    possible_voter_nodes: BTreeSet<NodeId>,
     /// Each leaves once its sequence is durable.
     held_replies: BTreeMap<NodeId, (RecordSequence, VerificationReply)>,
     /// The nodes that have shown a higher incarnation of this replica, and an unknown one of their own.
@@ -173,6 +175,7 @@ impl ShardExecutor {
         }
         self.raise_incarnations(&incarnations, context);
         self.verification.lost_nodes.clear();
+        self.verification.possible_voter_nodes.clear();
         if let Some(former_floor) = self.consensus.state.get_unmet_floor() {
             if floor < former_floor {
                 self.consensus.state.mark_verified(floor);
@@ -222,6 +225,7 @@ impl ShardExecutor {
             own: self.create_report(),
             placement: get_placement(self.shard, context),
             lost_nodes: removed.map(|(node, _)| node).chain(declared).collect(),
+            possible_voter_nodes: self.verification.possible_voter_nodes.clone(),
         }
     }
 
@@ -249,6 +253,13 @@ impl ShardExecutor {
         {
             round.is_due = true;
             self.verification.lost_nodes.remove(&peer);
+        }
+    }
+
+    /// Takes a `peer` that has a replica of the shard.
+    pub(super) fn record_possible_voter(&mut self, peer: NodeId) {
+        if self.consensus.raft.get_membership().voters.is_empty() {
+            self.verification.possible_voter_nodes.insert(peer);
         }
     }
 

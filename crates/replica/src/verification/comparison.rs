@@ -27,6 +27,9 @@ pub struct ComparisonInput {
     pub placement: Placement,
     /// They count as having answered without state: an operator has removed them, or declared them lost.
     pub lost_nodes: BTreeSet<NodeId>,
+    /// They have contacted a replica that lost its membership with its snapshot. The placement may no
+    /// longer name the only voter that knows it.
+    pub possible_voter_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -81,7 +84,7 @@ impl Comparison {
         incarnations.max().unwrap_or_default()
     }
 
-    /// Returns a request for each placed node and each voter's node. Those outside the quorum may know
+    /// Returns a request for each placed node and each known or possible voter's node. Those outside the quorum may know
     /// of a later membership.
     pub fn list_requests(&self, input: &ComparisonInput) -> BTreeMap<NodeId, VerificationRequest> {
         let own = &input.own;
@@ -95,6 +98,7 @@ impl Comparison {
         };
         let nodes = voters.iter().map(|&voter| get_node(voter));
         let nodes = nodes.chain(self.get_newest_placement(input).iter().copied());
+        let nodes = nodes.chain(input.possible_voter_nodes.iter().copied());
         let nodes = nodes.filter(|&node| node != get_node(own.replica));
         nodes.map(|node| (node, create_request(node))).collect()
     }

@@ -34,7 +34,12 @@ fn compare(reports: &[ReplicaReport], empty_nodes: &[NodeId], placement: &[NodeI
     let placement = Placement { map_version: 1, nodes: placement.into() };
     let (own, lost_nodes) = (reports[0].clone(), BTreeSet::new());
     let mut comparison = Comparison::new(0, None, own.incarnations.clone());
-    let input = ComparisonInput { own, placement: placement.clone(), lost_nodes };
+    let input = ComparisonInput {
+        own,
+        placement: placement.clone(),
+        lost_nodes,
+        possible_voter_nodes: BTreeSet::new(),
+    };
     // A reply can name further voters.
     for _ in 0..3 {
         for (node, request) in comparison.list_requests(&input) {

@@ -182,8 +182,9 @@ fn a_replica_without_a_snapshot_passes_its_entries_on_and_then_votes() {
 }
 
 /// B loses the membership with its snapshot, and its placement omits C, the only possible leader.
-#[test]
-fn a_replica_without_a_snapshot_passes_its_entries_to_a_voter_outside_the_placement() {
+/// Returns the stopped voters, of which the last is no longer placed, then the node that is to replace
+/// it, and the transfers that it lacks.
+fn stop_voters_before_replacement() -> (Scenario, [NodeId; 4], Vec<Transfer>) {
     let mut options = create_options(1, 4);
     options.node.wal_bytes_max = u64::MAX / 2;
     let mut scenario = Scenario::with_options(options);
@@ -198,6 +199,25 @@ fn a_replica_without_a_snapshot_passes_its_entries_to_a_voter_outside_the_placem
     scenario.advance(Duration::from_secs(1));
     scenario.cluster.stop_node(a, Stop::Kill);
     scenario.cluster.stop_node(b, Stop::Kill);
+    (scenario, [a, b, c, spare], transfers)
+}
+
+/// Only that voter still knows the membership.
+#[test]
+fn replicas_without_snapshots_are_verified_by_a_voter_outside_the_placement() {
+    let (mut scenario, nodes @ [a, b, ..], transfers) = stop_voters_before_replacement();
+    for node in [a, b] {
+        scenario.cluster.stop_node(node, Stop::Reboot);
+        erase_snapshot(scenario.cluster.get_disk(node));
+    }
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.assert_replayed(&transfers);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_replica_without_a_snapshot_passes_its_entries_to_a_voter_outside_the_placement() {
+    let (mut scenario, [a, b, c, spare], transfers) = stop_voters_before_replacement();
     erase_snapshot(scenario.cluster.get_disk(b));
 
     scenario.cluster.start_node(b);
