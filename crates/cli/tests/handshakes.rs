@@ -17,7 +17,7 @@ use rustls::{ClientConfig, ClientConnection, HandshakeKind, NamedGroup, RootCert
 
 use crate::support::{TIMEOUT, TestDirectory, wait_until};
 
-/// As many as resend in `http_clients_that_resend_every_second_cause_no_violation`.
+/// As many as resend in `an_overload_by_http_clients_that_resend_every_second_ends`.
 const CLIENT_COUNT: usize = 275;
 
 struct TlsNode {
