@@ -578,6 +578,27 @@ fn a_shard_that_has_lost_one_voter_is_not_rewound_with_one_that_has_lost_two() {
 }
 
 #[test]
+fn resume_shard_waits_for_the_election_of_a_witness_and_refuses_old_copies() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let witness_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    take_copies(&mut cluster, &nodes);
+    let copied_height =
+        cluster.block_on(cluster.client.get_shard_status(1)).unwrap().summary.height;
+    wait_until("shard 0 has heard a height that the copies cannot reach", || {
+        settle_new_transfer(&cluster, 1, 3, 1);
+        let statuses = witness_nodes.iter().map(|&node| cluster.client.get_node_status(node));
+        let replicas = statuses.flat_map(|status| cluster.block_on(status).unwrap().replicas);
+        replicas.flat_map(|it| it.heard_heights).any(|(_, height)| height > copied_height + 50)
+    });
+    stop_nodes(&mut cluster, &[0, 1, 2, 3, 4, 5]);
+    restore_copies(&mut cluster, &nodes);
+    witness_nodes.iter().for_each(|&node| cluster.nodes.erase_runtime_record(node).unwrap());
+    start_nodes(&mut cluster, &witness_nodes);
+    let refusal = cluster.run_command("cluster resume-shard 1 --timeout 60s");
+    refusal.assert_code(1).assert_contains("resumes without loss only if");
+}
+
+#[test]
 fn recover_shard_ranks_the_copies_by_their_whole_logs() {
     let (mut cluster, [newer, older, erased]) = start_cluster(6);
     for node in [older, newer] {

@@ -126,7 +126,8 @@ pub async fn resume_shards(
     options: &ClientOptions,
     selection: ShardSelection,
 ) -> anyhow::Result<Exit> {
-    let session = selection.connect(options).await?;
+    // Only a witness's leader reports the heights that expose old copies, so every election counts.
+    let session = selection.key.connect(options, |_| true).await?;
     let (waiting, others): (Vec<_>, Vec<_>) = select_shards(&session.overview, selection.shard)?
         .into_iter()
         .partition(ShardSurvey::awaits_unreached_nodes);
