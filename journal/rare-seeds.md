@@ -278,3 +278,5 @@ At `6c91e14`, 3,000 seeds from 21100000 drew only WAL damage on every node and o
 
 At `a7242b3`, one of 5,000 such seeds from 21200000 failed. In 21203723, two voters had lost their snapshots, and with them the membership. The third had been down so long
 that the placement no longer named it, so their verifications never asked it. A replica without a membership now also asks each node that has queried it.
+
+With that fix, 5,000 directed seeds from 21300000 passed, and so did the ordinary seeds 21400000..21412000.
