@@ -22,3 +22,14 @@ per CPU-second. They were not measured apart. docs/backpressure.md has the resul
 The last cause was hard to see. The client reported 92% of the refusals as its own, because each refusal by the node
 shrinks its window. Refusals on shards with no queue gave it away. The first fix scaled the whole budget, which let stalled
 uploads and unread pages take 1.5 GiB on a large machine.
+
+## A second transfer expired in a queue that drained
+
+Equal bids take turns by payer, so a payer's second transfer waits behind the first of every other payer, however much newer. With 8 blocks of feedback lag, a sudden burst below the
+quota keeps a queue for about 3 s, which is also the timeout. 2 of 12 seeds of `under-quota.toml` refused a few such transfers; the test's own seed did so only once an unrelated change had moved its schedule.
+
+| Option | Verdict |
+|---|---|
+| No timeout while the queue drains | Gives up the stated bound on the wait |
+| Oldest first without congestion | A payroll's backlog would delay its shard's other payers after every election |
+| **Oldest first only in the last quarter of the timeout** | Chosen. 24 of 24 seeds refuse none, and the longest latency falls from 3.5 to 3.9 s to under 3.2 s |

@@ -260,6 +260,11 @@ impl<'a> AdmissionControl<'a> {
     /// Gives the window of a destination that is not congested to the highest bids.
     fn allocate_free_window(&mut self, decisions: &mut Decisions) {
         self.link.queue.last_window = self.get_window();
+        if (1..self.link.queue.get_waiting_count()).contains(&self.get_window()) {
+            // Payers take turns, so a second transfer would otherwise expire in a queue that drains.
+            let wait_blocks = self.ledger.limits.wait_timeout_blocks * 3 / 4;
+            self.link.queue.prioritize_older_than(self.height.saturating_sub(wait_blocks));
+        }
         // A winner that turns out to be settled or unfunded passes its window to the next round.
         while self.link.queue.get_waiting_count() > 0 && self.get_window() > 0 {
             let winners = self.link.queue.take_winners(self.get_window(), None);

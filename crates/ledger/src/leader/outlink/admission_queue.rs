@@ -124,6 +124,15 @@ impl AdmissionQueue {
         winners
     }
 
+    /// Moves the attempts that arrived before `height` ahead of the others with the same bid.
+    pub fn prioritize_older_than(&mut self, height: u64) {
+        let is_old = |waiting: &WaitingAttempt| waiting.arrival_height < height;
+        for bucket in self.buckets.values_mut().filter(|it| it.attempts.iter().any(is_old)) {
+            bucket.order_by_turn(false);
+            bucket.attempts.make_contiguous().sort_by_key(|waiting| !is_old(waiting));
+        }
+    }
+
     fn record_removals(&mut self, attempts: &[WaitingAttempt]) {
         self.waiting_count -= attempts.len();
         for waiting in attempts {
@@ -245,6 +254,20 @@ mod tests {
             queue.push_waiting(WaitingAttempt::new(&attempt, 0));
         }
         queue
+    }
+
+    #[test]
+    fn an_old_second_attempt_precedes_the_newer_attempts_of_its_bid() {
+        let mut queue = create_queue(&[(1, 0), (1, 0)]);
+        let first = queue.buckets[&0].attempts[0];
+        for (from, bid) in [(2, 0), (3, 0), (4, 1)] {
+            let mut waiting = WaitingAttempt { arrival_height: 5, bid, ..first };
+            waiting.attempt.transfer.from = from;
+            queue.push_waiting(waiting);
+        }
+        assert_eq!(get_payers(queue.clone().take_winners(3, None)), [4, 2, 3]);
+        queue.prioritize_older_than(5);
+        assert_eq!(get_payers(queue.take_winners(3, None)), [4, 1, 1]);
     }
 
     fn get_payers(attempts: Vec<WaitingAttempt>) -> Vec<AccountId> {
