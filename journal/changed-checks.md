@@ -248,7 +248,7 @@ A second model, which wrote none of them, compared the changed tests, checkers a
 
 | Check | What it no longer requires |
 |---|---|
-| Silent loss in a WAL, and the seeds' WAL damage | That damage to the last append is reported after a power loss, [with one sync per append](continuity.md#one-sync-per-append). The seeds count that as a rollback, and allow one per shard. Seed 1799 had one beside a lost WAL, and elected two leaders in a term. |
+| Silent loss in a WAL, and the seeds' WAL damage | Restored. With [one sync per append](continuity.md#one-sync-per-append), the seeds had been changed to count damage to the last append as a rollback, after seed 1799 elected two leaders in a term. The second sync is back, and that exclusion is gone. |
 | The files of an abandoned or a longer log | That the node itself knows them to be stale. They are unproven, and its peers verify them. |
 | A redeployed first state, or old copies, on every voter | That a node without a replica objects. Only another shard can, so the tests have two shards, the seeds allow an unnoticed loss, and one shard is a known issue. |
 | `images_from_before_a_membership_change_…` | That no operator is needed, if one of the three images is a current voter. The transfers are still required. |

@@ -26,6 +26,12 @@ Verification (journal/verification.md) distrusts every disk instead, but needs a
 
 ## One sync per append
 
+**This was built, measured and taken out again.** `5cada46` has it. Seed 1799 then damaged one node's last append after a power loss and lost another's WAL, and two leaders were elected in one
+term. That is two faulty disks, but 0.3.0 survives damage to every WAL, or stops. Verification therefore does not make the second sync unnecessary, and every append has it again.
+The marker files stay deleted. The rest of this section describes the single sync.
+
+Not tried, to win the latency back: the leader could send after its first sync and record its end while the followers write, which leaves three syncs in sequence.
+
 The second sync recorded the end, so that a damaged last append did not pass for a torn one. After a restart the runtime record now gives the end, and each replica's last
 state. After a reboot, a silently shortened log is a rolled-back disk, which verification covers.
 
@@ -63,7 +69,7 @@ Per node and commit, from `strace` over 1,000 sequential transfers to one shard.
 | | Data syncs | `wal-bounds` syncs | Markers recreated | Other syncs | Syncs in sequence per commit |
 |---|---|---|---|---|---|
 | 0.3.0, three nodes | 1.02 | 1.02 | 1.02 | 0.04 | 2: both on each node |
-| Now, three nodes | 1.02 | 0.05 | 0 | 0.04 | 2: the leader's, then a follower's |
-| Now, one node | 1.02 | 1.02 | 0 | 0.04 | 2 |
+| One sync, three nodes | 1.02 | 0.05 | 0 | 0.04 | 2: the leader's, then a follower's |
+| One sync, one node | 1.02 | 1.02 | 0 | 0.04 | 2 |
 
-The machine was loaded, so these runs say nothing about latency. `markers.rs` fell from 202 lines to a reader of about 75. The runtime record, its file and the recovery of an unrecorded end add more than that.
+With the second sync back, a commit on three nodes has four in sequence. The machine was loaded, so these runs say nothing about latency. `markers.rs` fell from 202 lines to a reader of about 75. The runtime record, its file and the recovery of an unrecorded end add more than that.

@@ -83,7 +83,7 @@ These timing constants are gone. Each decided whom to believe, or whether a sear
 | Cancel | `OUTAGE_TIMEOUT_MIN` 1 s, `BACKLOG_POLL_INTERVAL` 20 ms |
 | Payroll | The day before a cut, and the 7 days after a reopening |
 
-`COMPARISON_TIMEOUT`, 3 s, remains as `FIRST_STATE_DELAY`. The new ones are `FLOOR_REVIEW_DELAY` 3 s, `CHECK_WAIT_TIMEOUT` 3 s and `END_SYNC_INTERVAL` 0.2 s. With at most one faulty disk per shard, they only postpone work.
+`COMPARISON_TIMEOUT`, 3 s, remains as `FIRST_STATE_DELAY`. The new ones are `FLOOR_REVIEW_DELAY` and `CHECK_WAIT_TIMEOUT`, each 3 s. With at most one faulty disk per shard, they only postpone work.
 
 ## Cost
 
@@ -98,7 +98,7 @@ that did not write the code recorded these pauses on 3 to 5 real nodes under loa
 | The same with one disk empty; rolled back | 7; 19 | 1.87; 2.02 s | 3.52; 4.46 s |
 | The upgrade from 0.3.0, with its stop | 4 | 3.6 s | 8.18 s |
 
-**Latency.** The leader's sync now precedes its followers', and each has one sync instead of two. Only the two together were measured: `5cada46` against 0.3.0 (`546154a`) on a quiet
+**Latency.** The leader's sync now precedes its followers'. The first measurement is of a build that also had [one sync per append](continuity.md#one-sync-per-append), which was taken out again: `5cada46` against 0.3.0 (`546154a`) on a quiet
 machine with 32 cores, three alternated runs each, in their order. Each used its own load generator. No run had a violation.
 
 | | 0.3.0 | `5cada46` |
@@ -113,10 +113,7 @@ machine with 32 cores, three alternated runs each, in their order. Each used its
 
 Neither commit sustained payday at that scale on that machine.
 
-**Weaker than 0.3.0,** each outside the fault model of one faulty disk per shard:
-
-- Damage to the last 0.2 s of two WALs after a power loss passes for torn writes. 0.3.0's second sync detected it, and stopped the shard. `records_each_end` in `wal_queue.rs` restores that
-  sync, at four syncs in sequence per commit instead of two.
-- In a cluster of one shard, a node without a replica no longer notices that all three disks were rolled back.
+**Weaker than 0.3.0:** in a cluster of one shard, a node without a replica no longer notices that all three disks were rolled back. Only the server's check of addresses now keeps
+a running drill's packets from the replicas.
 
 Also, `resend` no longer withholds a row whose payee another batch has paid, since that search was a guess.

@@ -117,7 +117,6 @@ pub(crate) enum Outcome {
         wal: Box<Wal>,
         result: Result<(), (StorageError, Vec<WalRecord>)>,
     },
-    WalEndSynced(Result<(), StorageError>),
     WalScrubbed(WalScrubOutcome),
     NodeFileWritten(Result<(), StorageError>),
     MapFileWritten(Result<(), StorageError>),

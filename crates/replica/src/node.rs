@@ -109,7 +109,6 @@ impl Node {
                 .min()
                 .unwrap_or(u64::MAX)
         };
-        effects.extend(host.wal.start_end_sync(now).map(Effect::Run));
         if now >= self.pacer.get_append_time(host.wal.get_pending_bytes())
             && let Some(job) = host.wal.start_append(now, get_needed_position)
         {
@@ -236,8 +235,6 @@ impl Node {
                 }
                 host.update_wal_status();
             }
-            Outcome::WalEndSynced(Ok(())) => host.wal.complete_end_sync(host.context.now.monotonic),
-            Outcome::WalEndSynced(Err(error)) => self.fatal_error = Some(error),
             Outcome::WalScrubbed(outcome) => self.complete_wal_scrub(outcome),
             Outcome::NodeFileWritten(result) => {
                 self.file_writer.complete_write(result, host.get_time())

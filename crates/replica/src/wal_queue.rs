@@ -20,9 +20,6 @@ const RECENT_APPEND_COUNT: usize = 32;
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// The pause between two syncs of the WAL's end, which no append waits for.
-const END_SYNC_INTERVAL: Duration = Duration::from_millis(200);
-
 /// Above this, followers drop appends, and their leaders resend them later.
 const PENDING_BYTES_MAX: usize = 64 << 20;
 
@@ -50,10 +47,6 @@ pub struct WalQueue {
     longest_append: LongestStall,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
-    /// Absent while a job syncs the end.
-    next_end_sync: Option<Duration>,
-    /// Syncs each append's end before it is acknowledged, where no verification would notice its loss.
-    pub records_each_end: bool,
 }
 
 /// What replicas may read of the queue.
@@ -122,8 +115,6 @@ impl WalQueue {
             recent_latencies: Default::default(),
             longest_append: LongestStall::default(),
             retry_at: None,
-            next_end_sync: Some(Duration::ZERO),
-            records_each_end: true,
         }
     }
 
@@ -195,15 +186,14 @@ impl WalQueue {
         let records = mem::take(&mut self.pending);
         let needed_position = get_needed_position().min(self.durable_position);
         let replaces_files = self.replacement_sequence.is_some();
-        let records_end = self.records_each_end;
         self.pending_bytes = 0;
         self.pending_sequence += 1;
         self.busy_since.get_or_insert(now);
         Some(Job::new(JobClass::Wal, move || {
             let maintain_files = |wal: &mut Wal| {
-                if records_end {
-                    wal.record_end()?;
-                }
+                // Otherwise damage to this append passes for a torn write after a power loss, and
+                // verification covers that on only one disk per shard (journal/continuity.md).
+                wal.record_end()?;
                 if replaces_files {
                     wal.replace_open_files()?;
                 }
@@ -219,18 +209,6 @@ impl WalQueue {
             };
             Outcome::WalWritten { wal, result }
         }))
-    }
-
-    /// Must precede [`Self::start_append`], which takes the WAL away.
-    pub fn start_end_sync(&mut self, now: Duration) -> Option<Job> {
-        let is_due = self.next_end_sync.is_some_and(|time| now >= time);
-        let recorder = self.wal.as_ref().filter(|_| is_due)?.create_end_recorder()?;
-        self.next_end_sync = None;
-        Some(Job::new(JobClass::Background, || Outcome::WalEndSynced(recorder.run())))
-    }
-
-    pub fn complete_end_sync(&mut self, now: Duration) {
-        self.next_end_sync = Some(now + END_SYNC_INTERVAL);
     }
 
     /// Returns the number of bytes written. An error is fatal, since after a failed sync nothing

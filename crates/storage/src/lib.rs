@@ -33,8 +33,7 @@ pub use object_store::{
 pub use reserved_space::{adjust_reserved_space, upgrade_reserved_space};
 pub use runtime_store::{MemoryRuntimeStore, RuntimeStore};
 pub use wal::{
-    Continuity, EndRecorder, Wal, WalDamage, WalLayout, WalOptions, WalRecord, WalRecovery,
-    WalSummary,
+    Continuity, Wal, WalDamage, WalLayout, WalOptions, WalRecord, WalRecovery, WalSummary,
 };
 
 /// The version of a checksummed file without a digest.

@@ -16,7 +16,6 @@ pub struct ExecutorSummary {
     pub is_ready: bool,
     /// It is not unverified, and has reached its vote floor.
     pub is_verified: bool,
-    pub is_sole_voter: bool,
     pub is_catching_up: bool,
     pub is_receiving_snapshot: bool,
     pub is_missing_appends: bool,
@@ -56,8 +55,6 @@ impl ShardExecutor {
             peer_nodes: self.get_peer_nodes(context).collect(),
             is_verified: !self.consensus.state.is_verifying(),
             is_ready: self.is_ready(),
-            is_sole_voter: self.consensus.raft.get_membership().voters
-                == [self.consensus.raft.get_id()],
             is_catching_up: self.is_catching_up(),
             is_receiving_snapshot: self.snapshot_receiver.is_some(),
             is_missing_appends: self.consensus.is_missing_appends(),

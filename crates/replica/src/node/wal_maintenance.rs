@@ -28,8 +28,6 @@ impl Node {
             self.host.wal.expire_records();
             self.host.update_wal_status();
         }
-        self.host.wal.records_each_end = self.host.context.options.trusts_rebooted_disks
-            || summaries.iter().any(|summary| summary.is_sole_voter);
         self.request_checkpoints(summaries);
         self.start_wal_scrub();
     }

@@ -101,13 +101,8 @@ impl SeedRun {
 /// Whether a majority knows its state, and every entry that may be committed has an intact copy.
 fn can_resume(intact: &[&LogInventory], damaged: &[&LogInventory]) -> bool {
     let voters: Vec<_> = damaged.iter().filter(|log| log.is_state_final).collect();
-    // Damage to the last appends before a power loss passes for a torn write, which is a rollback.
     // A stale replica cannot tell that the lost appends were another shard's.
-    let is_rolled_back = |(intact, damaged): (&&LogInventory, &&LogInventory)| {
-        damaged.is_state_final && (damaged.is_stale || damaged.last_state != intact.last_state)
-    };
-    let rollback_count = intact.iter().zip(damaged).filter(|&logs| is_rolled_back(logs)).count();
-    if 2 * (rollback_count + damaged.len() - voters.len()) >= damaged.len() {
+    if voters.iter().filter(|log| !log.is_stale).count() <= damaged.len() / 2 {
         return false;
     }
     let Some(snapshot) = voters.iter().filter_map(|log| log.snapshot).max() else { return false };

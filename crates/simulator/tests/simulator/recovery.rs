@@ -467,6 +467,29 @@ fn a_lost_end_is_not_given_up_on_the_answer_of_a_stale_replica() {
     assert_no_election(&mut scenario);
 }
 
+/// No runtime record survives, so only the synced end tells that damage from a torn write.
+#[test]
+fn damage_to_both_copies_of_the_last_commit_before_a_power_loss_stops_the_shard() {
+    let mut scenario = Scenario::with_options(create_options_without_snapshots());
+    let [leader, follower, lagging_node] = scenario.get_replica_nodes(0);
+    scenario.get_balance(0);
+    scenario.cluster.set_isolated(lagging_node, true);
+    scenario.advance(Duration::from_millis(10));
+    let holders = [leader, follower];
+    let earlier_blocks = holders.map(|node| list_wal_blocks(scenario.cluster.get_disk(node)));
+    let transfer = scenario.create_transfer(0, 1, 1);
+    scenario.send_transfers(&[transfer], Wait::Saved);
+    scenario.step_until(|harness| is_committed(harness, &transfer));
+    for (node, earlier_blocks) in holders.into_iter().zip(&earlier_blocks) {
+        scenario.cluster.stop_node(node, Stop::PowerLoss);
+        let disk = scenario.cluster.get_disk(node);
+        erase_wal_blocks(disk, &list_wal_blocks(disk) - earlier_blocks);
+    }
+    scenario.cluster.set_isolated(lagging_node, false);
+    holders.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    assert_no_election(&mut scenario);
+}
+
 /// The only snapshot precedes the replacement of both followers. Its replica must apply those
 /// changes before it knows whom to ask about the lost end of its log, which `append_uncommitted`
 /// writes on the leader alone. Returns the restarted cluster and its confirmed transfers.

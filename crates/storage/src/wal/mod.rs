@@ -1,13 +1,12 @@
 //! The write-ahead log that all replicas of a node share.
 //!
-//! An append takes one sync, and its end then goes to the runtime record. A separate file records the
-//! end from time to time, for a start after a reboot. Whatever fails a checksum before either end, or
+//! An append is synced, and its end then goes to the runtime record. [`Wal::record_end`] syncs that end
+//! to a separate file, for a start after a reboot. Whatever fails a checksum before either end, or
 //! before a later append, is damage, and costs only the records that it touches.
 
 mod append;
 mod bounds;
 mod continuity;
-mod end_recorder;
 mod markers;
 mod pool;
 mod recovery;
@@ -25,8 +24,6 @@ use bytes::Bytes;
 use self::bounds::{BOUNDS_FILE, Bounds, BoundsFile};
 pub use self::continuity::Continuity;
 use self::continuity::{Discontinuity, Extent, RuntimeRecord};
-pub use self::end_recorder::EndRecorder;
-use self::end_recorder::SharedBounds;
 use self::markers::{is_marker_file, remove_markers};
 use self::pool::{DataFile, FilePool};
 pub use self::scrub::WalLayout;
@@ -37,7 +34,7 @@ use crate::{Disk, DiskFile, OpenMode, RuntimeStore, StorageError};
 /// Positions count bytes from the creation of the log. Each append is padded to whole blocks.
 pub struct Wal {
     disk: Arc<dyn Disk>,
-    bounds: Arc<SharedBounds>,
+    bounds: BoundsFile,
     summary: WalSummary,
     /// By group, until an append has made their records durable.
     pending_states: BTreeMap<u32, Vec<u8>>,
@@ -179,7 +176,7 @@ impl Wal {
         log.spare_files.into_iter().try_for_each(|file| pool.add_file(file))?;
         let wal = Self {
             disk,
-            bounds: Arc::new(SharedBounds::new(bounds_file)),
+            bounds: bounds_file,
             summary: WalSummary::default(),
             pending_states: BTreeMap::new(),
             runtime_store,
@@ -228,7 +225,7 @@ impl Wal {
     fn write_discontinuity(&mut self) -> Result<(), StorageError> {
         if let Some(discontinuity) = self.discontinuity.filter(|_| self.is_discontinuity_unwritten)
         {
-            self.bounds.lock().set_discontinuity(discontinuity)?;
+            self.bounds.set_discontinuity(discontinuity)?;
             // It holds their verdict.
             remove_markers(&*self.disk)?;
             self.is_discontinuity_unwritten = false;
@@ -281,17 +278,16 @@ impl Wal {
     /// Syncs the end and the summary to the bounds file. Until then, a start after a reboot takes
     /// damage to the last append for a torn write. After an error the log must be opened again.
     pub fn record_end(&mut self) -> Result<(), StorageError> {
-        if self.bounds.get_end() < self.position {
-            self.bounds.record_end(&mut self.summary)?;
+        if self.is_end_recorded() {
+            return Ok(());
         }
+        self.summary.file_identity = self.bounds.get_identity();
+        self.bounds.set_end(self.position, &self.summary)?;
         self.write_runtime_record(0)
     }
 
-    /// Returns `None` if the bounds file has the end already.
-    pub fn create_end_recorder(&self) -> Option<EndRecorder> {
-        let create_recorder =
-            || EndRecorder { bounds: self.bounds.clone(), summary: self.summary.clone() };
-        (self.bounds.get_end() < self.position).then(create_recorder)
+    fn is_end_recorded(&self) -> bool {
+        self.bounds.get_end() == self.position
     }
 
     /// Stores a second copy of `state` apart from the records, from the next append on.
@@ -303,7 +299,7 @@ impl Wal {
     /// ones may have been deleted or lie on failing sectors. Must follow a successful append.
     pub fn replace_open_files(&mut self) -> Result<(), StorageError> {
         self.current_file = None;
-        Ok(self.bounds.lock().replace(&*self.disk, &self.summary)?)
+        Ok(self.bounds.replace(&*self.disk, &self.summary)?)
     }
 
     pub fn get_layout(&self) -> WalLayout {
@@ -338,7 +334,7 @@ impl Wal {
             // The appends that replace the released ones must not pass for torn.
             self.record_end()?;
             self.write_runtime_record(released_count)?;
-            self.bounds.lock().set_start(self.live_files[released_count].start)?;
+            self.bounds.set_start(self.live_files[released_count].start)?;
             for live in self.live_files.drain(..released_count) {
                 self.pool.add_file(live.file)?;
             }
