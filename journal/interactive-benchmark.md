@@ -88,3 +88,19 @@ A review against the definition of the rate found both by reading.
 ## Not built
 
 `slow_disk` and `slow_link` need delays inside the node, and `replica_count` needs the map to have one. The workload parser refuses them by name.
+
+## The baseline
+
+`interactive-payday.toml` at full size with HTTP/1.1 on 16,384 connections, on a quiet machine with 32 cores: 0.3.0 (`546154a`) and `3902c80` in alternation, with the generator of `3902c80`.
+That generator still skipped a node without a free connection, and those nodes had one sync per append. No run had a violation.
+
+| Nodes | Scale | Sustained | Customers' p99, ms | Reads' p99, ms | Node µs per request |
+|---|---|---|---|---|---|
+| 0.3.0 | 0.04 | 1 of 1 | 29 | 18 | 976 |
+| 0.3.0 | 0.1 | 1 of 3 | 2,851, 36, 459 | 2,834, 45, 449 | 627, 650, 676 |
+| `3902c80` | 0.1 | 3 of 3 | 29, 37, 42 | 15, 22, 21 | 634, 655, 692 |
+| 0.3.0 | 0.2 | 0 of 1 | 774 | 758 | 480 |
+| `3902c80` | 0.2 | 0 of 3 | 733, 729, 872 | 897, 709, 856 | 486, 479, 482 |
+
+That shows no gain: the host withheld CPU time during both of 0.3.0's misses at 0.1. The generator took 41 to 65 µs per request, which at `--scale 2` would be over 19 cores.
+At 0.2 it lagged by 2.5 to 2.7 s in every run, and whether it or the nodes caused that was not measured.
