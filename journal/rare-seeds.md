@@ -280,3 +280,12 @@ At `a7242b3`, one of 5,000 such seeds from 21200000 failed. In 21203723, two vot
 that the placement no longer named it, so their verifications never asked it. A replica without a membership now also asks each node that has queried it.
 
 With that fix, 5,000 directed seeds from 21300000 passed, and so did the ordinary seeds 21400000..21412000.
+
+### 100,000 seeds at `63e12e7`
+
+Two of 30000000..30100000 fail, both on liveness after a recovery. They are open, and only their traces were read.
+
+| Seed | Trace |
+|---|---|
+| 30015251 | Node 3 logs the fence of shard 2, of which its status then lists no replica, and never answers it. The other three replicas stay fenced. |
+| 30064345 | Node 1's replica of shard 0 is in term 10 of the old epoch, without a snapshot. It is still `Recovering` 70 s after the recovery, and the shard serves with two. |
