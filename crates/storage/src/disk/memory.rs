@@ -287,7 +287,7 @@ impl Disk for MemoryDisk {
     }
 
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
-        if mode == OpenMode::Create {
+        if mode.is_creating() {
             let mut state = self.begin_write()?;
             if state.image.directory.contains_key(name) {
                 return Err(ErrorKind::AlreadyExists.into());

@@ -43,9 +43,15 @@ pub enum OpenMode {
     Direct,
     /// Like `Direct`, but creates the file. Fails if it exists.
     Create,
+    /// Like `Create`, but through the page cache and at any alignment.
+    CreateCached,
 }
 
 impl OpenMode {
+    fn is_creating(self) -> bool {
+        matches!(self, Self::Create | Self::CreateCached)
+    }
+
     fn is_direct(self) -> bool {
         matches!(self, Self::Direct | Self::Create)
     }
@@ -58,6 +64,8 @@ pub trait DiskFile: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
     /// Hints that a range will be read soon, so that the device can serve many reads at once.
     fn prefetch(&self, _offset: u64, _length: u64) {}
+    /// Hints that a read should load no more than its own range.
+    fn advise_random_reads(&self) {}
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
     /// Extends the file to `length` with zeros, and reserves the space without writing it.
     fn allocate(&self, length: u64) -> io::Result<()>;

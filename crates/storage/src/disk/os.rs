@@ -67,7 +67,7 @@ impl Disk for OsDisk {
     fn open_file(&self, name: &str, mode: OpenMode) -> io::Result<Box<dyn DiskFile>> {
         let path = self.get_path(name)?;
         let mut options = File::options();
-        options.read(true).write(mode != OpenMode::Cached).create_new(mode == OpenMode::Create);
+        options.read(true).write(mode != OpenMode::Cached).create_new(mode.is_creating());
         let file = add_path(&path, options.mode(0o600).open(&path))?;
         if mode.is_direct() {
             add_path(&path, bypass_page_cache(&file))?;
@@ -135,6 +135,11 @@ impl DiskFile for OsFile {
         );
         #[cfg(target_vendor = "apple")]
         let _ = rustix::fs::fcntl_rdadvise(&self.file, offset, length);
+    }
+
+    #[cfg(not(target_vendor = "apple"))]
+    fn advise_random_reads(&self) {
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

@@ -14,7 +14,7 @@ use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::{
     AccountId, DetailList, Event, Record, RecordBatch, RecordKind, SHARD_COUNT_MAX, Stamp,
-    TransferId, is_system_account,
+    TransferId,
 };
 use prefetch_index::prefetch_index;
 
@@ -143,6 +143,27 @@ impl OpenBlock {
         self.records.get_length()
     }
 
+    pub fn get_first_index(&self) -> u64 {
+        self.positions.first_index
+    }
+
+    /// Returns the selected events among `indexes`.
+    pub fn find_events(
+        &self,
+        indexes: Range<u64>,
+        selector: Selector,
+    ) -> impl DoubleEndedIterator<Item = Event> {
+        let (records, offsets) =
+            (&self.records, self.positions.get_offsets(indexes, self.get_length()));
+        (selector.find_candidates(offsets, &records.from, &records.to).into_iter())
+            .map(|offset| (offset, records.get_record(offset)))
+            .filter(move |(_, record)| selector.is_match(record))
+            .map(|(offset, record)| {
+                let (index, stamp) = self.positions.get_position(offset);
+                Event { index, stamp, record, details: *records.details.get(offset) }
+            })
+    }
+
     pub fn append(&mut self, stamp: Stamp, records: &RecordBatch, indexes: Range<usize>) {
         self.records.append_range(records, indexes);
         self.positions.stamps.pop_if(|(last, _)| *last == stamp);
@@ -225,11 +246,6 @@ impl SealedBlock {
         }
     }
 
-    /// Whether the block has one of `indexes`.
-    pub fn is_among(&self, indexes: &Range<u64>) -> bool {
-        self.first_index < indexes.end && indexes.start < self.first_index + self.length as u64
-    }
-
     pub fn parse(&self) -> EncodedBlock<'_> {
         EncodedBlock::take(&mut &self.bytes[..], self.first_index, self.length)
             .expect("this process encoded the block")
@@ -279,6 +295,22 @@ impl<'a> EncodedBlock<'a> {
         }
     }
 
+    /// Replaces `records` with the block's.
+    pub fn decode_records(&self, records: &mut RecordBatch) {
+        self.decode_keys(records);
+        self.amount.unpack(0..self.length, &mut records.amount);
+        match &self.pairing {
+            Some(pairing) => records.sequence.copy_from_slice(self.get_sequences(pairing)),
+            None => self.sequence.unpack(0..self.length, &mut records.sequence),
+        }
+    }
+
+    /// Returns the index and the stamp of the event at `offset`.
+    #[inline]
+    pub fn get_position(&self, offset: usize) -> (u64, Stamp) {
+        self.positions.get_position(offset)
+    }
+
     /// Returns each stamp with the offsets of its records.
     pub fn get_runs(&self) -> impl Iterator<Item = (Stamp, Range<usize>)> {
         let mut start = 0;
@@ -286,13 +318,22 @@ impl<'a> EncodedBlock<'a> {
             .map(move |&(stamp, end)| (stamp, std::mem::replace(&mut start, end)..end))
     }
 
-    /// Returns the selected events at or after `first_index`.
-    pub fn find_events(&self, first_index: u64, selector: Selector) -> impl Iterator<Item = Event> {
-        (self.positions.get_offset(first_index)..self.length)
-            .filter(move |&offset| self.can_match(offset, selector))
-            .map(|offset| (offset, self.get_record(offset)))
-            .filter(move |(_, record)| selector.is_match(record))
-            .map(|(offset, record)| self.create_event(offset, record))
+    /// Returns the selected events among `indexes`.
+    pub fn find_events(
+        &self,
+        indexes: Range<u64>,
+        selector: Selector,
+    ) -> impl DoubleEndedIterator<Item = Event> {
+        let (mut from, mut to) = (Vec::new(), Vec::new());
+        if selector.get_party().is_some() {
+            self.from.unpack(0..self.length, &mut from);
+            self.to.unpack(0..self.length, &mut to);
+        }
+        let offsets = self.positions.get_offsets(indexes, self.length);
+        let offsets = selector.find_candidates(offsets, &from, &to);
+        let count = offsets.len();
+        (offsets.into_iter().map(move |offset| self.get_event(offset, count)))
+            .filter(move |event| selector.is_match(&event.record))
     }
 
     /// Pushes the index of each of `ids` with each event in which it has `role`.
@@ -320,15 +361,20 @@ impl<'a> EncodedBlock<'a> {
                 }
             }
         }
-        let get_event = |offset| match matches.len() < JOIN_LENGTH_MIN {
-            true => self.get_single_event(offset),
-            false => self.create_event(offset, self.get_record(offset)),
-        };
+        let get_event = |offset| self.get_event(offset, matches.len());
         events.extend(matches.iter().map(|&(index, offset)| (index, get_event(offset))));
     }
 
     pub fn get_first_index(&self) -> u64 {
         self.positions.first_index
+    }
+
+    /// `count` is how many events the caller reads from the block.
+    fn get_event(&self, offset: usize, count: usize) -> Event {
+        match count < JOIN_LENGTH_MIN {
+            true => self.get_single_event(offset),
+            false => self.create_event(offset, self.get_record(offset)),
+        }
     }
 
     fn get_single_event(&self, offset: usize) -> Event {
@@ -349,17 +395,6 @@ impl<'a> EncodedBlock<'a> {
     fn create_event(&self, offset: usize, record: Record) -> Event {
         let (index, stamp) = self.positions.get_position(offset);
         Event { index, stamp, record, details: *self.details.get(offset) }
-    }
-
-    /// Rules out most records from one or two columns.
-    #[inline]
-    fn can_match(&self, offset: usize, selector: Selector) -> bool {
-        match selector {
-            Selector::Account { account, .. } if !is_system_account(account) => {
-                self.from.get(offset) == account || self.to.get(offset) == account
-            }
-            _ => true,
-        }
     }
 
     fn get_record(&self, offset: usize) -> Record {
@@ -421,8 +456,10 @@ impl Pairing {
 }
 
 impl Positions {
-    fn get_offset(&self, index: u64) -> usize {
-        index.saturating_sub(self.first_index) as usize
+    /// Returns the offsets of those of `indexes` that a block of `length` events has.
+    fn get_offsets(&self, indexes: Range<u64>, length: usize) -> Range<usize> {
+        let get_offset = |index: u64| index.saturating_sub(self.first_index).min(length as u64);
+        get_offset(indexes.start) as usize..get_offset(indexes.end.max(indexes.start)) as usize
     }
 
     /// Returns the index and the stamp of the event at `offset`.

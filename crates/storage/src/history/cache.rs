@@ -12,6 +12,9 @@ use super::memory_key::MemoryKeyHasher;
 /// start, and would do so at the peak of its load (journal/page-faults.md).
 const SHARE_BYTES_MAX: usize = 1 << 30;
 
+/// Of the runs of statement indexes that stay open. Any other is opened for each read.
+const DESCRIPTOR_COUNT_MAX: usize = 256;
+
 /// Only jobs and segment completions touch it, never the check of a transfer.
 #[derive(Debug, Default)]
 pub struct HistoryCache {
@@ -19,8 +22,12 @@ pub struct HistoryCache {
     pub(super) key_hasher: MemoryKeyHasher,
     /// The sum over all [`IndexShare`]s, at most a quarter of the capacity.
     share_bytes: AtomicUsize,
-    /// The sum over all [`Reservation`]s, at most the rest.
+    /// The sum over all [`Reservation`]s and [`TableReservation`]s, at most the rest.
     filter_bytes: AtomicUsize,
+    /// The sum over all [`TableReservation`]s, at most an eighth of the capacity.
+    table_bytes: AtomicUsize,
+    descriptor_count: AtomicUsize,
+    written_segment_count: AtomicU64,
     /// The sums over all [`Demand`]s.
     demand_count: AtomicUsize,
     demand_bytes: AtomicUsize,
@@ -35,6 +42,12 @@ pub(super) struct Reservation {
     cache: Arc<HistoryCache>,
     bytes: usize,
 }
+
+/// The memory of a statement index's table. Returns its bytes to the cache when dropped.
+pub(super) struct TableReservation(Reservation);
+
+/// Allows a file to stay open until it is dropped.
+pub(super) struct DescriptorPermit(Arc<HistoryCache>);
 
 /// The memory that one history may use for the ids of the last minutes.
 pub(super) struct IndexShare {
@@ -83,10 +96,64 @@ impl HistoryCache {
 
     /// Takes `bytes` until the result is dropped, if they are free.
     pub(super) fn reserve_filter(self: &Arc<Self>, bytes: usize) -> Option<Reservation> {
-        let limit = self.capacity_bytes / 4 * 3;
-        let add = |used: usize| used.checked_add(bytes).filter(|&sum| sum <= limit);
-        self.filter_bytes.fetch_update(Relaxed, Relaxed, add).ok()?;
-        Some(Reservation { cache: self.clone(), bytes })
+        self.add_filter_bytes(bytes).then(|| Reservation { cache: self.clone(), bytes })
+    }
+
+    fn add_filter_bytes(&self, bytes: usize) -> bool {
+        add_within_limit(&self.filter_bytes, bytes, self.capacity_bytes / 4 * 3)
+    }
+
+    pub(super) fn acquire_descriptor(self: &Arc<Self>) -> Option<DescriptorPermit> {
+        let is_free = add_within_limit(&self.descriptor_count, 1, DESCRIPTOR_COUNT_MAX);
+        is_free.then(|| DescriptorPermit(self.clone()))
+    }
+
+    /// Returns how many segments the node's histories have written since the process started.
+    pub fn get_written_segment_count(&self) -> u64 {
+        self.written_segment_count.load(Relaxed)
+    }
+
+    pub(super) fn record_written_segment(&self) {
+        self.written_segment_count.fetch_add(1, Relaxed);
+    }
+}
+
+/// Returns whether `amount` was added to `total`.
+fn add_within_limit(total: &AtomicUsize, amount: usize, limit: usize) -> bool {
+    let add = |used: usize| used.checked_add(amount).filter(|&sum| sum <= limit);
+    total.fetch_update(Relaxed, Relaxed, add).is_ok()
+}
+
+impl TableReservation {
+    pub fn new(cache: Arc<HistoryCache>) -> Self {
+        Self(Reservation { cache, bytes: 0 })
+    }
+
+    /// Returns whether the reservation now has at least `total_bytes`.
+    pub fn grow_to(&mut self, total_bytes: usize) -> bool {
+        let Reservation { cache, bytes } = &mut self.0;
+        let added_bytes = total_bytes.saturating_sub(*bytes);
+        if !add_within_limit(&cache.table_bytes, added_bytes, cache.capacity_bytes / 8) {
+            return false;
+        }
+        if !cache.add_filter_bytes(added_bytes) {
+            cache.table_bytes.fetch_sub(added_bytes, Relaxed);
+            return false;
+        }
+        *bytes += added_bytes;
+        true
+    }
+}
+
+impl Drop for TableReservation {
+    fn drop(&mut self) {
+        self.0.cache.table_bytes.fetch_sub(self.0.bytes, Relaxed);
+    }
+}
+
+impl Drop for DescriptorPermit {
+    fn drop(&mut self) {
+        self.0.descriptor_count.fetch_sub(1, Relaxed);
     }
 }
 

@@ -6,7 +6,7 @@
 use std::cell::LazyCell;
 use std::time::Duration;
 
-use bursa_protocol::{AccountId, DetailedRecord, IdIndexState, Transfer, TransferId};
+use bursa_protocol::{AccountId, DetailedRecord, Event, IdIndexState, Transfer, TransferId};
 
 use super::History;
 use super::block::SealedBlock;
@@ -94,6 +94,18 @@ impl History {
             self.find_memory_blocks(IdRole::Settled, transfers.iter().map(get_id), first_segment);
         let events = search_blocks(candidates, IdRole::Settled, |index| get_id(&transfers[index]));
         found.extend(events.iter().map(|(index, event)| (*index, event.into())));
+    }
+
+    /// Returns what [`IdLookup::find_all`] would for one id, or `None` if that needs the disk.
+    pub fn find_in_memory(&self, from: AccountId, id: TransferId) -> Option<Vec<Event>> {
+        let ids = std::iter::once((from, id));
+        let (first_event, unresolved) = self.find_unresolved_ids(ids.clone());
+        unresolved.is_empty().then(|| {
+            let (first_segment, ..) = self.view.layout.locate_event(first_event);
+            let candidates = self.find_memory_blocks(IdRole::Settled, ids, first_segment);
+            let events = search_blocks(candidates, IdRole::Settled, |_| (from, id));
+            events.into_iter().map(|(_, event)| event).collect()
+        })
     }
 
     /// Plans a search of the whole history, which can run on any thread.

@@ -17,6 +17,7 @@ mod segment;
 mod selector;
 mod sequences;
 mod snapshot;
+mod statements;
 mod view;
 
 use std::sync::Arc;
@@ -37,6 +38,10 @@ pub use self::segment::{
     read_segment_copy, remove_segment, split_segment_name, split_segment_or_marker_name,
 };
 pub use self::selector::IdRole;
+use self::statements::StatementIndex;
+pub use self::statements::{
+    StatementBacklog, StatementIndexJob, StatementIndexOutcome, parse_statement_index_name,
+};
 pub use self::view::{EndBalances, HistoryView};
 use crate::{Disk, StorageError};
 
@@ -51,6 +56,7 @@ pub struct History {
     memory_index: MemoryIndex,
     recent_blocks: RecentBlocks,
     merged: MergedIndex,
+    statement_index: StatementIndex,
     /// The accounts of the sampled events since the last [`Self::sample_balances`].
     sampled_accounts: Vec<AccountId>,
 }
@@ -78,7 +84,7 @@ impl History {
         options: HistoryOptions,
         snapshot: Option<&[u8]>,
     ) -> Result<Self, StorageError> {
-        let view = match snapshot {
+        let mut view = match snapshot {
             Some(snapshot) => HistoryView::decode_snapshot(disk, shard, shard_count, snapshot)?,
             None => {
                 let layout = Layout::new(options.segment_length).map_err(|error| {
@@ -87,6 +93,7 @@ impl History {
                 HistoryView::new(disk, shard, shard_count, layout, SegmentManifest::default())
             }
         };
+        StatementIndex::add_tables(&mut view, &cache);
         let mut damaged_segments = Vec::new();
         for segment in view.get_local_segments() {
             if segment.is_known_damaged(&*view.disk)? {
@@ -99,6 +106,7 @@ impl History {
             memory_index: MemoryIndex::new(&view, &cache),
             recent_blocks: RecentBlocks::new(view.get_segment_count()),
             merged: MergedIndex::new(&view, &cache),
+            statement_index: StatementIndex::default(),
             view,
             cache,
             is_writing: false,
@@ -121,6 +129,7 @@ impl History {
             self.sampled_accounts.extend(postings.iter().flatten().map(|it| it.account));
         }
         self.view.append(stamp, records);
+        StatementIndex::add_tables(&mut self.view, &self.cache);
     }
 
     /// Keeps a few balances, from which past ones are found. `get_balance` must reflect exactly the
@@ -164,10 +173,12 @@ impl History {
         };
         if self.has_full_segment() {
             let blocks = self.view.unwritten.pop_front().expect("a segment is full");
-            self.recent_blocks.add_segment(blocks);
+            self.recent_blocks.add_segment(blocks.clone());
             self.merged.add_segment(&segment);
             self.local_bytes += self.view.describe_segment(segment.clone()).get_payload_bytes();
             self.view.segments.push(segment);
+            self.statement_index.add_segment(&mut self.view, blocks);
+            self.cache.record_written_segment();
         }
     }
 

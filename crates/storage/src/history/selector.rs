@@ -1,4 +1,6 @@
-use bursa_protocol::{AccountId, Record, ShardId};
+use std::ops::Range;
+
+use bursa_protocol::{AccountId, Record, ShardId, is_system_account};
 
 use super::key::get_changed_accounts;
 
@@ -21,6 +23,28 @@ pub enum Selector {
 }
 
 impl Selector {
+    /// Returns the account that is the payer or the payee of every match, if there is one.
+    pub fn get_party(self) -> Option<AccountId> {
+        match self {
+            Self::Account { account, .. } if !is_system_account(account) => Some(account),
+            _ => None,
+        }
+    }
+
+    /// Returns the `offsets` that the two columns of accounts, in either order, do not rule out. They
+    /// are read only if there is a party.
+    pub fn find_candidates(
+        self,
+        offsets: Range<usize>,
+        from: &[AccountId],
+        to: &[AccountId],
+    ) -> Vec<usize> {
+        let Some(account) = self.get_party() else { return offsets.collect() };
+        let parties = from[offsets.clone()].iter().zip(&to[offsets.clone()]).zip(offsets);
+        let matches = parties.filter(|&((&from, &to), _)| (from == account) | (to == account));
+        matches.map(|(_, offset)| offset).collect()
+    }
+
     #[inline]
     pub fn is_match(self, record: &Record) -> bool {
         match self {

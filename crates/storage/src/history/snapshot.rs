@@ -79,7 +79,7 @@ fn decode_view(
         let (_, block, _) = layout.locate_event(view.event_count);
         let length = (layout.get_block_length(block) as u64).min(event_count - view.event_count);
         let block = EncodedBlock::take(&mut input, view.event_count, length as usize)?;
-        let mut events = block.find_events(0, Selector::All);
+        let mut events = block.find_events(0..u64::MAX, Selector::All);
         for (stamp, offsets) in block.get_runs() {
             view.append(stamp, &events.by_ref().take(offsets.len()).collect());
         }

@@ -1,7 +1,8 @@
 //! Queries on an immutable copy of a history.
 
+mod account;
 mod balance;
-mod descending;
+mod query;
 mod time;
 
 use std::borrow::Cow;
@@ -10,30 +11,21 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Event, RecordBatch, ShardId, Stamp};
+use bursa_protocol::{Event, RecordBatch, ShardId, Stamp, StatementOrder};
 
 pub use self::balance::EndBalances;
+use self::query::{Limit, Query, WINDOW_LENGTH_MIN};
 use super::archive::Archive;
 use super::balance_samples::BalanceSamples;
 use super::block::{OpenBlock, SealedBlock};
-use super::key::{IdRange, hash_account};
+use super::key::IdRange;
 use super::manifest::SegmentManifest;
 use super::query_cache::QueryCache;
-use super::segment::{IndexKind, Segment, SegmentReader, Source, search_indexes, visit_blocks};
+use super::segment::{IndexKind, Segment, SegmentReader, Source};
 use super::selector::Selector;
+use super::statements::IndexView;
 use super::{Layout, SegmentInfo};
 use crate::{Disk, OpenMode, StorageError, list_objects};
-
-/// The most segments that a query has open, and the most blocks that it reads at once.
-const WINDOW_LENGTH_MAX: usize = 64;
-const WINDOW_LENGTH_MIN: usize = 4;
-
-/// A page that needs the archive ends after about this many blocks. Each window of blocks costs two
-/// round trips, and a page must be answered within one request's timeout.
-const ARCHIVE_PAGE_BLOCK_COUNT: usize = 8 * WINDOW_LENGTH_MAX;
-
-/// A page of the API's default length never ends early.
-const SHORT_PAGE_LENGTH_MIN: usize = 1000;
 
 /// The full blocks of a segment in memory. Copied on write while a view shares them.
 pub type SegmentBlocks = Arc<Vec<SealedBlock>>;
@@ -53,6 +45,7 @@ pub struct HistoryView {
     pub(super) event_count: u64,
     pub(super) balance_samples: BalanceSamples,
     pub(super) query_cache: Arc<QueryCache>,
+    pub(super) statement_index: Arc<IndexView>,
 }
 
 impl HistoryView {
@@ -113,8 +106,9 @@ impl HistoryView {
 
     /// Returns up to `limit` consecutive events, starting at `first_index`.
     pub fn get_events(&self, first_index: u64, limit: usize) -> Result<Vec<Event>, StorageError> {
-        let limit = Limit::new(limit, usize::MAX);
-        let mut query = Query::new(Selector::All, first_index..u64::MAX, limit);
+        let (indexes, limit) = (first_index..u64::MAX, Limit::from_event_count(limit));
+        let mut query =
+            Query::new(self, Selector::All, indexes, StatementOrder::OldestFirst, limit);
         let (first_segment, mut first_block, _) = self.layout.locate_event(first_index);
         for number in first_segment..self.get_segment_count() {
             if query.is_complete() {
@@ -123,85 +117,12 @@ impl HistoryView {
             let segment = self.get_segment(number)?;
             let reader = self.open_segment(&segment)?;
             let blocks = std::mem::take(&mut first_block)..self.layout.get_block_count();
-            query.add_stored_blocks(
-                &blocks.map(|block| (&reader, block)).collect::<Vec<_>>(),
-                WINDOW_LENGTH_MIN,
-            )?;
+            let blocks = Vec::from_iter(blocks.map(|block| (&reader, block)));
+            query.search_stored_blocks(&blocks, WINDOW_LENGTH_MIN)?;
         }
-        Ok(query.finish(self).0)
-    }
-
-    /// Returns the first `limit` events among `indexes` that changed the balance of
-    /// `account`. For the shard's fee account, these include the debits that paid a fee.
-    pub fn get_account_events(
-        &self,
-        account: AccountId,
-        indexes: Range<u64>,
-        limit: usize,
-    ) -> Result<Vec<Event>, StorageError> {
-        Ok(self.search_account(account, indexes, Limit::new(limit, usize::MAX))?.0)
-    }
-
-    /// Like [`Self::get_account_events`], but may return fewer events if it reads the archive. Also
-    /// returns whether `indexes` may have further ones.
-    pub fn get_account_page(
-        &self,
-        account: AccountId,
-        indexes: Range<u64>,
-        limit: usize,
-    ) -> Result<(Vec<Event>, bool), StorageError> {
-        self.search_account(account, indexes, Limit::new(limit, self.get_page_block_count()))
-    }
-
-    fn get_page_block_count(&self) -> usize {
-        if self.archive.is_some() { ARCHIVE_PAGE_BLOCK_COUNT } else { usize::MAX }
-    }
-
-    fn search_account(
-        &self,
-        account: AccountId,
-        indexes: Range<u64>,
-        limit: Limit,
-    ) -> Result<(Vec<Event>, bool), StorageError> {
-        let selector = Selector::Account { account, shard: self.shard };
-        let Range { start: mut first_segment, end: end_segment } = self.locate_segments(&indexes);
-        let mut query = Query::new(selector, indexes, limit);
-        // A query that needs the archive anyway uses the tree for the local segments too.
-        if first_segment < self.segments.get_first_resident().min(end_segment) {
-            let end = self.segments.get_archived_count().min(end_segment);
-            let mut search = self.search_tree(first_segment..end, Some(account), |_| true);
-            while !query.is_complete()
-                && let Some(batch) = search.read_batch()?
-            {
-                self.search_segments(&mut query, &Vec::from_iter(&batch), account)?;
-            }
-            first_segment = end;
-        }
-        let segments: Vec<&SegmentInfo> = (self.get_resident_segments())
-            .filter(|segment| (first_segment..end_segment).contains(&segment.number))
-            .collect();
-        for window in split_windows(&segments, self.get_first_window_length()) {
-            if query.is_complete() {
-                break;
-            }
-            self.search_segments(&mut query, window, account)?;
-        }
-        Ok(query.finish(self))
-    }
-
-    /// Runs `query` on the blocks that each segment lists for `account`.
-    fn search_segments(
-        &self,
-        query: &mut Query,
-        segments: &[&SegmentInfo],
-        account: AccountId,
-    ) -> Result<(), StorageError> {
-        query.read_window(segments, &|query, segments| {
-            let readers = self.open_segments(segments)?;
-            let mut blocks = find_account_blocks(&readers, account)?;
-            blocks.retain(|(reader, block)| self.is_block_among(reader, *block, &query.indexes));
-            query.add_stored_blocks(&blocks, self.get_first_window_length())
-        })
+        self.unwritten.iter().for_each(|blocks| query.search_sealed_blocks(blocks));
+        query.search_open_block();
+        Ok(query.finish().0)
     }
 
     /// Returns the written segments that have one of `indexes`.
@@ -213,26 +134,9 @@ impl HistoryView {
         get_segment(indexes.start)..(get_segment(indexes.end - 1) + 1).min(self.get_segment_count())
     }
 
-    fn is_block_among(&self, reader: &SegmentReader, block: usize, indexes: &Range<u64>) -> bool {
-        let get_first_index = |block| self.layout.get_first_index(reader.info.number, block);
-        get_first_index(block) < indexes.end && indexes.start < get_first_index(block + 1)
-    }
-
     /// Earlier events are read from the archive.
     fn get_first_local_index(&self) -> u64 {
         self.layout.get_first_index(self.segments.get_first_local(), 0)
-    }
-
-    fn open_segments<'a>(
-        &self,
-        segments: &[&'a SegmentInfo],
-    ) -> Result<Vec<SegmentReader<'a>>, StorageError> {
-        segments.iter().map(|segment| self.open_segment(segment)).collect()
-    }
-
-    /// A round trip to the archive costs more than the reads that a long window may waste.
-    fn get_first_window_length(&self) -> usize {
-        if self.archive.is_some() { WINDOW_LENGTH_MAX } else { WINDOW_LENGTH_MIN }
     }
 
     pub(super) fn new(
@@ -255,6 +159,7 @@ impl HistoryView {
             event_count,
             balance_samples: BalanceSamples::default(),
             query_cache: Arc::default(),
+            statement_index: Arc::default(),
         }
     }
 
@@ -334,143 +239,4 @@ impl HistoryView {
     pub(super) fn describe_segment(&self, info: SegmentInfo) -> Segment {
         Segment { info, layout: self.layout }
     }
-}
-
-/// When a query ends.
-#[derive(Clone, Copy)]
-struct Limit {
-    event_count: usize,
-    remaining_block_count: usize,
-}
-
-impl Limit {
-    fn new(event_count: usize, remaining_block_count: usize) -> Self {
-        Self { event_count, remaining_block_count }
-    }
-
-    fn charge_blocks(&mut self, block_count: usize) {
-        self.remaining_block_count = self.remaining_block_count.saturating_sub(block_count);
-    }
-
-    fn is_reached(self, events: &[Event]) -> bool {
-        events.len() == self.event_count
-            || self.remaining_block_count == 0 && events.len() >= SHORT_PAGE_LENGTH_MIN
-    }
-}
-
-/// A query that reads ahead, in windows of segments or of blocks.
-trait WindowedQuery: Sized {
-    const IS_DESCENDING: bool;
-
-    fn get_progress(&mut self) -> (&mut Vec<Event>, &mut Limit);
-
-    fn is_complete(&self) -> bool;
-
-    /// Runs `read` on `window`. After damage, repeats it on each half, so that the query fails only
-    /// if it needs the damaged item.
-    fn read_window<T>(
-        &mut self,
-        window: &[T],
-        read: &impl Fn(&mut Self, &[T]) -> Result<(), StorageError>,
-    ) -> Result<(), StorageError> {
-        let (events, &mut limit) = self.get_progress();
-        let event_count = events.len();
-        match read(self, window) {
-            Err(error) if window.len() > 1 && (error.is_damage() || error.is_object_damage()) => {}
-            result => return result,
-        }
-        let progress = self.get_progress();
-        progress.0.truncate(event_count);
-        *progress.1 = limit;
-        let (first, second) = window.split_at(window.len() / 2);
-        for half in if Self::IS_DESCENDING { [second, first] } else { [first, second] } {
-            if !self.is_complete() {
-                self.read_window(half, read)?;
-            }
-        }
-        Ok(())
-    }
-}
-
-/// Collects the first matching events from blocks that are given in order.
-struct Query {
-    selector: Selector,
-    indexes: Range<u64>,
-    limit: Limit,
-    events: Vec<Event>,
-}
-
-impl WindowedQuery for Query {
-    const IS_DESCENDING: bool = false;
-
-    fn get_progress(&mut self) -> (&mut Vec<Event>, &mut Limit) {
-        (&mut self.events, &mut self.limit)
-    }
-
-    fn is_complete(&self) -> bool {
-        self.limit.is_reached(&self.events)
-    }
-}
-
-impl Query {
-    fn new(selector: Selector, indexes: Range<u64>, limit: Limit) -> Self {
-        Self { selector, indexes, limit, events: Vec::new() }
-    }
-
-    fn add_events(&mut self, events: impl Iterator<Item = Event>) {
-        let events = events.take_while(|event| event.index < self.indexes.end);
-        self.events.extend(events.take(self.limit.event_count - self.events.len()));
-    }
-
-    fn add_stored_blocks(
-        &mut self,
-        blocks: &[(&SegmentReader, usize)],
-        first_window_length: usize,
-    ) -> Result<(), StorageError> {
-        for window in split_windows(blocks, first_window_length) {
-            if self.is_complete() {
-                break;
-            }
-            self.read_window(window, &|query, blocks| {
-                query.limit.charge_blocks(blocks.len());
-                visit_blocks(blocks, |block| {
-                    query.add_events(block.find_events(query.indexes.start, query.selector))
-                })
-            })?;
-        }
-        Ok(())
-    }
-
-    /// Continues with the events in memory. Also returns whether the query has reached its limit.
-    fn finish(mut self, view: &HistoryView) -> (Vec<Event>, bool) {
-        for block in view.get_unwritten_blocks() {
-            if !self.is_complete() && block.is_among(&self.indexes) {
-                self.add_events(block.parse().find_events(self.indexes.start, self.selector));
-            }
-        }
-        let is_complete = self.is_complete();
-        (self.events, is_complete)
-    }
-}
-
-/// Returns the blocks that the segments of `readers` list for `account`, oldest first.
-fn find_account_blocks<'r, 'a>(
-    readers: &'r [SegmentReader<'a>],
-    account: AccountId,
-) -> Result<Vec<(&'r SegmentReader<'a>, usize)>, StorageError> {
-    search_indexes(readers, |segment, kind| {
-        (kind == IndexKind::Accounts).then(|| hash_account(account, segment.number))
-    })
-}
-
-/// The reads of a window overlap in time. Windows grow, so that a query that completes early wastes
-/// few of them.
-fn get_window_lengths(first_length: usize) -> impl Iterator<Item = usize> {
-    std::iter::successors(Some(first_length), |length| Some(WINDOW_LENGTH_MAX.min(length * 4)))
-}
-
-fn split_windows<T>(mut items: &[T], first_length: usize) -> impl Iterator<Item = &[T]> {
-    get_window_lengths(first_length).map_while(move |length| {
-        items.split_off(..length.min(items.len())).filter(|window| !window.is_empty())
-    })
 }

@@ -62,7 +62,7 @@ proptest! {
             assert!(model.cache.get_status().cache_used_bytes <= cache_bytes as u64);
             assert_eq!(model.history.get_event_count(), model.events.len() as u64);
         }
-        drop(model.history);
+        drop((model.history, old_view));
         assert_eq!(model.cache.get_status().cache_used_bytes, 0);
     }
 

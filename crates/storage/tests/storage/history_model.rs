@@ -220,6 +220,9 @@ impl HistoryModel {
         let lookup = self.history.plan_lookup(transfer.from, vec![transfer.id]);
         let found = lookup.with_archive(archive.clone()).run()?;
         assert_eq!(found, [find_event(&self.events, &transfer)]);
+        if let Some(events) = self.history.find_in_memory(transfer.from, transfer.id) {
+            assert_eq!(events.first(), found[0].as_ref());
+        }
         if self.detailed_ratio > 0.0 {
             self.check_refunds(archive)?;
         }
@@ -347,7 +350,7 @@ impl HistoryModel {
         TransferId::from_u64_pair(unix_ms << 16 | 0x7000, self.random.random())
     }
 
-    fn choose_account(&mut self) -> AccountId {
+    pub fn choose_account(&mut self) -> AccountId {
         match self.random.random_range(0..20) {
             0 => ISSUER_ACCOUNT,
             1 => get_fee_account(SHARD),
@@ -364,7 +367,7 @@ fn find_event(events: &[Event], transfer: &Transfer) -> Option<Event> {
     events.iter().copied().filter(is_match).min_by_key(|event| event.record.is_rejection())
 }
 
-fn is_balance_changed(record: &Record, account: AccountId) -> bool {
+pub fn is_balance_changed(record: &Record, account: AccountId) -> bool {
     let is_debited = record.from == account || record.fee > 0 && account == get_fee_account(SHARD);
     match record.kind {
         RecordKind::Local => is_debited || record.to == account,

@@ -13,5 +13,6 @@ mod late_ids;
 mod past;
 mod repair;
 mod restore;
+mod statement_index;
 mod wal;
 mod wal_model;

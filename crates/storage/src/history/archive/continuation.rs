@@ -87,7 +87,7 @@ impl HistoryView {
             let block =
                 EncodedBlock::take(&mut input, first_index, self.layout.get_block_length(block))
                     .map_err(|error| StorageError::damaged_object(name, error))?;
-            events.extend(block.find_events(0, Selector::All));
+            events.extend(block.find_events(0..u64::MAX, Selector::All));
         }
         Ok(events)
     }

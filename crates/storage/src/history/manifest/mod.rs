@@ -89,6 +89,14 @@ impl SegmentManifest {
         self.resident.get(number.checked_sub(self.get_first_resident())? as usize)
     }
 
+    /// Returns the digest of segment `number`, if memory has it.
+    pub(super) fn find_digest(&self, number: u64) -> Option<u32> {
+        match number + 1 == self.get_first_resident() {
+            true => self.previous_digest,
+            false => self.find_resident(number).map(|segment| segment.digest),
+        }
+    }
+
     /// Returns the digests that memory has, which are those of the last segments.
     pub(super) fn get_last_digests(&self) -> impl DoubleEndedIterator<Item = u32> {
         self.previous_digest.into_iter().chain(self.resident.iter().map(|segment| segment.digest))

@@ -154,7 +154,7 @@ pub fn search_indexes<'r, 'a>(
     Ok(blocks)
 }
 
-/// Reads `blocks` as one batch, and passes each to `visit` in order.
+/// Reads `blocks`, which ascend or descend, as one batch, and passes each to `visit` in order.
 pub fn visit_blocks(
     blocks: &[(&SegmentReader, usize)],
     mut visit: impl FnMut(&EncodedBlock),
@@ -165,12 +165,14 @@ pub fn visit_blocks(
         return Err(reader.describe_damage(*block, "an index lists it as a block"));
     }
     // Adjacent blocks share a read.
-    let requests: Vec<_> = blocks
-        .chunk_by(|left, right| std::ptr::eq(left.0, right.0) && left.1 + 1 == right.1)
-        .map(|run| (run[0].0, run[0].1..run[0].1 + run.len()))
-        .collect();
-    for ((reader, run), pages) in requests.iter().zip(read_pages(&requests)?) {
-        for block in run.clone() {
+    let runs = blocks
+        .chunk_by(|left, right| std::ptr::eq(left.0, right.0) && left.1.abs_diff(right.1) == 1);
+    let requests = Vec::from_iter(runs.clone().map(|run| {
+        let first = run[0].1.min(run[run.len() - 1].1);
+        (run[0].0, first..first + run.len())
+    }));
+    for (run, pages) in runs.zip(read_pages(&requests)?) {
+        for &(reader, block) in run {
             visit(&reader.take_block(&pages, block)?);
         }
     }

@@ -30,6 +30,9 @@ impl HistoryView {
         index: u64,
         ends: EndBalances,
     ) -> Result<Option<Amount>, StorageError> {
+        if index == self.event_count {
+            return Ok(Some(ends.current));
+        }
         let mut position = self.find_nearest_balance(account, index, ends);
         let mut block_count = 0;
         while position.event_index != index {
