@@ -3,7 +3,7 @@
 //! Each case starts a new cluster of three local nodes. All clients use the leader of shard 0,
 //! and the same token.
 
-#[path = "../tests/heavy_clients/mod.rs"]
+#[path = "../tests/cli/isolation/heavy_clients.rs"]
 mod heavy_clients;
 
 use std::path::{Path, PathBuf};

@@ -2,6 +2,7 @@
 
 mod archive_moves;
 mod arrival;
+mod backpressure;
 mod backup;
 mod bulk_load;
 mod catch_up;

@@ -1,0 +1,36 @@
+//! Tests of the `bursa` executable on real nodes. They share one binary, because each binary links
+//! the whole product.
+
+mod arrival;
+mod backup;
+mod bench;
+mod cancel;
+mod congestion;
+mod format;
+#[cfg(target_os = "linux")]
+mod full_disk;
+mod getting_started;
+mod handshakes;
+mod health;
+mod history;
+mod http;
+mod id_index;
+mod isolation;
+mod load;
+mod membership;
+mod node;
+mod operations;
+mod outcomes;
+mod payroll;
+mod payroll_batches;
+mod promises;
+mod reboots;
+mod recovery;
+mod resend;
+mod restores;
+mod rewinds;
+mod statements;
+mod support;
+mod tokens;
+mod transfers;
+mod wal_damage;
