@@ -79,11 +79,13 @@ fn call_route(cluster: &TestCluster, token: &str, route: &str, body: &Value) -> 
 /// Serde's error for an unknown variant lists the known ones.
 fn list_variants<T: serde::de::DeserializeOwned + Debug>() -> Vec<String> {
     let error = T::deserialize(StrDeserializer::<DecodeError>::new("?")).unwrap_err().to_string();
-    let names = error.split('`').skip(3).step_by(2);
-    let variants =
-        Vec::from_iter(names.map(|name| format!("{}::{name}", std::any::type_name::<T>())));
+    let variants = qualify_names::<T>(error.split('`').skip(3).step_by(2));
     assert!(variants.len() > 1, "{error}");
     variants
+}
+
+fn qualify_names<T>(names: impl Iterator<Item = impl std::fmt::Display>) -> Vec<String> {
+    names.map(|name| format!("{}::{name}", std::any::type_name::<T>())).collect()
 }
 
 fn get_variant<T: Debug>(value: &T) -> String {
@@ -363,9 +365,9 @@ fn each_binary_request_is_allowed_to_exactly_the_tokens_of_its_row() {
     let variants = [
         list_variants::<Request>(),
         list_variants::<Query>(),
-        list_variants::<Operation>(),
-        list_variants::<LedgerOperation>(),
-        list_variants::<HistoryQuery>(),
+        qualify_names::<Operation>(Operation::NAMES.iter().copied()),
+        qualify_names::<LedgerOperation>(LedgerOperation::NAMES.iter().copied()),
+        qualify_names::<HistoryQuery>(HistoryQuery::NAMES.iter().copied()),
         list_variants::<PayrollAction>(),
     ];
     let covered = BTreeSet::from_iter(cases.iter().flat_map(|(request, _)| get_variants(request)));

@@ -2,13 +2,12 @@
 
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding,
-    LedgerOperation, Operation, RECOVERY_ACCOUNT, RequestError, Response, SUPPLY_MAX, ShardId,
-    get_external_id_shard,
+    RECOVERY_ACCOUNT, RequestError, SUPPLY_MAX, ShardId, get_external_id_shard, ops,
 };
 
 use futures::future::try_join_all;
 
-use crate::error::match_response;
+use crate::client::check_length;
 use crate::{Client, ClientError, WriteLog};
 
 impl Client {
@@ -23,7 +22,7 @@ impl Client {
         accounts: Vec<AccountId>,
     ) -> Result<Vec<Option<Account>>, ClientError> {
         let run_batch = |shard, accounts: Vec<AccountId>| {
-            self.fetch_accounts(shard, accounts.len(), LedgerOperation::GetAccounts { accounts })
+            self.call_list(shard, accounts.len(), ops::accounts::GetAccounts { accounts })
         };
         let recovery_indexes = Vec::from_iter(
             (0..accounts.len()).filter(|&index| accounts[index] == RECOVERY_ACCOUNT),
@@ -63,7 +62,7 @@ impl Client {
         validate_external_ids(&external_ids)?;
         let run_batch = |shard, external_ids: Vec<String>| {
             let count = external_ids.len();
-            self.fetch_accounts(shard, count, LedgerOperation::FindAccounts { external_ids })
+            self.call_list(shard, count, ops::accounts::FindAccounts { external_ids })
         };
         let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
         Self::run_by_shard(external_ids, get_shard, run_batch).await
@@ -77,9 +76,7 @@ impl Client {
     ) -> Result<Vec<Option<AccountStatus>>, ClientError> {
         let run_batch = |shard, accounts: Vec<AccountId>| async move {
             let count = accounts.len();
-            let response =
-                self.execute_ledger(shard, LedgerOperation::ResolveAccounts { accounts }).await?;
-            match_response!(response, Response::AccountStatuses(found) if found.len() == count => found)
+            self.call_list(shard, count, ops::accounts::ResolveAccounts { accounts }).await
         };
         Self::run_by_shard(accounts, |&account| self.get_shard(account), run_batch).await
     }
@@ -93,9 +90,7 @@ impl Client {
         validate_external_ids(&external_ids)?;
         let run_batch = |shard, external_ids: Vec<String>| async move {
             let count = external_ids.len();
-            let operation = LedgerOperation::ResolveExternalIds { external_ids };
-            let response = self.execute_ledger(shard, operation).await?;
-            match_response!(response, Response::ResolvedExternalIds(ids) if ids.len() == count => ids)
+            self.call_list(shard, count, ops::accounts::ResolveExternalIds { external_ids }).await
         };
         let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
         Self::run_by_shard(external_ids, get_shard, run_batch).await
@@ -110,9 +105,8 @@ impl Client {
         let log = &WriteLog::default();
         let run_batch = |shard, external_ids: Vec<String>| async move {
             let count = external_ids.len();
-            let operation = Operation::Ledger(LedgerOperation::CreateAccounts { external_ids });
-            let response = self.execute_step(shard, operation, log).await?;
-            match_response!(response, Response::AccountsCreated(ids) if ids.len() == count => ids)
+            let operation = ops::accounts::CreateAccounts { external_ids };
+            check_length(self.call_step(shard, operation, log).await?, count)
         };
         let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
         let result = Self::run_by_shard(external_ids, get_shard, run_batch).await;
@@ -121,10 +115,7 @@ impl Client {
 
     /// Returns the forms of all padded external ids. Needs every shard.
     pub async fn get_id_paddings(&self) -> Result<Vec<IdPadding>, ClientError> {
-        let read_shard = |shard| async move {
-            let response = self.execute_ledger(shard, LedgerOperation::GetIdPaddings).await?;
-            match_response!(response, Response::IdPaddings(paddings) => paddings)
-        };
+        let read_shard = |shard| self.call(shard, ops::accounts::GetIdPaddings {});
         let mut paddings =
             try_join_all((0..self.get_shard_count()).map(read_shard)).await?.concat();
         paddings.sort_unstable();
@@ -153,8 +144,8 @@ impl Client {
         frozen: bool,
         freeze_version: u64,
     ) -> Result<Option<Account>, ClientError> {
-        let operation = LedgerOperation::SetFrozen { account, frozen, freeze_version };
-        Ok(self.fetch_accounts(self.get_shard(account), 1, operation).await?.pop().flatten())
+        let operation = ops::accounts::SetFrozen { account, frozen, freeze_version };
+        Ok(self.call_list(self.get_shard(account), 1, operation).await?.pop().flatten())
     }
 
     /// Runs `write` with the account's current freeze version, or `None` if it does not exist, and
@@ -170,8 +161,8 @@ impl Client {
     {
         let (deadline, shard) = (self.get_deadline(), self.get_shard(account));
         loop {
-            let read = LedgerOperation::GetAccounts { accounts: vec![account] };
-            let found = self.with_deadline(deadline).fetch_accounts(shard, 1, read).await?;
+            let read = ops::accounts::GetAccounts { accounts: vec![account] };
+            let found = self.with_deadline(deadline).call_list(shard, 1, read).await?;
             let version = found[0].as_ref().map(|account| account.freeze_version);
             match write(self.with_deadline(deadline), version).await {
                 Err(ClientError::Request(RequestError::FreezeVersionConflict(_))) => {}
@@ -187,19 +178,7 @@ impl Client {
         first_index: u64,
         limit: u32,
     ) -> Result<Vec<Amount>, ClientError> {
-        let operation = LedgerOperation::GetBalances { first_index, limit };
-        let response = self.execute_ledger(shard, operation).await?;
-        match_response!(response, Response::Balances(balances) => balances)
-    }
-
-    async fn fetch_accounts(
-        &self,
-        shard: ShardId,
-        count: usize,
-        operation: LedgerOperation,
-    ) -> Result<Vec<Option<Account>>, ClientError> {
-        let response = self.execute_ledger(shard, operation).await?;
-        match_response!(response, Response::Accounts(found) if found.len() == count => found)
+        self.call(shard, ops::accounts::GetBalances { first_index, limit }).await
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bursa_client_core::{Admission, FlowPolicy};
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, LedgerOperation, NodeId, Operation, Request,
-    Response, ShardId,
+    Response, ShardId, ops,
 };
 use tokio::time::Instant;
 
@@ -124,6 +124,35 @@ impl Client {
 
     pub fn get_shard(&self, account: AccountId) -> ShardId {
         bursa_protocol::get_shard(account, self.get_shard_count())
+    }
+
+    /// Like [`Self::execute`], but returns the response in the type that `operation` defines.
+    pub async fn call<Op: ops::Operation>(
+        &self,
+        shard: ShardId,
+        operation: Op,
+    ) -> Result<Op::Response, ClientError> {
+        parse_response::<Op>(self.execute(shard, operation.into()).await?)
+    }
+
+    /// Like [`Self::call`], for one step of a call, which must qualify its error with `log`.
+    pub(crate) async fn call_step<Op: ops::Operation>(
+        &self,
+        shard: ShardId,
+        operation: Op,
+        log: &WriteLog,
+    ) -> Result<Op::Response, ClientError> {
+        parse_response::<Op>(self.execute_step(shard, operation.into(), log).await?)
+    }
+
+    /// Like [`Self::call`], for an operation that is answered with `length` items.
+    pub(crate) async fn call_list<Item>(
+        &self,
+        shard: ShardId,
+        length: usize,
+        operation: impl ops::Operation<Response = Vec<Item>>,
+    ) -> Result<Vec<Item>, ClientError> {
+        check_length(self.call(shard, operation).await?, length)
     }
 
     /// Sends `operation` to the leader of `shard`, retrying until the timeout, and returns the
@@ -258,6 +287,19 @@ impl Client {
             futures::future::join_all(runs).await.into_iter().collect::<Result<_, _>>()?;
         let outputs = shards.iter().map(|shard| outputs_by_shard.get_mut(shard)?.next());
         Ok(outputs.collect::<Option<_>>().expect("run_batch returns one output per input"))
+    }
+}
+
+pub fn parse_response<Op: ops::Operation>(response: Response) -> Result<Op::Response, ClientError> {
+    let name = std::any::type_name::<Op>();
+    Op::parse_response(response)
+        .ok_or_else(|| ClientError::Protocol(format!("expected the response to {name}")))
+}
+
+pub fn check_length<Item>(items: Vec<Item>, expected: usize) -> Result<Vec<Item>, ClientError> {
+    match items.len() {
+        length if length == expected => Ok(items),
+        length => Err(ClientError::Protocol(format!("expected {expected} items, got {length}"))),
     }
 }
 

@@ -3,12 +3,10 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, AccountStatus, CloseError, CloseRequest, Closure, LedgerOperation, Operation,
-    RequestError, Response,
+    AccountId, AccountStatus, CloseError, CloseRequest, Closure, RequestError, ops,
 };
 use tokio::time::{sleep, timeout_at};
 
-use crate::error::match_response;
 use crate::{Client, ClientError, WriteLog};
 
 const POLL_INTERVAL_MAX: Duration = Duration::from_millis(250);
@@ -77,10 +75,8 @@ impl Client {
         let log = &WriteLog::default();
         let send_request = |may_sweep_frozen| async move {
             let request = CloseRequest { account, sweep_to, may_sweep_frozen };
-            let operation =
-                Operation::Ledger(LedgerOperation::CloseAccount { request, freeze_version });
-            let response = self.execute_step(self.get_shard(account), operation, log).await?;
-            match_response!(response, Response::Closure(Some(closure)) => *closure)
+            let operation = ops::accounts::CloseAccount { request, freeze_version };
+            self.call_step(self.get_shard(account), operation, log).await
         };
         // A freeze that comes after an admin's request must still stop the sweep, so the permission
         // is requested only for an account that is frozen now.
@@ -97,9 +93,7 @@ impl Client {
 
     /// Returns `None` if the account is open or does not exist.
     pub async fn get_closure(&self, account: AccountId) -> Result<Option<Closure>, ClientError> {
-        let operation = LedgerOperation::GetClosure { account };
-        let response = self.execute_ledger(self.get_shard(account), operation).await?;
-        match_response!(response, Response::Closure(closure) => closure.map(|closure| *closure))
+        self.call(self.get_shard(account), ops::accounts::GetClosure { account }).await
     }
 }
 

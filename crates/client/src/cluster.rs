@@ -3,15 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_protocol::ops::admin::AuditReply;
 use bursa_protocol::{
-    AccountId, Audit, AuditCapture, CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, NodeId,
-    NodeStatus, Operation, Query, Quote, RecoveryId, RequestError, Response, Scope, ShardId,
-    ShardStatus, UnknownReason,
+    AccountId, Audit, CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeStatus, Operation, Query, Quote,
+    RecoveryId, RequestError, Response, Scope, ShardId, ShardStatus, UnknownReason, ops,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
 use crate::backoff::Backoff;
+use crate::client::parse_response;
 use crate::delegation::Delegation;
 use crate::error::match_response;
 use crate::{Client, ClientError, WriteLog};
@@ -29,15 +30,16 @@ pub(crate) enum Reversibility {
 
 impl Client {
     pub async fn get_shard_status(&self, shard: ShardId) -> Result<ShardStatus, ClientError> {
-        let response = self.execute(shard, Operation::GetShardStatus).await?;
-        match_response!(response, Response::ShardStatus(status) => *status)
+        self.call(shard, ops::admin::GetShardStatus {}).await
     }
 
     /// Returns the current fee and delay of a transfer between two accounts.
     pub async fn get_quote(&self, from: AccountId, to: AccountId) -> Result<Quote, ClientError> {
-        let operation = LedgerOperation::GetQuote { destination: self.get_shard(to) };
-        let response = self.execute_ledger(self.get_shard(from), operation).await?;
-        match_response!(response, Response::Quote(quote) => quote)
+        self.call(
+            self.get_shard(from),
+            ops::transfers::GetQuote { destination: self.get_shard(to) },
+        )
+        .await
     }
 
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, ClientError> {
@@ -98,16 +100,18 @@ impl Client {
         &self,
         first_shard: ShardId,
         epoch: u64,
-    ) -> Result<Vec<CaptureReply>, ClientError> {
+    ) -> Result<Vec<AuditReply>, ClientError> {
         let delegation = &Delegation::new(self);
         let replies = (first_shard..self.get_shard_count()).map(|shard| async move {
-            parse_capture(delegation.run_query(Query::Audit { shard, epoch }).await?)
+            parse_response::<ops::admin::Audit>(
+                delegation.run_query(Query::Audit { shard, epoch }).await?,
+            )
         });
         try_join_all(replies).await
     }
 
-    async fn fetch_capture(&self, shard: ShardId, epoch: u64) -> Result<CaptureReply, ClientError> {
-        parse_capture(self.run_query(Query::Audit { shard, epoch }).await?)
+    async fn fetch_capture(&self, shard: ShardId, epoch: u64) -> Result<AuditReply, ClientError> {
+        parse_response::<ops::admin::Audit>(self.run_query(Query::Audit { shard, epoch }).await?)
     }
 
     /// Reads the latest committed map, and caches it.
@@ -184,7 +188,7 @@ impl Client {
     }
 
     fn cache_map_response(&self, response: Response) -> Result<Arc<ClusterMap>, ClientError> {
-        let map = match_response!(response, Response::ClusterMap(map) => map)?;
+        let map = parse_response::<ops::admin::GetClusterMap>(response)?;
         self.set_map(Arc::clone(&map));
         Ok(map)
     }
@@ -192,19 +196,6 @@ impl Client {
 
 fn parse_node_status(response: Response) -> Result<NodeStatus, ClientError> {
     match_response!(response, Response::NodeStatus(status) => *status)
-}
-
-/// The fields of `Response::Audit`.
-struct CaptureReply {
-    current_epoch: u64,
-    capture: Option<AuditCapture>,
-    last_recovery: Option<RecoveryId>,
-}
-
-fn parse_capture(response: Response) -> Result<CaptureReply, ClientError> {
-    match_response!(response, Response::Audit { current_epoch, capture, last_recovery } => {
-        CaptureReply { current_epoch, capture, last_recovery }
-    })
 }
 
 /// Paces the repetitions of an operation that races with other clients.

@@ -12,12 +12,10 @@
 mod descending;
 
 use bursa_protocol::{
-    AccountId, AnchoredStatement, Event, EventChecksum, HistoryQuery, Operation, PAGE_LENGTH_MAX,
-    Period, RequestError, Response, ShardId, Stamp, StatementCursor, StatementPage, format_account,
-    parse_digits,
+    AccountId, AnchoredStatement, Event, EventChecksum, PAGE_LENGTH_MAX, Period, RequestError,
+    ShardId, Stamp, StatementCursor, StatementPage, format_account, ops, parse_digits,
 };
 
-use crate::error::match_response;
 use crate::{Client, ClientError};
 
 /// The last field of a statement cursor, which tells it from those of earlier versions.
@@ -184,9 +182,8 @@ impl Client {
         end: StatementCursor,
     ) -> Result<u64, ClientError> {
         let query =
-            HistoryQuery::GetStatementBefore { account, period, cursor: Some(end), limit: 1 };
-        let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
-        let page = match_response!(response, Response::Statement(page) => page)?;
+            ops::history::GetStatementBefore { account, period, cursor: Some(end), limit: 1 };
+        let page = self.call(self.get_shard(account), query).await?;
         Ok(page.and_then(|page| page.events.last().map(get_line_anchor)).unwrap_or(0))
     }
 
@@ -216,9 +213,7 @@ impl Client {
         event_index: u64,
     ) -> Result<Option<EventChecksum>, ClientError> {
         let Some(previous_index) = event_index.checked_sub(1) else { return Ok(None) };
-        let query = HistoryQuery::GetEventChecksum { index: previous_index };
-        let response = self.execute(shard, Operation::History(query)).await?;
-        match_response!(response, Response::EventChecksum(checksum) => checksum)
+        self.call(shard, ops::history::GetEventChecksum { index: previous_index }).await
     }
 
     /// `previous` and `expected` are of the event that the history has just before `position`.

@@ -1,11 +1,10 @@
 //! Submitting transfers with references, refunds and splits.
 
 use bursa_protocol::{
-    AccountId, DetailedTransfer, HistoryQuery, LedgerOperation, Operation, Response,
-    TransferDetails, TransferId, TransferResult, TransferStatus, Wait,
+    AccountId, DetailedTransfer, LedgerOperation, TransferDetails, TransferId, TransferResult,
+    TransferStatus, Wait, ops,
 };
 
-use crate::error::match_response;
 use crate::transfer_list::run_list;
 use crate::{Client, ClientError, TransferOutcomes};
 
@@ -49,8 +48,6 @@ impl Client {
         from: AccountId,
         id: TransferId,
     ) -> Result<Vec<Option<TransferStatus>>, ClientError> {
-        let operation = Operation::History(HistoryQuery::GetLegs { from, id });
-        let response = self.execute(self.get_shard(from), operation).await?;
-        match_response!(response, Response::TransferStatuses(legs) => legs)
+        self.call(self.get_shard(from), ops::transfers::GetLegs { from, id }).await
     }
 }

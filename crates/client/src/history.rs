@@ -1,11 +1,9 @@
 //! Reading a shard's history.
 
 use bursa_protocol::{
-    AccountId, BlockSummary, Event, HistoryQuery, LedgerOperation, Operation, Response, ShardId,
-    Stamp, TransferId, TransferStatus,
+    AccountId, BlockSummary, Event, ShardId, Stamp, TransferId, TransferStatus, ops,
 };
 
-use crate::error::match_response;
 use crate::{Client, ClientError};
 
 impl Client {
@@ -15,9 +13,7 @@ impl Client {
         from: AccountId,
         id: TransferId,
     ) -> Result<Option<TransferStatus>, ClientError> {
-        let operation = Operation::History(HistoryQuery::GetTransfer { from, id });
-        let response = self.execute(self.get_shard(from), operation).await?;
-        match_response!(response, Response::TransferStatus(status) => status)
+        self.call(self.get_shard(from), ops::transfers::GetTransfer { from, id }).await
     }
 
     /// The bulk form of [`Self::get_transfer`]. Returns one element per id, in order.
@@ -28,9 +24,7 @@ impl Client {
     ) -> Result<Vec<Option<TransferStatus>>, ClientError> {
         let run_batch = |shard, ids: Vec<TransferId>| async move {
             let count = ids.len();
-            let operation = Operation::History(HistoryQuery::GetTransfers { from, ids });
-            let response = self.execute(shard, operation).await?;
-            match_response!(response, Response::TransferStatuses(found) if found.len() == count => found)
+            self.call_list(shard, count, ops::transfers::GetTransfers { from, ids }).await
         };
         let shard = self.get_shard(from);
         Self::run_by_shard(ids, |_| shard, run_batch).await
@@ -43,8 +37,7 @@ impl Client {
         first_index: u64,
         limit: u32,
     ) -> Result<Vec<Event>, ClientError> {
-        let operation = Operation::History(HistoryQuery::GetEvents { first_index, limit });
-        match_response!(self.execute(shard, operation).await?, Response::Events(events) => events)
+        self.call(shard, ops::history::GetEvents { first_index, limit }).await
     }
 
     /// Returns when the shard of `account` recorded its event `index`, or `None` if it has not yet.
@@ -53,9 +46,7 @@ impl Client {
         account: AccountId,
         index: u64,
     ) -> Result<Option<Stamp>, ClientError> {
-        let operation = Operation::History(HistoryQuery::GetEventStamp { account, index });
-        let response = self.execute(self.get_shard(account), operation).await?;
-        match_response!(response, Response::EventStamp(stamp) => stamp)
+        self.call(self.get_shard(account), ops::history::GetEventStamp { account, index }).await
     }
 
     /// Returns the sealed blocks from `first_height` that the shard still retains.
@@ -64,8 +55,6 @@ impl Client {
         shard: ShardId,
         first_height: u64,
     ) -> Result<Vec<BlockSummary>, ClientError> {
-        let operation = LedgerOperation::GetBlocks { first_height };
-        let response = self.execute_ledger(shard, operation).await?;
-        match_response!(response, Response::Blocks(blocks) => blocks)
+        self.call(shard, ops::history::GetBlocks { first_height }).await
     }
 }

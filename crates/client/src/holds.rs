@@ -1,13 +1,12 @@
 //! Creating, ending and reading holds. Each call is batched and resent like [`Client::transfer`].
 
 use bursa_protocol::{
-    AccountId, Capture, HistoryQuery, Hold, HoldAction, HoldResult, HoldStatus, LedgerOperation,
-    Operation, Response, ShardId, Transfer, TransferId, TransferResult, TransferUpdates, Wait,
-    create_void_row, validate_hold_rows,
+    AccountId, Capture, Hold, HoldAction, HoldResult, HoldStatus, LedgerOperation, ShardId,
+    Transfer, TransferId, TransferResult, TransferUpdates, Wait, create_void_row, ops,
+    validate_hold_rows,
 };
 
 use crate::call_driver::run_call;
-use crate::error::match_response;
 use crate::{Client, ClientError, Submission, TransferOutcomes};
 
 impl Client {
@@ -81,8 +80,6 @@ impl Client {
         from: AccountId,
         id: TransferId,
     ) -> Result<Option<HoldStatus>, ClientError> {
-        let operation = Operation::History(HistoryQuery::GetHold { from, id });
-        let response = self.execute(self.get_shard(from), operation).await?;
-        match_response!(response, Response::HoldStatus(status) => status)
+        self.call(self.get_shard(from), ops::holds::GetHold { from, id }).await
     }
 }

@@ -3,13 +3,12 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_protocol::{
-    AccountId, AccountPage, Amount, HistoryQuery, Operation, PastState, RECOVERY_ACCOUNT,
-    RequestError, Response, ShardId, UnknownReason,
+    AccountId, AccountPage, Amount, PastState, RECOVERY_ACCOUNT, RequestError, ShardId,
+    UnknownReason, ops,
 };
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
-use crate::error::match_response;
 use crate::{Client, ClientError, format_time};
 
 /// A time that is at most this far ahead of a shard's clock is waited for, so that a caller may
@@ -33,9 +32,8 @@ impl Client {
         }
         let (shard, end_unix_ms) = (self.get_shard(account), unix_ms.saturating_add(1));
         let read_state = || async move {
-            let query = HistoryQuery::GetBalanceBefore { account, unix_ms: end_unix_ms };
-            let response = self.execute(shard, Operation::History(query)).await?;
-            Ok(match match_response!(response, Response::PastBalance(state) => state)? {
+            let query = ops::history::GetBalanceBefore { account, unix_ms: end_unix_ms };
+            Ok(match self.call(shard, query).await? {
                 None => PastState::Final(None),
                 Some(PastState::Final(balance)) => PastState::Final(Some(balance)),
                 Some(PastState::NotReached { clock_unix_ms }) => {
@@ -60,9 +58,8 @@ impl Client {
         let has_passed = UNIX_EPOCH.elapsed().is_ok_and(|now| now.as_millis() >= unix_ms.into());
         let read_state = || async move {
             // No shard has reached this time, so it reads no history. Any reader of `account` may ask.
-            let query = HistoryQuery::GetBalanceBefore { account, unix_ms: u64::MAX };
-            let response = self.execute(shard, Operation::History(query)).await?;
-            Ok(match match_response!(response, Response::PastBalance(state) => state)? {
+            let query = ops::history::GetBalanceBefore { account, unix_ms: u64::MAX };
+            Ok(match self.call(shard, query).await? {
                 Some(PastState::NotReached { clock_unix_ms }) if clock_unix_ms < unix_ms => {
                     PastState::NotReached { clock_unix_ms }
                 }
@@ -91,11 +88,8 @@ impl Client {
         shard: ShardId,
         unix_ms: u64,
     ) -> Result<PastState<u64>, ClientError> {
-        let read_state = || async move {
-            let query = HistoryQuery::CountEventsBefore { unix_ms };
-            let response = self.execute(shard, Operation::History(query)).await?;
-            match_response!(response, Response::EventCount(state) => state)
-        };
+        let read_state =
+            || async move { self.call(shard, ops::history::CountEventsBefore { unix_ms }).await };
         wait_for_clock(unix_ms, read_state).await
     }
 
@@ -106,9 +100,7 @@ impl Client {
         skipped_count: u64,
         limit: u32,
     ) -> Result<AccountPage, ClientError> {
-        let operation = Operation::History(HistoryQuery::GetAccountPage { skipped_count, limit });
-        let response = self.execute(shard, operation).await?;
-        match_response!(response, Response::AccountPage(page) => *page)
+        self.call(shard, ops::accounts::GetAccountPage { skipped_count, limit }).await
     }
 }
 

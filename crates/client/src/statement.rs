@@ -2,13 +2,11 @@
 
 pub use bursa_protocol::PostingKind as LineKind;
 use bursa_protocol::{
-    AccountId, Amount, AnchoredStatement, Event, HistoryQuery, Operation, Period, Posting,
-    RECOVERY_ACCOUNT, RequestError, Response, SHARD_COUNT_MAX, Stamp, StatementCursor,
-    StatementPage, format_account, get_shard,
+    AccountId, Amount, AnchoredStatement, Event, Period, Posting, RECOVERY_ACCOUNT, RequestError,
+    SHARD_COUNT_MAX, Stamp, StatementCursor, StatementPage, format_account, get_shard, ops,
 };
 use futures::{Stream, stream};
 
-use crate::error::match_response;
 use crate::{Client, ClientError};
 
 const STREAM_PAGE_LENGTH: u32 = 16_384;
@@ -32,9 +30,11 @@ impl Client {
         limit: u32,
     ) -> Result<Option<StatementPage>, ClientError> {
         check_statement_account(account)?;
-        let query = HistoryQuery::GetStatement { account, period: Period::ALL, cursor, limit };
-        let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
-        match_response!(response, Response::Statement(page) => page)
+        self.call(
+            self.get_shard(account),
+            ops::history::GetStatement { account, period: Period::ALL, cursor, limit },
+        )
+        .await
     }
 
     pub(crate) async fn get_anchored_statement(
@@ -45,9 +45,11 @@ impl Client {
         limit: u32,
     ) -> Result<AnchoredStatement, ClientError> {
         check_statement_account(account)?;
-        let query = HistoryQuery::GetAnchoredStatement { account, period, cursor, limit };
-        let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
-        match_response!(response, Response::AnchoredStatement(statement) => *statement)
+        self.call(
+            self.get_shard(account),
+            ops::history::GetAnchoredStatement { account, period, cursor, limit },
+        )
+        .await
     }
 
     /// Returns the pages from `cursor` up to at least the time of the call. The stream ends even

@@ -1,4 +1,4 @@
-//! Tokens, and the one table of what each may do. Gateways, sessions and shards all consult it.
+//! Tokens and their scopes. What an operation needs is part of its definition in [`crate::ops`].
 
 use std::fmt;
 
@@ -98,6 +98,15 @@ impl TokenInfo {
         account.map_or(Ok(()), |account| Err(RequestError::AccountForbidden(Some(account))))
     }
 
+    pub fn require_account(&self, required: Scope, account: AccountId) -> Result<(), RequestError> {
+        self.require_scope(required).and(self.require_accounts([account]))
+    }
+
+    /// For what a payer needs to know of a payee.
+    pub(crate) fn require_payee_lookup(&self) -> Result<(), RequestError> {
+        self.require_scope(Scope::Mint).or(self.require_scope(Scope::Read))
+    }
+
     /// For a request that is not about particular accounts.
     pub fn require_whole_cluster(&self, required: Scope) -> Result<(), RequestError> {
         self.require_scope(required)?;
@@ -131,72 +140,7 @@ impl TokenInfo {
     }
 
     pub fn authorize_operation(&self, operation: &Operation) -> Result<(), RequestError> {
-        match operation {
-            Operation::Ledger(operation) => self.authorize_ledger_operation(operation),
-            Operation::History(query) => self.authorize_history_query(query),
-            Operation::GetClusterMap => Ok(()),
-            Operation::GetShardStatus => self.require_scope(Scope::Read),
-            Operation::UpdateClusterMap(_) | Operation::ConfirmRevocation { .. } => {
-                self.require_scope(Scope::Admin)
-            }
-        }
-    }
-
-    fn authorize_ledger_operation(&self, operation: &LedgerOperation) -> Result<(), RequestError> {
-        use LedgerOperation::*;
-        match operation {
-            Transfer { transfers, .. } => self.authorize_transfers(transfers),
-            DetailedTransfer { transfers, details, .. } => {
-                self.authorize_transfers(transfers)?;
-                self.authorize_transfers(&Vec::from_iter(expand_legs(
-                    transfers.iter().zip(details),
-                )))
-            }
-            Hold { rows, .. } => {
-                self.require_scope(Scope::Transfer)?;
-                self.require_accounts(rows.iter().map(|row| row.from))
-            }
-            // An unused id has no payee yet, so it may belong to a mint to any account.
-            Cancel { from: ISSUER_ACCOUNT, .. } => self.require_whole_cluster(Scope::Mint),
-            Cancel { from, .. } if is_system_account(*from) => self.require_scope(Scope::Admin),
-            Cancel { from, .. } => {
-                self.require_scope(Scope::Transfer).and(self.require_accounts([*from]))
-            }
-            CreateAccounts { .. } => self.require_whole_cluster(Scope::Transfer),
-            SetFrozen { .. } | ResumePair { .. } => self.require_scope(Scope::Admin),
-            CloseAccount { request, .. } => {
-                let scope = if request.may_sweep_frozen { Scope::Admin } else { Scope::Transfer };
-                self.require_scope(scope).and(self.require_accounts([request.account]))
-            }
-            GetClosure { account } | FindPendingPayment { payee: account, .. } => {
-                self.require_scope(Scope::Read).and(self.require_accounts([*account]))
-            }
-            GetAccounts { accounts } => {
-                self.require_scope(Scope::Read)?;
-                self.require_accounts(accounts.iter().copied())
-            }
-            Payroll(request) => {
-                let write_scope =
-                    if is_system_account(request.payer) { Scope::Admin } else { Scope::Transfer };
-                self.require_scope(if request.is_write() { write_scope } else { Scope::Read })?;
-                self.require_accounts([request.payer])?;
-                operation.get_transfers().map_or(Ok(()), |rows| self.authorize_transfers(rows))
-            }
-            // The empty read with which every client finds a leader.
-            GetBlocks { first_height: u64::MAX } => Ok(()),
-            // What a payer needs to know of a payee.
-            GetQuote { .. }
-            | GetIdPaddings
-            | ResolveAccounts { .. }
-            | ResolveExternalIds { .. } => {
-                self.require_scope(Scope::Mint).or(self.require_scope(Scope::Read))
-            }
-            FindAccounts { .. }
-            | GetBalances { .. }
-            | GetBlocks { .. }
-            | GetRecoveryDetails
-            | Audit { .. } => self.require_whole_cluster(Scope::Read),
-        }
+        operation.authorize(self)
     }
 
     pub fn authorize_transfers(&self, transfers: &[Transfer]) -> Result<(), RequestError> {
@@ -210,34 +154,6 @@ impl TokenInfo {
             self.require_accounts(transfers.iter().map(|transfer| transfer.to))
         } else {
             self.require_scope(Scope::Admin)
-        }
-    }
-
-    fn authorize_history_query(&self, query: &HistoryQuery) -> Result<(), RequestError> {
-        use HistoryQuery::*;
-        match *query {
-            GetTransfer { from: ISSUER_ACCOUNT, .. }
-            | GetTransfers { from: ISSUER_ACCOUNT, .. }
-                if self.scope == Scope::Mint =>
-            {
-                self.require_whole_cluster(Scope::Mint)
-            }
-            GetTransfer { from: account, .. }
-            | GetTransfers { from: account, .. }
-            | GetHold { from: account, .. }
-            | GetLegs { from: account, .. }
-            | GetStatement { account, .. }
-            | GetAnchoredStatement { account, .. }
-            | GetStatementBefore { account, .. }
-            | GetBalanceBefore { account, .. }
-            | GetEventStamp { account, .. } => {
-                self.require_scope(Scope::Read).and(self.require_accounts([account]))
-            }
-            GetEvents { .. }
-            | GetEventChecksum { .. }
-            | CountEventsBefore { .. }
-            | GetAccountPage { .. }
-            | GetFeedHead { .. } => self.require_whole_cluster(Scope::Read),
         }
     }
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::bounded::decode_batch;
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,156 +53,7 @@ pub enum Query {
     FindBurn { id: TransferId },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Operation {
-    Ledger(LedgerOperation),
-    History(HistoryQuery),
-    /// Answered with `ShardStatus`.
-    GetShardStatus,
-    /// For `CLUSTER_MAP_SHARD`. Answered with `ClusterMap`.
-    GetClusterMap,
-    /// For `CLUSTER_MAP_SHARD`. Commits the map if its version is the next one, and answers with
-    /// `ClusterMap`; otherwise fails with `VersionConflict`.
-    UpdateClusterMap(Arc<ClusterMap>),
-    /// Answered with `RevocationConfirmed` once the shard's log revokes the token with `digest`, and
-    /// no request of a revoked token is open.
-    ConfirmRevocation {
-        digest: [u8; 32],
-    },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LedgerOperation {
-    /// Every payer must belong to the shard. Answered with one or more `Transfers`.
-    Transfer {
-        #[serde(with = "column_list")]
-        transfers: Vec<Transfer>,
-        wait: Wait,
-    },
-    /// Like `Transfer`, with one element of `details` per transfer. Each leg of a split counts as a
-    /// transfer against `BATCH_LENGTH_MAX`.
-    DetailedTransfer {
-        #[serde(with = "column_list")]
-        transfers: Vec<Transfer>,
-        #[serde(deserialize_with = "decode_batch")]
-        details: Vec<TransferDetails>,
-        wait: Wait,
-    },
-    /// Answered with `Cancelled`. Fails, and settles nothing, if the id is unused and either the
-    /// payer does not exist or the disk is full.
-    Cancel { from: AccountId, id: TransferId },
-    /// Answered with `AccountsCreated`, in request order.
-    CreateAccounts {
-        #[serde(deserialize_with = "decode_batch")]
-        external_ids: Vec<String>,
-    },
-    /// Takes effect, and advances the version, only while the account has `freeze_version`, so a
-    /// delayed copy changes nothing. Answered with one element in `Accounts` if the account is then
-    /// in that state, and otherwise fails with `FreezeVersionConflict`.
-    SetFrozen { account: AccountId, frozen: bool, freeze_version: u64 },
-    /// Starts or continues a closure. Answered with `Closure`, once the shard has committed it. Fails
-    /// with `FreezeVersionConflict` if it would change an account that has another `freeze_version`.
-    CloseAccount { request: CloseRequest, freeze_version: u64 },
-    /// Answered with `Closure`.
-    GetClosure { account: AccountId },
-    /// Waits until both directions between the shard and `peer` run. Answered with `PairResumed`.
-    ResumePair { peer: ShardId },
-    /// Answered with `Accounts`, in request order.
-    GetAccounts {
-        #[serde(deserialize_with = "decode_batch")]
-        accounts: Vec<AccountId>,
-    },
-    /// Answered with `Accounts`, in request order.
-    FindAccounts {
-        #[serde(deserialize_with = "decode_batch")]
-        external_ids: Vec<String>,
-    },
-    /// Reads the shard's accounts in order of creation, which is by `id / shard_count` until a
-    /// recovery. Answered with `Balances`.
-    GetBalances { first_index: u64, limit: u32 },
-    /// Answered with `Quote`.
-    GetQuote { destination: ShardId },
-    /// Answered with `Blocks`: the sealed blocks from `first_height` that are still retained.
-    GetBlocks { first_height: u64 },
-    /// Raises the shard's audit epoch to at least `epoch`. Answered with `Audit`.
-    Audit { epoch: u64 },
-    /// Answered with `Payroll`, or like `Transfer` if it pays rows.
-    Payroll(Box<PayrollRequest>),
-    /// Answered with `IdPaddings`: the forms of the shard's padded external ids.
-    GetIdPaddings,
-    /// Answered with `RecoveryDetails`.
-    GetRecoveryDetails,
-    /// Like `GetAccounts`, but answered with `AccountStatuses`, which reveal no balance.
-    ResolveAccounts {
-        #[serde(deserialize_with = "decode_batch")]
-        accounts: Vec<AccountId>,
-    },
-    /// Like `FindAccounts`, but answered with `ResolvedExternalIds`.
-    ResolveExternalIds {
-        #[serde(deserialize_with = "decode_batch")]
-        external_ids: Vec<String>,
-    },
-    /// Like `Transfer`, but each row does `action` to a hold.
-    Hold {
-        action: HoldAction,
-        #[serde(with = "column_list")]
-        rows: Vec<Transfer>,
-        wait: Wait,
-    },
-    /// Finds a payment to `payee`, of any shard, in the shard's outbox or its open holds. Answered
-    /// with `PendingPayment`.
-    FindPendingPayment { payee: AccountId, id: TransferId },
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum HistoryQuery {
-    /// Answered with `TransferStatus`.
-    GetTransfer { from: AccountId, id: TransferId },
-    /// Answered with `TransferStatuses`, in request order.
-    GetTransfers {
-        from: AccountId,
-        #[serde(deserialize_with = "decode_batch")]
-        ids: Vec<TransferId>,
-    },
-    /// Answered with `TransferStatuses`, one per leg of a paid split and otherwise none. A leg is
-    /// absent if a recovery has lost it.
-    GetLegs { from: AccountId, id: TransferId },
-    /// Answered with `HoldStatus`.
-    GetHold { from: AccountId, id: TransferId },
-    /// Answered with `Events`. No events means caught up.
-    GetEvents { first_index: u64, limit: u32 },
-    /// The first events of `period` that follow `cursor`. Answered with `Statement`.
-    GetStatement { account: AccountId, period: Period, cursor: Option<StatementCursor>, limit: u32 },
-    /// The last events of `period` that precede `cursor`. Answered with `Statement`, whose
-    /// `next_cursor` is where those events end.
-    GetStatementBefore {
-        account: AccountId,
-        period: Period,
-        cursor: Option<StatementCursor>,
-        limit: u32,
-    },
-    /// Answered with `EventChecksum`. Verifies a statement cursor of version 0.2.0.
-    GetEventChecksum { index: u64 },
-    /// Answered with `EventStamp`. Any reader of `account` may ask, since it does not reveal the
-    /// event, which may be another account's.
-    GetEventStamp { account: AccountId, index: u64 },
-    /// Answered with `PastBalance`.
-    GetBalanceBefore { account: AccountId, unix_ms: u64 },
-    /// Answered with `EventCount`.
-    CountEventsBefore { unix_ms: u64 },
-    /// Answered with `AccountPage`, which starts after the `skipped_count` oldest accounts.
-    GetAccountPage { skipped_count: u64, limit: u32 },
-    /// Answered with `FeedHead`, once the event count is not `known_event_count` or after `wait_ms`.
-    GetFeedHead { known_event_count: u64, wait_ms: u32 },
-    /// Like `GetStatement`, but answered with `AnchoredStatement`.
-    GetAnchoredStatement {
-        account: AccountId,
-        period: Period,
-        cursor: Option<StatementCursor>,
-        limit: u32,
-    },
-}
-
+/// The definition of each operation in [`crate::ops`] names the variant that answers it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     Transfers(TransferUpdates),
@@ -318,34 +168,6 @@ pub enum RequestError {
     HistoryUnavailable(String),
     #[error("account {0} was frozen or unfrozen since that freeze_version")]
     FreezeVersionConflict(AccountId),
-}
-
-impl Operation {
-    /// Whether it can change what a client reads. Each such operation has an id or a precondition.
-    pub fn is_write(&self) -> bool {
-        use LedgerOperation::*;
-        match self {
-            // No client reads a chunk until its batch is opened with it.
-            Self::Ledger(Payroll(request)) => {
-                request.is_write() && !matches!(request.action, PayrollAction::StoreChunk { .. })
-            }
-            Self::Ledger(operation) => matches!(
-                operation,
-                Transfer { .. }
-                    | DetailedTransfer { .. }
-                    | Hold { .. }
-                    | Cancel { .. }
-                    | CreateAccounts { .. }
-                    | SetFrozen { .. }
-                    | CloseAccount { .. }
-            ),
-            Self::UpdateClusterMap(_) => true,
-            Self::History(_)
-            | Self::GetShardStatus
-            | Self::GetClusterMap
-            | Self::ConfirmRevocation { .. } => false,
-        }
-    }
 }
 
 impl LedgerOperation {

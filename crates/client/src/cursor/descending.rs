@@ -4,12 +4,11 @@
 //! that event's checksum. The next page reads the event again, so one request verifies the cursor.
 
 use bursa_protocol::{
-    AccountId, HistoryQuery, Operation, PAGE_LENGTH_MAX, Period, Response, SHARD_COUNT_MAX,
-    StatementCursor, StatementOrder, StatementPage, format_account, get_shard,
+    AccountId, PAGE_LENGTH_MAX, Period, SHARD_COUNT_MAX, StatementCursor, StatementOrder,
+    StatementPage, format_account, get_shard, ops,
 };
 
 use super::{Page, create_foreign_error, decode_cursor, encode_cursor, get_statement_owner};
-use crate::error::match_response;
 use crate::statement::check_statement_account;
 use crate::{Client, ClientError, StatementLine, create_statement_lines};
 
@@ -81,9 +80,8 @@ impl Client {
         let anchor = anchor.filter(|_| end.is_some_and(|end| end.event_index > 0));
         let has_overlap = anchor.is_some() && (1..PAGE_LENGTH_MAX).contains(&limit);
         let limit = limit + u32::from(has_overlap);
-        let query = HistoryQuery::GetStatementBefore { account, period, cursor: end, limit };
-        let response = self.execute(self.get_shard(account), Operation::History(query)).await?;
-        let Some(mut page) = match_response!(response, Response::Statement(page) => page)? else {
+        let query = ops::history::GetStatementBefore { account, period, cursor: end, limit };
+        let Some(mut page) = self.call(self.get_shard(account), query).await? else {
             return Ok(None);
         };
 

@@ -7,14 +7,14 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    FEED_HEAD_WAIT_MS_MAX, FeedHead, HistoryQuery, Operation, RequestError, Response, ShardId,
+    FEED_HEAD_WAIT_MS_MAX, FeedHead, HistoryQuery, Operation, RequestError, ShardId, ops,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::failed_reads::FailedReads;
-use crate::error::match_response;
+use crate::client::parse_response;
 use crate::{Client, ClientError, DEFAULT_TIMEOUT};
 
 /// A shard that gives no answer for this long is reported as unavailable. An election is shorter.
@@ -185,8 +185,7 @@ pub async fn observe_head(
     let timeout = known_head.map_or(SHARD_TIMEOUT_MAX, |_| hold_time + SHARD_TIMEOUT_MIN);
     let client = client.with_timeout(timeout);
     let result = client.execute_with_hold(shard, operation, hold_time).await;
-    let result =
-        result.and_then(|response| match_response!(response, Response::FeedHead(head) => head));
+    let result = result.and_then(parse_response::<ops::history::GetFeedHead>);
 
     let mut table = heads.lock_table();
     let has_changed = match &result {

@@ -13,8 +13,8 @@ fn encode(value: &impl Serialize) -> Vec<u8> {
     bytes
 }
 
-fn create_operation(transfers: Vec<Transfer>) -> LedgerOperation {
-    LedgerOperation::Transfer { transfers, wait: Wait::Credited }
+fn create_operation(transfers: Vec<Transfer>) -> Operation {
+    ops::transfers::Transfer { transfers, wait: Wait::Credited }.into()
 }
 
 /// Returns one result of each kind, for each reason.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bursa_protocol::ops::{Operation as _, transfers};
 use bursa_protocol::wire::take_value;
 use bursa_protocol::{BATCH_LENGTH_MAX, Caller, ShardId};
 
@@ -25,9 +26,9 @@ impl ShardHeader {
             1 => Some(take_value(&mut payload).ok()?),
             _ => return None,
         };
-        // `Operation::Ledger` and `LedgerOperation::Transfer` are each variant 0.
-        let transfer_count = (payload.strip_prefix(&[0, 0]))
-            .and_then(|mut transfers| take_value(&mut transfers).ok())
+        let transfer_count = (take_value(&mut payload).ok())
+            .filter(|&tag: &u32| tag == transfers::Transfer::TAG)
+            .and_then(|_| take_value(&mut payload).ok())
             .filter(|&count| count <= BATCH_LENGTH_MAX);
         let timeout = Duration::from_millis(timeout_ms.into());
         Some(Self { tag, timeout, shard, caller, transfer_count })

@@ -145,10 +145,10 @@ impl Queues {
     fn push_request(&mut self, request: QueuedRequest) -> Option<QueuedRequest> {
         let work = request.cost.work;
         let reads = &mut self.reads[usize::from(work > LIGHT_READ_WORK_MAX)];
-        if request.cost.is_write && self.write_work < QUEUED_WRITE_WORK_MAX {
+        if request.cost.has_write_priority && self.write_work < QUEUED_WRITE_WORK_MAX {
             self.write_work += work;
             self.writes.push_back(request);
-        } else if !request.cost.is_write && reads.work < QUEUED_READ_WORK_MAX {
+        } else if !request.cost.has_write_priority && reads.work < QUEUED_READ_WORK_MAX {
             reads.work += work;
             reads.requests.push_item(request.responder.flow, work.into(), request);
         } else {
@@ -203,20 +203,20 @@ mod tests {
 
     fn create_request(
         request: Request,
-        is_write: bool,
+        has_write_priority: bool,
         work: u32,
         replies: mpsc::UnboundedSender<Reply>,
     ) -> QueuedRequest {
         let reservation = MemoryBudget::new(0).add_connection().force_reserve(0);
         let (flow, permit) = (Flow::default(), RequestPermit { reservation, _slot: None });
         let responder = Responder { tag: 0, flow, replies, permit, transfer_permit: None };
-        let cost = RequestCost { is_write, work, request_bytes: 0, page_bytes: 0 };
+        let cost = RequestCost { has_write_priority, work, request_bytes: 0, page_bytes: 0 };
         QueuedRequest { request, cost, responder }
     }
 
     fn push_requests(
         inbox: &Inbox,
-        is_write: bool,
+        has_write_priority: bool,
         work: u32,
         count: u32,
     ) -> mpsc::UnboundedReceiver<Reply> {
@@ -224,7 +224,7 @@ mod tests {
         for _ in 0..count {
             inbox.push_request(create_request(
                 Request::GetNodeStatus,
-                is_write,
+                has_write_priority,
                 work,
                 replies.clone(),
             ));
@@ -236,7 +236,8 @@ mod tests {
     fn count_batch(inbox: &Inbox, now: Instant) -> (usize, usize, usize) {
         let mut batch = Batch::default();
         inbox.queues.lock().fill_batch(&mut batch, now);
-        let write_count = batch.requests.iter().filter(|request| request.cost.is_write).count();
+        let write_count =
+            batch.requests.iter().filter(|request| request.cost.has_write_priority).count();
         (batch.events.len(), write_count, batch.requests.len() - write_count)
     }
 

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use bursa_api::TokenLease;
+pub use bursa_protocol::ops::RequestCost;
 use bursa_protocol::{ClusterMap, Response, Time};
 use bursa_replica::{Effect, Input, Node};
 use bursa_storage::StorageError;
@@ -25,8 +26,8 @@ pub use self::inbox::{Event, Inbox};
 pub use self::jobs::JobPools;
 use self::load::LoadMeter;
 pub use self::request::{
-    Flow, QueuedRequest, REQUEST_BYTES, Reply, RequestCost, RequestPermit, Responder,
-    SHED_TRANSFER_BYTES, measure_page,
+    Flow, QueuedRequest, REQUEST_BYTES, Reply, RequestPermit, Responder, SHED_TRANSFER_BYTES,
+    measure_page,
 };
 use crate::peer::Links;
 
