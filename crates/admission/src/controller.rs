@@ -39,7 +39,7 @@ pub struct AdmissionController<Flow> {
 }
 
 /// A request of which at least one transfer, or an empty one, was admitted.
-pub struct Admission<Flow> {
+pub struct AdmittedRequest<Flow> {
     pub ticket: Ticket<Flow>,
     pub indexes: IndexMap,
     /// The answer to the other transfers, which the caller sends at once.
@@ -84,7 +84,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         transfers: &mut Vec<Transfer>,
         timeout: Duration,
         now: Duration,
-    ) -> Result<Admission<Flow>, RequestError> {
+    ) -> Result<AdmittedRequest<Flow>, RequestError> {
         self.check_header(flow, transfers.len(), timeout, now)?;
         let mut ticket =
             Ticket { flow, transfer_count: 0, queued_count: 0, admitted_at: now, payers: vec![] };
@@ -122,7 +122,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         ticket.queued_count = self.queued_count;
         *self.flow_counts.entry(flow).or_default() += ticket.transfer_count;
         let shed = (!shed_indexes.is_empty()).then(|| self.create_shed_updates(shed_indexes));
-        Ok(Admission { ticket, indexes: IndexMap(indexes), shed })
+        Ok(AdmittedRequest { ticket, indexes: IndexMap(indexes), shed })
     }
 
     /// Releases a request that a log entry has covered, and learns from its delay.

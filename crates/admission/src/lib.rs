@@ -8,7 +8,7 @@ mod statistics;
 mod ticket;
 mod window_max;
 
-pub use controller::{Admission, AdmissionController};
+pub use controller::{AdmissionController, AdmittedRequest};
 pub use payer_counts::{PayerCounts, PayerKey};
 pub use ticket::{IndexMap, Ticket};
 pub use window_max::WindowMax;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bursa_client::{CallUpdates, Client, ClientError, Submission};
 use bursa_protocol::{BATCH_LENGTH_MAX, RequestError, Transfer, Wait};
-use bursa_workload::{AdmissionFilter, Batch, Shedder, Source};
+use bursa_workload::{Batch, SendFilter, Shedder, Source};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -79,7 +79,7 @@ impl Sender {
         let admission = self.client.copy_admission(source.get_shard());
         let mut filter =
             admission.map(|mut it| move |payer, is_resend| it.try_admit(payer, is_resend));
-        let filter = filter.as_mut().map(|filter| filter as AdmissionFilter<'_>);
+        let filter = filter.as_mut().map(|filter| filter as SendFilter<'_>);
         source.take_filtered_batch(now, capacity.min(BATCH_LENGTH_MAX), filter)
     }
 

@@ -27,7 +27,7 @@ pub struct UsageMeter {
     /// Absent if the nodes are not asked, or speak another version of the binary protocol.
     client: Option<Client>,
     nodes: Vec<NodeId>,
-    /// By node and boot epoch: the counters at the start of the load, and the latest ones.
+    /// By node and boot generation: the counters at the start of the load, and the latest ones.
     processes: BTreeMap<(NodeId, u64), [ProcessUsage; 2]>,
     /// Nodes that did not answer at the start. Their first answer becomes their start.
     late_nodes: Vec<NodeId>,
@@ -45,7 +45,7 @@ impl UsageMeter {
             }
         };
         let statuses = fetch_statuses(client.as_ref(), &nodes, STATUS_RETRY_DURATION).await;
-        let get_start = |it: &NodeStatus| ((it.node, it.boot_epoch), [it.process; 2]);
+        let get_start = |it: &NodeStatus| ((it.node, it.boot_generation), [it.process; 2]);
         let is_late = |node: &NodeId| statuses.iter().all(|status| status.node != *node);
         Self {
             processes: statuses.iter().map(get_start).collect(),
@@ -103,10 +103,10 @@ impl UsageMeter {
     }
 
     fn record_statuses(&mut self, statuses: &[NodeStatus]) {
-        for &NodeStatus { node, boot_epoch, process, .. } in statuses {
+        for &NodeStatus { node, boot_generation, process, .. } in statuses {
             let is_restarted = self.processes.keys().any(|&(known, _)| known == node);
             let first = if is_restarted { ProcessUsage::default() } else { process };
-            self.processes.entry((node, boot_epoch)).or_insert([first; 2])[1] = process;
+            self.processes.entry((node, boot_generation)).or_insert([first; 2])[1] = process;
         }
     }
 }

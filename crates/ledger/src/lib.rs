@@ -12,22 +12,26 @@ mod backlog;
 mod closures;
 mod dense_map;
 mod entry;
+mod follower_sender;
 mod heights;
 mod holds;
+mod injected_bugs;
 mod leader;
 mod ledger;
 mod limits;
 mod message;
 mod pair;
 mod payroll;
-mod planted_bugs;
 mod policy;
 mod receipt;
 mod receipt_details;
 mod refund_read;
-mod standby;
 mod stream;
 
+pub use follower_sender::FollowerSender;
+#[cfg(feature = "injected-bugs")]
+pub use injected_bugs::set_injected_bug;
+pub use injected_bugs::{InjectedBug, is_injected};
 pub use leader::{
     IdIndex, Leader, LeaderOptions, Output, PrefetchedId, PrefetchedIds, RequestId,
     get_transfer_ids,
@@ -35,10 +39,6 @@ pub use leader::{
 pub use ledger::{InvariantViolation, Ledger};
 pub use limits::Limits;
 pub use message::{LosingBids, PairMessage};
-#[cfg(feature = "planted-bugs")]
-pub use planted_bugs::set_planted_bug;
-pub use planted_bugs::{PlantedBug, is_planted};
-pub use policy::{AdmissionMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
+pub use policy::{AllocationMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
 pub use refund_read::{Original, RefundRead, RefundSums, RefundTotals};
-pub use standby::StandbySender;
 pub use stream::{StreamPage, StreamRead};

@@ -12,13 +12,13 @@ use crate::message::LosingBids;
 
 pub trait CongestionPolicy: Debug + Sync {
     /// Read once per leadership, so that the per-transfer path makes no dynamic call.
-    fn get_admission_mode(&self) -> AdmissionMode;
+    fn get_admission_mode(&self) -> AllocationMode;
 
     /// Returns the destination's fee for the next block. With any fee, even zero, the destination
     /// reports to every source each block.
     fn compute_base_fee(&self, load: DestinationLoad) -> Option<Amount>;
 
-    // The other methods are called only under `AdmissionMode::Windowless`.
+    // The other methods are called only under `AllocationMode::Windowless`.
 
     /// Returns the fee of a transfer, or `None` to refuse it at any price.
     fn price_transfer(&self, load: &PairLoad) -> Option<Amount> {
@@ -42,7 +42,7 @@ pub trait CongestionPolicy: Debug + Sync {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AdmissionMode {
+pub enum AllocationMode {
     /// A window bounds the backlog, and the highest bids get it.
     Auction,
     /// The same window, but bids are ignored.
@@ -88,8 +88,8 @@ pub struct PairLoad {
 pub struct WindowAndPrice;
 
 impl CongestionPolicy for WindowAndPrice {
-    fn get_admission_mode(&self) -> AdmissionMode {
-        AdmissionMode::Auction
+    fn get_admission_mode(&self) -> AllocationMode {
+        AllocationMode::Auction
     }
 
     /// Returns one unit per block of work that is queued at the destination or at its sources.

@@ -9,7 +9,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use bursa_ledger::{PlantedBug, set_planted_bug};
+use bursa_ledger::{InjectedBug, set_injected_bug};
 use bursa_protocol::ShardId;
 use dashmap::DashMap;
 use stateright::{Model, Property};
@@ -24,7 +24,7 @@ pub const NO_VIOLATION: &str = "no violation";
 
 pub struct ReceiptModel {
     scenario: Scenario,
-    planted_bug: Option<PlantedBug>,
+    injected_bug: Option<InjectedBug>,
     /// Many states of the system share each state of a shard, so results are computed once.
     shards: DashMap<u128, Shared<Shard>>,
     transitions: DashMap<(u128, Input), Transition>,
@@ -67,9 +67,9 @@ pub struct Shared<T> {
 }
 
 impl ReceiptModel {
-    pub fn new(scenario: Scenario, planted_bug: Option<PlantedBug>) -> Self {
+    pub fn new(scenario: Scenario, injected_bug: Option<InjectedBug>) -> Self {
         let (shards, transitions, verdicts) = Default::default();
-        Self { scenario, planted_bug, shards, transitions, verdicts }
+        Self { scenario, injected_bug, shards, transitions, verdicts }
     }
 
     fn share_shard(&self, shard: Shard) -> Shared<Shard> {
@@ -236,7 +236,7 @@ impl Model for ReceiptModel {
 
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         // The selection is per thread, and the checker starts its own threads.
-        set_planted_bug(self.planted_bug);
+        set_injected_bug(self.injected_bug);
         let mut state = state.clone();
         let (id, input) = state.take_input(action, &self.scenario);
         let previous = state.shards[id as usize].clone();

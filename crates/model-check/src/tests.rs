@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
-use bursa_ledger::PlantedBug;
+use bursa_ledger::InjectedBug;
 use bursa_protocol::{PairStatus, ShardId};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -69,7 +69,7 @@ pub fn get_thread_count() -> usize {
     std::thread::available_parallelism().unwrap().get().min(THREAD_COUNT_MAX)
 }
 
-fn search_states(scenario: Scenario, bug: Option<PlantedBug>) -> impl Checker<ReceiptModel> {
+fn search_states(scenario: Scenario, bug: Option<InjectedBug>) -> impl Checker<ReceiptModel> {
     let checker = ReceiptModel::new(scenario, bug).checker().threads(get_thread_count());
     checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
@@ -213,13 +213,13 @@ fn merging_states_by_the_order_of_their_serials_hides_none() {
 }
 
 #[test]
-fn the_search_finds_planted_bugs() {
+fn the_search_finds_injected_bugs() {
     for (bug, expected) in [
-        (PlantedBug::ReceiptCreditedTwice, Violation::CreditSequence),
-        (PlantedBug::SkippedReceipt, Violation::CreditSequence),
-        (PlantedBug::CounterWithoutCredit, Violation::Conservation),
-        (PlantedBug::DuplicateIdAccepted, Violation::DuplicateId),
-        (PlantedBug::WindowIgnored, Violation::WindowBudget),
+        (InjectedBug::ReceiptCreditedTwice, Violation::CreditSequence),
+        (InjectedBug::SkippedReceipt, Violation::CreditSequence),
+        (InjectedBug::CounterWithoutCredit, Violation::Conservation),
+        (InjectedBug::DuplicateIdAccepted, Violation::DuplicateId),
+        (InjectedBug::WindowIgnored, Violation::WindowBudget),
     ] {
         let path = search_states(DUPLICATES, Some(bug)).discovery(NO_VIOLATION);
         assert_eq!(path.and_then(|path| path.last_state().violation), Some(expected), "{bug:?}");

@@ -12,7 +12,8 @@ pub struct NodeStatus {
     /// Every replica that is placed here is a committed, caught-up voter. Without one, a peer answers.
     pub ready: bool,
     pub map_version: u64,
-    pub boot_epoch: u64,
+    #[serde(rename = "boot_epoch")]
+    pub boot_generation: u64,
     pub disk_free_bytes: u64,
     /// Free space is below the reserve.
     pub disk_full: bool,

@@ -6,19 +6,19 @@
 //! do what replaces the state machine or its files: snapshots and recovery.
 
 mod catch_up;
+mod cleanup;
 mod consensus;
-mod disposal;
 mod divergence;
 mod epochs;
 mod fence;
 mod files;
+mod follower_delivery;
 mod leadership;
 mod maintenance;
 mod peer_check;
 mod recovery;
 mod rejoin;
 mod retention_log;
-mod standby;
 mod status;
 mod summary;
 mod verification;
@@ -34,12 +34,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use self::catch_up::SegmentRead;
-use self::disposal::DisposalOutcome;
+use self::cleanup::CleanupOutcome;
 use self::divergence::{EventRead, LeaderCheck};
 use self::fence::FenceRequest;
 use self::files::{FileOutcome, Files};
+use self::follower_delivery::FollowerDelivery;
 use self::peer_check::PeerCheck;
-use self::standby::Standby;
 pub use self::summary::ExecutorSummary;
 use self::verification::Verification;
 pub use self::verification::get_placement;
@@ -52,7 +52,7 @@ use crate::node_map::MapSource;
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogPosition, ReplicaId};
-use crate::recovery::{EpochCheck, StateLossEvidence};
+use crate::recovery::{RecoveryEpochCheck, StateLossEvidence};
 use crate::shard_pipeline::{PipelineOutcome, ShardPipeline};
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
@@ -62,7 +62,7 @@ use crate::wal_record::{DurableState, ReplicaValidity};
 /// The node ticks all its replicas together, so that their heartbeats share packets.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The period of membership queries, standby deliveries and repeated snapshot offers.
+/// The period of membership queries, follower deliveries and repeated snapshot offers.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct ShardExecutor {
@@ -81,10 +81,10 @@ pub struct ShardExecutor {
     verification: Verification,
     peer_check: PeerCheck,
     leader_check: Option<LeaderCheck>,
-    epoch_check: Option<EpochCheck>,
+    epoch_check: Option<RecoveryEpochCheck>,
     retention_nonce: u64,
     next_retry: Duration,
-    standby: Standby,
+    follower_delivery: FollowerDelivery,
     files: Files,
     snapshot_sender: Option<SnapshotSender>,
     snapshot_receiver: Option<SnapshotReceiver>,
@@ -115,7 +115,7 @@ pub enum ShardInput {
     PairMessage {
         source: ShardId,
         /// The sender, unless it sends as the leader of `source`.
-        standby_node: Option<NodeId>,
+        follower_node: Option<NodeId>,
         message: PairMessage,
     },
     /// See [`crate::message::RoutedMessage::Arrival`].
@@ -179,7 +179,7 @@ pub enum ShardOutcome {
     ArchiveNeeded(ArchiveRead<Self>),
     Maintenance(MaintenanceOutcome),
     EventRead(EventRead),
-    Disposal(DisposalOutcome),
+    Cleanup(CleanupOutcome),
 }
 
 impl ShardInput {
@@ -207,7 +207,7 @@ impl ShardOutcome {
             | Self::SegmentRead(_)
             | Self::Maintenance(_)
             | Self::EventRead(_)
-            | Self::Disposal(_) => None,
+            | Self::Cleanup(_) => None,
         }
     }
 }
@@ -279,7 +279,7 @@ impl ShardExecutor {
             machine,
             rng,
             next_retry: Duration::ZERO,
-            standby: Standby::default(),
+            follower_delivery: FollowerDelivery::default(),
             pipeline: None,
             files,
             maintainer: HistoryMaintainer::new(shard),
@@ -307,11 +307,11 @@ impl ShardExecutor {
             ShardInput::Start => self.start(context),
             ShardInput::Tick => self.tick(context),
             ShardInput::Message { peer, message } => self.receive(peer, message, context),
-            ShardInput::PairMessage { source, standby_node, message } => {
+            ShardInput::PairMessage { source, follower_node, message } => {
                 self.run_pipeline(context, |pipeline, context| {
                     pipeline.receive_pair_message(source, message, context)
                 });
-                self.report_arrival(source, standby_node);
+                self.report_arrival(source, follower_node);
             }
             ShardInput::Arrival { destination, arrived_end } => {
                 self.record_arrival(destination, arrived_end)
@@ -354,7 +354,7 @@ impl ShardExecutor {
                     let hint = context.router.get_leader(shard);
                     self.check_recovery_epoch(hint.node, hint.term, context);
                 }
-                self.standby.next_delivery = Duration::ZERO;
+                self.follower_delivery.next_delivery = Duration::ZERO;
                 self.run_pipeline(context, |pipeline, context| {
                     pipeline.handle_peer_leader_change(shard, context)
                 });
@@ -449,7 +449,7 @@ impl ShardExecutor {
                 .run_maintainer(context, |maintainer, replica| {
                     maintainer.complete_job(outcome, replica, context)
                 }),
-            ShardOutcome::Disposal(outcome) => self.complete_disposal_job(outcome, context),
+            ShardOutcome::Cleanup(outcome) => self.complete_cleanup_job(outcome, context),
             ShardOutcome::EventRead(read) => self.complete_event_read(read, context),
         }
     }
@@ -464,7 +464,7 @@ impl ShardExecutor {
             self.consensus.tick_append_monitor(self.snapshot_receiver.is_some(), context);
             self.tick_leadership(context);
             self.drop_obsolete_download();
-            self.tick_standby(context);
+            self.tick_follower_delivery(context);
         }
         self.consensus.tick_readiness(context);
         self.tick_verification(context);

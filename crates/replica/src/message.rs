@@ -286,7 +286,7 @@ pub enum RoutedMessage {
         target: NodeId,
         first_hop: NodeId,
     },
-    /// Answers a standby delivery: the receipts below `arrived_end` have reached `destination`.
+    /// Answers a follower delivery: the receipts below `arrived_end` have reached `destination`.
     Arrival {
         source: ShardId,
         destination: ShardId,

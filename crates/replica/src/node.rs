@@ -31,10 +31,10 @@ use self::map_gossip::MapGossip;
 pub use self::open::{check_continuity, create_state, write_first_snapshot};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::{ExecutorSummary, ShardInput};
-use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::Message;
 use crate::node_map::MapState;
+use crate::node_services::NodeServices;
 use crate::pacer::Pacer;
 
 use crate::slot::ExecutorSlot;
@@ -44,7 +44,7 @@ use crate::{Effect, Input};
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Node {
-    host: Host,
+    services: NodeServices,
     replicas: BTreeMap<ShardId, ExecutorSlot>,
     file_writer: NodeFileWriter,
     /// See [`crate::message::Health::process_nonce`].
@@ -65,16 +65,16 @@ pub struct Node {
 
 impl Node {
     pub fn handle(&mut self, input: Input, now: Time) {
-        self.host.context.now = now;
+        self.services.context.now = now;
         match input {
             Input::Packet { peer, packet } => self.receive_packet(peer, packet),
             Input::PartialPacket { peer, lane } => {
-                self.host.context.peers.get_mut(peer).record_partial_packet(lane, now.monotonic)
+                self.services.context.peers.get_mut(peer).record_partial_packet(lane, now.monotonic)
             }
             Input::PeerDown(peer) => self.handle_peer_down(peer),
             Input::Request { id, request } => {
                 if let Err(error) = self.handle_request(id, request) {
-                    self.host.fail_request(id, error);
+                    self.services.fail_request(id, error);
                 }
             }
             Input::Completion(completion) => self.complete_job(*completion.0),
@@ -85,15 +85,15 @@ impl Node {
     /// Appends what the driver must do to `effects`. Call it after a batch of inputs and at
     /// [`Self::get_deadline`]. An error is fatal, and the process must exit.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Result<(), StorageError> {
-        self.host.context.now = now;
+        self.services.context.now = now;
         let now = now.monotonic;
         if let Some(error) = self.fatal_error.take() {
             return Err(error);
         }
-        self.file_writer.poll(&mut self.host);
+        self.file_writer.poll(&mut self.services);
         // A node that reports a map must have stopped using the archive of an earlier one.
         self.update_archive();
-        self.host.bulk_pacer.refill_budget(&self.host.context.limits.bulk_budget, now);
+        self.services.bulk_pacer.refill_budget(&self.services.context.limits.bulk_budget, now);
         if now >= self.next_tick {
             self.tick();
         }
@@ -101,7 +101,7 @@ impl Node {
 
         self.push_map();
 
-        let host = &mut self.host;
+        let services = &mut self.services;
         let get_needed_position = || {
             self.replicas
                 .values()
@@ -109,33 +109,33 @@ impl Node {
                 .min()
                 .unwrap_or(u64::MAX)
         };
-        if now >= self.pacer.get_append_time(host.wal.get_pending_bytes())
-            && let Some(job) = host.wal.start_append(now, get_needed_position)
+        if now >= self.pacer.get_append_time(services.wal.get_pending_bytes())
+            && let Some(job) = services.wal.start_append(now, get_needed_position)
         {
             self.pacer.record_append(now);
             effects.push(Effect::Run(job));
         }
-        host.update_wal_status();
-        let is_full_flush = now >= self.pacer.next_flush && !host.outbox.is_empty();
+        services.update_wal_status();
+        let is_full_flush = now >= self.pacer.next_flush && !services.outbox.is_empty();
         if is_full_flush {
             self.pacer.record_flush(now);
         }
-        host.outbox.flush(is_full_flush, |peer, effect| {
-            host.context.peers.get_mut(peer).last_sent = now;
-            host.counters.packets_sent += 1;
+        services.outbox.flush(is_full_flush, |peer, effect| {
+            services.context.peers.get_mut(peer).last_sent = now;
+            services.counters.packets_sent += 1;
             effects.push(effect);
         });
-        effects.append(&mut host.effects);
+        effects.append(&mut services.effects);
         Ok(())
     }
 
     /// Returns the monotonic time at which to call [`Self::poll`] if no input arrives.
     pub fn get_deadline(&self) -> Duration {
-        let flush_time = (!self.host.outbox.is_empty()).then_some(self.pacer.next_flush);
-        let pending_bytes = self.host.wal.get_pending_bytes();
+        let flush_time = (!self.services.outbox.is_empty()).then_some(self.pacer.next_flush);
+        let pending_bytes = self.services.wal.get_pending_bytes();
         // A time in the past means that the append waits for the disk instead.
         let append_time = Some(self.pacer.get_append_time(pending_bytes))
-            .filter(|&time| pending_bytes > 0 && time > self.host.get_time());
+            .filter(|&time| pending_bytes > 0 && time > self.services.get_time());
         self.get_replica_deadlines()
             .chain(flush_time)
             .chain(append_time)
@@ -148,7 +148,7 @@ impl Node {
     }
 
     fn get_summaries(&self) -> Vec<ExecutorSummary> {
-        self.replicas.values().map(|slot| slot.get_summary(&self.host.context)).collect()
+        self.replicas.values().map(|slot| slot.get_summary(&self.services.context)).collect()
     }
 
     fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), RequestError> {
@@ -158,9 +158,9 @@ impl Node {
         | Request::VerifyWithoutNodes { shard, .. }
         | Request::FenceShard { shard, .. }
         | Request::RecoverShard { shard, .. } = request
-            && shard >= self.host.context.map.ledger.shard_count
+            && shard >= self.services.context.map.ledger.shard_count
         {
-            let shard_count = self.host.context.map.ledger.shard_count;
+            let shard_count = self.services.context.map.ledger.shard_count;
             return Err(RequestError::Invalid(format!(
                 "shard {shard} does not exist: there are {shard_count} shards"
             )));
@@ -173,31 +173,31 @@ impl Node {
                 self.dispatch(shard, ShardInput::CallerRequest { id, caller, operation })
             }
             Request::GetNodeStatus => {
-                let status = self.get_status(self.host.context.now);
-                self.host.respond(id, Response::NodeStatus(Box::new(status)));
+                let status = self.get_status(self.services.context.now);
+                self.services.respond(id, Response::NodeStatus(Box::new(status)));
             }
             Request::ProbeArchive { config, nonce, step } => {
                 self.run_archive_step(id, config, nonce, step)?
             }
             Request::GetClusterMap => {
-                self.host.respond(id, Response::ClusterMap(self.host.context.map.clone()))
+                self.services.respond(id, Response::ClusterMap(self.services.context.map.clone()))
             }
             Request::ConfirmRevocation { digest } => {
                 self.check_revocation(&digest)?;
-                self.host.respond(id, Response::RevocationConfirmed)
+                self.services.respond(id, Response::RevocationConfirmed)
             }
             Request::Delegate(_) => {
                 return Err(RequestError::Invalid("only the server runs delegated queries".into()));
             }
             Request::Backup { shard, .. } if !self.replicas.contains_key(&shard) => {
                 let progress = BackupProgress::Failed("the node has no such replica".into());
-                self.host.respond(id, Response::Backup(progress));
+                self.services.respond(id, Response::Backup(progress));
             }
             Request::Backup { shard, request } => {
                 self.dispatch(shard, ShardInput::Backup { id, request })
             }
             Request::RecoverShard { shard, .. } if !self.replicas.contains_key(&shard) => {
-                let node = self.host.context.node;
+                let node = self.services.context.node;
                 return Err(RequestError::Invalid(format!(
                     "node {node} has no replica of shard {shard}"
                 )));
@@ -223,37 +223,37 @@ impl Node {
     }
 
     fn complete_job(&mut self, outcome: Outcome) {
-        let host = &mut self.host;
+        let services = &mut self.services;
         match outcome {
             Outcome::WalWritten { wal, result } => {
-                match host.wal.complete_append(wal, result, host.context.now.monotonic) {
+                match services.wal.complete_append(wal, result, services.context.now.monotonic) {
                     Ok(byte_count) => {
-                        host.counters.wal_writes += 1;
-                        host.counters.wal_bytes += byte_count;
+                        services.counters.wal_writes += 1;
+                        services.counters.wal_bytes += byte_count;
                     }
                     Err(error) => self.fatal_error = Some(error),
                 }
-                host.update_wal_status();
+                services.update_wal_status();
             }
             Outcome::WalScrubbed(outcome) => self.complete_wal_scrub(outcome),
             Outcome::NodeFileWritten(result) => {
-                self.file_writer.complete_write(result, host.get_time())
+                self.file_writer.complete_write(result, services.get_time())
             }
             Outcome::MapFileWritten(result) => self.complete_map_write(result),
-            Outcome::Answer { request, response } => host.respond(request, response),
+            Outcome::Answer { request, response } => services.respond(request, response),
             Outcome::RetainedHistoryDeleted { request, id } => {
                 self.complete_retained_deletion(request, id)
             }
             Outcome::RetainedHistoriesCopied { id, progress } => {
                 self.history.retained_copies.insert(id, progress);
             }
-            Outcome::ArchiveProbed(result) => self.history.probe.record_result(result, host),
+            Outcome::ArchiveProbed(result) => self.history.probe.record_result(result, services),
             Outcome::ArchiveQueried { peer, reply } => {
-                reply.into_iter().for_each(|reply| host.send(peer, Message::Archive(reply)))
+                reply.into_iter().for_each(|reply| services.send(peer, Message::Archive(reply)))
             }
             Outcome::FreeSpaceMeasured(result) => {
                 self.is_measuring_disk = false;
-                host.context.disk_free_bytes = result
+                services.context.disk_free_bytes = result
                     .inspect_err(|error| tracing::warn!(%error, "measuring free space failed"))
                     .ok();
             }
@@ -265,14 +265,14 @@ impl Node {
     }
 
     pub fn get_status(&self, now: Time) -> NodeStatus {
-        let host = &self.host;
+        let services = &self.services;
         let summaries = self.get_summaries();
         let is_ready = |shard| {
             summaries.iter().any(|summary| summary.status.shard == shard && summary.is_ready)
         };
-        let (map, node) = (&host.context.map, host.context.node);
+        let (map, node) = (&services.context.map, services.context.node);
         let is_heard = |(peer, _)| {
-            let last_received = host.context.peers.get(peer).last_received;
+            let last_received = services.context.peers.get(peer).last_received;
             last_received.is_some_and(|time| now.monotonic < time + CONTACT_TIMEOUT)
         };
         // A node without replicas serves through its peers, which refuse it once it is removed.
@@ -286,22 +286,22 @@ impl Node {
         NodeStatus {
             node,
             ready: can_serve,
-            map_version: host.context.map.version,
-            boot_epoch: self.file_writer.get_boot_epoch(),
-            disk_free_bytes: host.context.disk_free_bytes.unwrap_or(0),
-            disk_full: host.context.is_disk_full(),
-            disk_stalled: host.context.wal.is_stalled(now.monotonic)
-                || are_writes_failing && !host.context.is_disk_full(),
+            map_version: services.context.map.version,
+            boot_generation: self.file_writer.get_boot_generation(),
+            disk_free_bytes: services.context.disk_free_bytes.unwrap_or(0),
+            disk_full: services.context.is_disk_full(),
+            disk_stalled: services.context.wal.is_stalled(now.monotonic)
+                || are_writes_failing && !services.context.is_disk_full(),
             entry_interval_us: self.pacer.get_interval().as_micros() as u64,
-            counters: host.counters,
-            save_latency: host.save_latency,
-            credit_latency: host.credit_latency,
+            counters: services.counters,
+            save_latency: services.save_latency,
+            credit_latency: services.credit_latency,
             process: ProcessUsage::default(),
             history: self.get_history_status(&summaries),
-            id_index: host.context.store.cache.get_status(),
+            id_index: services.context.store.cache.get_status(),
             replicas: summaries.into_iter().map(|summary| summary.status).collect(),
-            announced_terms: (0..host.context.map.ledger.shard_count)
-                .map(|shard| host.context.router.get_highest_term(shard))
+            announced_terms: (0..services.context.map.ledger.shard_count)
+                .map(|shard| services.context.router.get_highest_term(shard))
                 .collect(),
         }
     }
@@ -309,7 +309,7 @@ impl Node {
     /// Whether the node would learn of a revocation: through the log of a shard, or, if it has no
     /// replica, from a peer.
     pub fn is_in_contact(&self) -> bool {
-        let context = &self.host.context;
+        let context = &self.services.context;
         let is_reachable = |(node, _)| context.peers.get(node).is_reachable(context.get_time());
         self.replicas.values().any(ExecutorSlot::is_ready)
             || self.replicas.is_empty() && context.map.get_members().any(is_reachable)
@@ -321,17 +321,17 @@ impl Node {
     }
 
     pub fn get_map(&self) -> &Arc<ClusterMap> {
-        &self.host.context.map
+        &self.services.context.map
     }
 
     /// Whether the map's tokens can be trusted. Until then the driver must admit no client.
     pub fn is_map_confirmed(&self) -> bool {
-        self.host.context.node_map.get_state() != MapState::Initial
+        self.services.context.node_map.get_state() != MapState::Initial
     }
 
     /// Absent until the node knows that its map is from this cluster's history.
     pub fn get_verified_map(&self) -> Option<&Arc<ClusterMap>> {
-        self.host.context.node_map.get_verified()
+        self.services.context.node_map.get_verified()
     }
 
     /// Whether a job has the replica of `shard`, whose ledger and history are then unavailable.
@@ -357,7 +357,7 @@ impl Node {
 
     /// Starts handing the leaderships over. That is done when [`Self::is_leading`] is false.
     pub fn begin_shutdown(&mut self) {
-        self.host.context.is_shutting_down = true;
+        self.services.context.is_shutting_down = true;
         self.next_tick = Duration::ZERO;
     }
 

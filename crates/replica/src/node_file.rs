@@ -22,7 +22,7 @@ const FORMAT_1_IDENTITY_FILE: &str = "identity";
 #[derive(Clone, Default)]
 pub struct NodeFile {
     /// Counts the starts.
-    pub boot_epoch: u64,
+    pub boot_generation: u64,
     identity: u128,
     /// The WAL's durable end. Absent in format 1.
     pub wal_position: Option<u64>,
@@ -37,7 +37,7 @@ pub struct NodeFile {
 #[derive(Default, Serialize, Deserialize)]
 struct Prefix {
     unused_disk_incarnation: u64,
-    boot_epoch: u64,
+    boot_generation: u64,
     identity: u128,
     unused_watermarks: BTreeMap<NodeId, Vec<(u64, u64, u64)>>,
 }
@@ -52,13 +52,15 @@ impl NodeFile {
         match read_file_with_correction(disk, NODE_FILE) {
             Ok(payload) => {
                 let mut input = &payload[..];
-                Ok(take_value(&mut input).ok().map(|Prefix { boot_epoch, identity, .. }| Self {
-                    boot_epoch,
-                    identity,
-                    wal_position: take_value(&mut input).ok(),
-                    recovery_terms: take_value(&mut input).unwrap_or_default(),
-                    owner: take_value(&mut input).unwrap_or_default(),
-                }))
+                Ok(take_value(&mut input).ok().map(
+                    |Prefix { boot_generation, identity, .. }| Self {
+                        boot_generation,
+                        identity,
+                        wal_position: take_value(&mut input).ok(),
+                        recovery_terms: take_value(&mut input).unwrap_or_default(),
+                        owner: take_value(&mut input).unwrap_or_default(),
+                    },
+                ))
             }
             Err(error) if error.is_not_found() || error.is_damage() => Ok(None),
             Err(error) => Err(error),
@@ -67,7 +69,8 @@ impl NodeFile {
 
     pub fn write(&self, disk: &dyn Disk, wal_position: u64) -> Result<(), StorageError> {
         write_file_with_identity(disk, NODE_FILE, |identity| {
-            let prefix = Prefix { boot_epoch: self.boot_epoch, identity, ..Prefix::default() };
+            let prefix =
+                Prefix { boot_generation: self.boot_generation, identity, ..Prefix::default() };
             let mut payload = Vec::new();
             encode_value(&(prefix, wal_position, &self.recovery_terms, self.owner), &mut payload);
             payload

@@ -7,7 +7,7 @@
 //! A replica that cannot prove its disk current is unverified until [`crate::verification`] has given
 //! it a floor. It is also stale if there is evidence that the disk is old.
 
-mod disposal;
+mod cleanup;
 mod epoch_check;
 mod evidence;
 mod rewind;
@@ -16,8 +16,8 @@ mod tests;
 
 use std::time::Duration;
 
-pub use self::disposal::{Containment, Disposal, DisposalStep, Successor};
-pub use self::epoch_check::{EpochCheck, EpochVerdict, OtherEpoch};
+pub use self::cleanup::{CleanupStep, Containment, ReplicaCleanup, Successor};
+pub use self::epoch_check::{OtherRecoveryEpoch, RecoveryEpochCheck, RecoveryEpochVerdict};
 pub use self::evidence::StateLossEvidence;
 pub use self::rewind::Rewind;
 use crate::raft_types::{LogPosition, ReplicaId};
@@ -46,7 +46,7 @@ enum Phase {
     Unverified {
         stale_since: Option<Duration>,
     },
-    Lost(Disposal),
+    Lost(ReplicaCleanup),
     /// Another history conflicts with this one. It ends with a fence, or with the replica's epoch.
     Diverged,
     /// No longer a member, and no longer placed on this node.
@@ -69,7 +69,7 @@ impl RecoveryStateMachine {
         let is_stale = validity == ReplicaValidity::Suspect;
         let phase = match (validity, floor) {
             (ReplicaValidity::Lost | ReplicaValidity::Fenced(_), _) => {
-                Phase::Lost(Disposal::new(false))
+                Phase::Lost(ReplicaCleanup::new(false))
             }
             (ReplicaValidity::Diverged, _) => Phase::Diverged,
             (ReplicaValidity::Valid, Some(floor)) if floor == LogPosition::default() => {
@@ -93,8 +93,10 @@ impl RecoveryStateMachine {
             // The leader that has replaced it is one side of the conflict.
             (Phase::Diverged, Replaced | ConflictingCommits | HigherEpoch) => return false,
             (_, ConflictingCommits | HigherEpoch) => Phase::Diverged,
-            (Phase::Unverified { stale_since: Some(_) }, _) => Phase::Lost(Disposal::new(false)),
-            _ => Phase::Lost(Disposal::new(evidence == Replaced)),
+            (Phase::Unverified { stale_since: Some(_) }, _) => {
+                Phase::Lost(ReplicaCleanup::new(false))
+            }
+            _ => Phase::Lost(ReplicaCleanup::new(evidence == Replaced)),
         };
         true
     }
@@ -136,25 +138,25 @@ impl RecoveryStateMachine {
         self.fence.map_or(self.get_validity(), ReplicaValidity::Fenced)
     }
 
-    /// Returns the disposal of a lost replica's state.
-    pub fn get_disposal_mut(&mut self) -> Option<&mut Disposal> {
+    /// Returns the cleanup of a lost replica's state.
+    pub fn get_cleanup_mut(&mut self) -> Option<&mut ReplicaCleanup> {
         match &mut self.phase {
-            Phase::Lost(disposal) if !self.is_frozen => Some(disposal),
+            Phase::Lost(cleanup) if !self.is_frozen => Some(cleanup),
             _ => None,
         }
     }
 
-    /// Takes the verdict on the disposal check `nonce`. Returns whether the replica has diverged.
+    /// Takes the verdict on the cleanup check `nonce`. Returns whether the replica has diverged.
     pub fn record_containment(&mut self, nonce: u64, containment: Containment) -> bool {
-        let disposal = self.get_disposal_mut();
-        let is_conflict = disposal.is_some_and(|it| it.record_containment(nonce, containment));
+        let cleanup = self.get_cleanup_mut();
+        let is_conflict = cleanup.is_some_and(|it| it.record_containment(nonce, containment));
         if is_conflict {
             self.phase = Phase::Diverged;
         }
         is_conflict
     }
 
-    /// The replica must have no state, or a [`Disposal`] that allows discarding it.
+    /// The replica must have no state, or a [`ReplicaCleanup`] that allows discarding it.
     pub fn mark_removed(&mut self) {
         self.phase = Phase::Removed;
     }
@@ -165,7 +167,7 @@ impl RecoveryStateMachine {
         match self.phase {
             Phase::Removed => {}
             Phase::Stopped { .. } => self.stop_with_validity(ReplicaValidity::Lost),
-            _ => self.phase = Phase::Lost(Disposal::new(false)),
+            _ => self.phase = Phase::Lost(ReplicaCleanup::new(false)),
         }
     }
 
@@ -248,10 +250,10 @@ impl RecoveryStateMachine {
         !matches!(self.phase, Phase::Compared { floor, .. } if candidate_log < floor)
     }
 
-    /// Whether a [`Disposal`] has found that the state is no longer needed.
-    pub fn is_disposable(&self) -> bool {
+    /// Whether a [`ReplicaCleanup`] has found that the state is no longer needed.
+    pub fn can_discard_state(&self) -> bool {
         match &self.phase {
-            Phase::Lost(disposal) => disposal.is_discard_allowed(),
+            Phase::Lost(cleanup) => cleanup.is_discard_allowed(),
             phase => matches!(phase, Phase::Removed),
         }
     }

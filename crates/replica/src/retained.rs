@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use bursa_ledger::{Ledger, PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, Ledger, is_injected};
 use bursa_protocol::wire::{encode_value, take_value};
 use bursa_protocol::{HistoryPoint, LedgerConfig, RetainedId, ShardId};
 use bursa_storage::{
@@ -90,7 +90,7 @@ pub fn write_retained_history(
     (base, state): (LogPosition, Option<&StateCopy>),
     log_entries: &[LogEntry],
 ) -> Result<(), StorageError> {
-    let linked_state = state.filter(|_| !is_planted(PlantedBug::SegmentsNotRetained));
+    let linked_state = state.filter(|_| !is_injected(InjectedBug::SegmentsNotRetained));
     for file in linked_state.iter().flat_map(|state| state.history.get_segment_files()) {
         match disk.link_file(&file, &(get_link_prefix(id) + &file)) {
             Err(error)

@@ -53,7 +53,7 @@ const ARCHIVE_ID: Uuid = Uuid::from_u128(1);
 
 const STEP_LATENCY: RangeInclusive<Duration> = Duration::from_micros(20)..=Duration::from_millis(3);
 
-/// Gives a starting node its disk. Tests plant bugs by replacing it.
+/// Gives a starting node its disk. Tests inject bugs by replacing it.
 pub type MountDisk = fn(&MemoryDisk, NodeId, &ClusterMap) -> Arc<dyn Disk>;
 
 #[derive(Clone, Debug)]

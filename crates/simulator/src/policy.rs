@@ -6,7 +6,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use bursa_ledger::{AdmissionMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
+use bursa_ledger::{AllocationMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
 use bursa_protocol::Amount;
 
 /// The scale of fixed-point factors.
@@ -67,7 +67,7 @@ impl Policy {
 
     /// Whether the policy keeps the published bound on the credit delay.
     pub fn has_window(self) -> bool {
-        self.get_implementation().get_admission_mode() != AdmissionMode::Windowless
+        self.get_implementation().get_admission_mode() != AllocationMode::Windowless
     }
 }
 
@@ -93,8 +93,8 @@ impl FromStr for Policy {
 struct WindowOnly;
 
 impl CongestionPolicy for WindowOnly {
-    fn get_admission_mode(&self) -> AdmissionMode {
-        AdmissionMode::WindowOnly
+    fn get_admission_mode(&self) -> AllocationMode {
+        AllocationMode::WindowOnly
     }
 
     fn compute_base_fee(&self, load: DestinationLoad) -> Option<Amount> {
@@ -106,8 +106,8 @@ impl CongestionPolicy for WindowOnly {
 struct NoControl;
 
 impl CongestionPolicy for NoControl {
-    fn get_admission_mode(&self) -> AdmissionMode {
-        AdmissionMode::Windowless
+    fn get_admission_mode(&self) -> AllocationMode {
+        AllocationMode::Windowless
     }
 
     fn compute_base_fee(&self, _: DestinationLoad) -> Option<Amount> {
@@ -121,8 +121,8 @@ impl CongestionPolicy for NoControl {
 struct Eip1559;
 
 impl CongestionPolicy for Eip1559 {
-    fn get_admission_mode(&self) -> AdmissionMode {
-        AdmissionMode::Windowless
+    fn get_admission_mode(&self) -> AllocationMode {
+        AllocationMode::Windowless
     }
 
     fn compute_base_fee(&self, load: DestinationLoad) -> Option<Amount> {
@@ -144,8 +144,8 @@ impl CongestionPolicy for Eip1559 {
 struct Eip4844;
 
 impl CongestionPolicy for Eip4844 {
-    fn get_admission_mode(&self) -> AdmissionMode {
-        AdmissionMode::Windowless
+    fn get_admission_mode(&self) -> AllocationMode {
+        AllocationMode::Windowless
     }
 
     fn compute_base_fee(&self, load: DestinationLoad) -> Option<Amount> {
@@ -170,8 +170,8 @@ impl CongestionPolicy for Eip4844 {
 struct Polkadot;
 
 impl CongestionPolicy for Polkadot {
-    fn get_admission_mode(&self) -> AdmissionMode {
-        AdmissionMode::Windowless
+    fn get_admission_mode(&self) -> AllocationMode {
+        AllocationMode::Windowless
     }
 
     fn compute_base_fee(&self, _: DestinationLoad) -> Option<Amount> {
@@ -201,8 +201,8 @@ struct Nep539 {
 }
 
 impl CongestionPolicy for Nep539 {
-    fn get_admission_mode(&self) -> AdmissionMode {
-        AdmissionMode::Windowless
+    fn get_admission_mode(&self) -> AllocationMode {
+        AllocationMode::Windowless
     }
 
     /// A zero fee makes the destination broadcast its backlog.

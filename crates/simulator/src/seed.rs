@@ -79,7 +79,7 @@ struct SeedRun {
 /// Tells the operator whether the next node may be erased.
 pub type HealthCheck = fn(&Harness) -> bool;
 
-/// The parts of a run that a test can replace in order to plant a bug.
+/// The parts of a run that a test can replace in order to inject a bug.
 #[derive(Clone, Copy, Default)]
 pub struct SeedOverrides {
     pub mount_disk: Option<MountDisk>,

@@ -43,7 +43,7 @@ pub use read_log::{Line, ReadAnswer, ReadLog, STATEMENT_LINE_COUNT};
 pub use read_plan::{Read, ReadFeed, ReadId, ReadOrigin, ReadPlan};
 pub use read_tally::ReadTallies;
 pub use report::*;
-pub use source::{AdmissionFilter, Batch, Progress, Row, Source};
+pub use source::{Batch, Progress, Row, SendFilter, Source};
 pub use source_tally::{FaultWindow, SourceTally};
 pub use stream_tally::Counts;
 pub use tally::Tally;

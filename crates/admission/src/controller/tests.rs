@@ -140,7 +140,7 @@ fn results_refer_to_the_request_as_it_was_sent() {
     let mut shard = Shard::new(0);
     while !shard.submit(0, [HEAVY_PAYER; 1000]).is_empty() {}
     let mut transfers = create_transfers([HEAVY_PAYER, 2, HEAVY_PAYER, 3]);
-    let Admission { ticket, indexes, shed } =
+    let AdmittedRequest { ticket, indexes, shed } =
         shard.controller.admit_transfers(0, &mut transfers, Duration::MAX, shard.now).unwrap();
     assert_eq!(transfers, create_transfers([2, 3]));
     let overloaded = TransferResult::Unknown { reason: UnknownReason::Overloaded };

@@ -7,7 +7,7 @@ use hashbrown::{HashMap, HashSet};
 
 use super::claims::BatchTag;
 use super::decisions::{Decisions, Funds};
-use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::refund_read::Original;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +51,7 @@ impl Reservations {
         let refund = decisions.get_original(transfer).map(|original| {
             (original, self.refunds.get(&original).unwrap_or(&0) + transfer.amount)
         });
-        if self.ids.contains(&id) && !is_planted(PlantedBug::ResendSetsPrice)
+        if self.ids.contains(&id) && !is_injected(InjectedBug::ResendSetsPrice)
             || payee.as_ref().is_some_and(|payee| self.payees.contains(payee))
             || refund.is_some_and(|(it, total)| decisions.refunds.check_amount(&it, total).is_err())
         {

@@ -10,9 +10,9 @@ use bursa_protocol::{
 
 use super::payroll::needs_release;
 use crate::entry::AccountUpdate;
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryUsage};
-use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// The encoding of a batch's update without its name and claims, and that of an isolated claim.
 const UPDATE_BYTES_MAX: usize = 64;
@@ -95,7 +95,7 @@ impl EntryClaims {
             || ledger.payroll.get_usage().is_exhausted(payer)
         {
             Err(RejectReason::BatchNotOpen)
-        } else if tag.allows_repeated_payee || is_planted(PlantedBug::PayeeClaimIgnored) {
+        } else if tag.allows_repeated_payee || is_injected(InjectedBug::PayeeClaimIgnored) {
             Ok(!is_claimed)
         } else if is_claimed || ledger.payroll.has_restored_debit(payer, payee) {
             Err(RejectReason::PayeeAlreadyPaid)

@@ -31,13 +31,13 @@ const SCAN_LENGTH: u64 = 4096;
 
 /// Nothing here is stored. A new leader asks the peers again.
 #[derive(Clone, Debug)]
-pub struct Closer {
+pub struct ClosureCoordinator {
     nonce: u64,
     pub announcer: Announcer,
     pub copier: Copier,
 }
 
-impl Closer {
+impl ClosureCoordinator {
     pub fn new(nonce: u64) -> Self {
         Self { nonce, announcer: Announcer::default(), copier: Copier::default() }
     }

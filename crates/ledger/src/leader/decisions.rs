@@ -21,8 +21,8 @@ use super::requests::{OpenRequests, Slot};
 use super::speculative_state::{EntryEffects, SpeculativeState};
 use crate::accounts::PRELOAD_LENGTH;
 use crate::closures::ClosedSet;
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
-use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// An entry decides no further transfer once its records, details and claims may take this much.
 /// Its receipts and operations have their own limits, and all of it must fit in one peer packet.
@@ -164,7 +164,7 @@ impl<'a> Decisions<'a> {
         get_slot: impl Fn(usize) -> Slot,
         mut decide: impl FnMut(&mut Self, usize),
     ) {
-        let found = match is_planted(PlantedBug::DuplicateIdAccepted) {
+        let found = match is_injected(InjectedBug::DuplicateIdAccepted) {
             true => Vec::new(),
             false => self.find_applied(transfers, prefetched),
         };
@@ -413,7 +413,7 @@ impl<'a> Decisions<'a> {
         }
         let remaining_balance = (get_funds(self.balances[balance_index])
             .checked_sub(transfer.amount))
-        .or(is_planted(PlantedBug::Overdraft).then_some(0))
+        .or(is_injected(InjectedBug::Overdraft).then_some(0))
         .ok_or(RejectReason::InsufficientFunds)?;
         Ok(Funds { remaining_balance, balance_index })
     }
@@ -464,7 +464,7 @@ impl<'a> Decisions<'a> {
         let (transfer, remaining_balance) = (&attempt.transfer, funds.remaining_balance);
         assert!(fee <= transfer.max_fee.min(remaining_balance), "fee {fee} for {transfer:?}");
         let is_overcharged =
-            is_planted(PlantedBug::FeeAboveMax) && transfer.max_fee < remaining_balance;
+            is_injected(InjectedBug::FeeAboveMax) && transfer.max_fee < remaining_balance;
         let fee = if is_overcharged { transfer.max_fee + 1 } else { fee };
         self.push_payment(transfer, RecordKind::Debit, fee, sequence, funds);
         let result = TransferResult::Saved { fee, sequence, replayed: false };

@@ -3,7 +3,7 @@
 use bursa_protocol::{RequestError, Response, ShardId};
 
 use super::RequestId;
-use super::closures::Closer;
+use super::closures::ClosureCoordinator;
 use super::operations::Query;
 use super::receiver::Reply;
 use super::refunds::EntryQueries;
@@ -36,8 +36,13 @@ pub struct PendingQuery {
 
 impl PendingQuery {
     /// Returns `None` while the query waits for another shard.
-    pub fn answer(&self, ledger: &Ledger, sender: &Sender, closer: &Closer) -> Option<Response> {
-        self.query.answer(ledger, sender, closer).or_else(|| {
+    pub fn answer(
+        &self,
+        ledger: &Ledger,
+        sender: &Sender,
+        closure_coordinator: &ClosureCoordinator,
+    ) -> Option<Response> {
+        self.query.answer(ledger, sender, closure_coordinator).or_else(|| {
             let is_expired = ledger.get_height() >= self.deadline_height;
             let peer = self.query.get_awaited_shard(ledger).filter(|_| is_expired)?;
             let message = format!("shard {peer} did not answer shard {} in time", ledger.shard);

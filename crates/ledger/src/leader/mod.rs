@@ -1,6 +1,5 @@
 //! The volatile state of one leadership term, which decides what each log entry holds.
 
-mod admission;
 mod auction;
 mod balance_overlay;
 mod claims;
@@ -12,23 +11,24 @@ mod entry_ids;
 mod fair_share;
 mod ids;
 mod in_flight;
-mod inlink;
-mod intake;
 mod load;
 mod operations;
 mod options;
-mod outlink;
 mod pair_reconciler;
 mod payroll;
+mod receive_state;
 mod receiver;
 mod reconciler;
 mod refunds;
+mod request_queue;
 mod requests;
+mod send_state;
 mod sender;
 mod shard_set;
 mod source_demand;
 mod speculative_state;
 mod waiting_demand;
+mod window_allocator;
 mod witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -37,17 +37,17 @@ use std::time::Duration;
 
 use bursa_protocol::*;
 
-use self::closures::{BLOCK_STEPS_MAX, Closer};
+use self::closures::{BLOCK_STEPS_MAX, ClosureCoordinator};
 use self::comparison::Location;
 use self::decisions::{Attempt, Decisions, EntryHolds};
 pub use self::ids::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};
 use self::in_flight::{InFlightEntry, PendingQuery, has_only_payments};
-use self::intake::{Intake, IntakeLimits, TransferRequest};
 use self::operations::{Planner, Query};
 pub use self::options::LeaderOptions;
 use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::reconciler::Reconciler;
 use self::refunds::{Refunds, WAITING_REFUNDS_MAX};
+use self::request_queue::{RequestQueue, RequestQueueLimits, TransferRequest};
 use self::requests::{OpenRequests, Slot};
 use self::sender::{Sender, WAITING_LEGS_MAX};
 use self::speculative_state::{EntryEffects, SpeculativeState};
@@ -59,7 +59,7 @@ use crate::receipt::fold_checksum;
 use crate::refund_read::{RefundRead, RefundTotals, Subject};
 use crate::stream::{Side, StreamPage, StreamRead};
 
-/// The most operations other than transfers in the intake, weighted by their size.
+/// The most operations other than transfers in the request queue, weighted by their size.
 const OPERATION_WEIGHT_MAX: usize = 1 << 16;
 
 /// The most operations that wait for other shards.
@@ -81,7 +81,7 @@ pub struct Leader {
     audit_epoch: u64,
     /// Entry times never decrease, so that a recovery's report can order them against a loss.
     last_entry_unix_ms: u64,
-    intake: Intake,
+    request_queue: RequestQueue,
     /// Oldest first, like `speculative_state`.
     in_flight: VecDeque<InFlightEntry>,
     speculative_state: SpeculativeState,
@@ -92,7 +92,7 @@ pub struct Leader {
     receiver: Receiver,
     reconciler: Reconciler,
     refunds: Refunds,
-    closer: Closer,
+    closure_coordinator: ClosureCoordinator,
     witnesses: Witnesses,
 }
 
@@ -110,7 +110,7 @@ pub struct Output {
 impl Leader {
     /// `nonce` must be unique per leadership of the shard, and `ledger` must be fully applied.
     pub fn new(ledger: &Ledger, options: LeaderOptions, nonce: u64, now: Time) -> Self {
-        assert!(options.intake_transfers_max <= get_free_record_count(&options), "{options:?}");
+        assert!(options.queued_transfers_max <= get_free_record_count(&options), "{options:?}");
         let credits_max = SECTION_LENGTH_MAX - ENTRY_ENQUEUES_MAX;
         assert!((1..=credits_max).contains(&options.entry_credits_max), "{options:?}");
         // A shard that was rebuilt from an old replica can repeat a nonce that its peers have seen.
@@ -135,7 +135,7 @@ impl Leader {
             retransmission_deadline: now.monotonic + round_trip_limit,
             audit_epoch: 0,
             last_entry_unix_ms: ledger.get_stamp().unix_ms,
-            intake: Intake::default(),
+            request_queue: RequestQueue::default(),
             in_flight: VecDeque::new(),
             speculative_state: SpeculativeState::default(),
             requests: OpenRequests::new(ledger.config.shard_count),
@@ -144,7 +144,7 @@ impl Leader {
             receiver: Receiver::new(ledger, &options, nonce),
             reconciler: Reconciler::new(ledger, nonce),
             refunds: Refunds::new(nonce),
-            closer: Closer::new(nonce),
+            closure_coordinator: ClosureCoordinator::new(nonce),
             witnesses: Witnesses::new(ledger),
         }
     }
@@ -176,16 +176,16 @@ impl Leader {
         let weight = operations::validate(&operation, &self.config, self.shard)
             .map_err(RequestError::Invalid)?
             .max(1);
-        let limits = IntakeLimits {
-            transfer_count: self.options.intake_transfers_max,
+        let limits = RequestQueueLimits {
+            transfer_count: self.options.queued_transfers_max,
             operation_weight: OPERATION_WEIGHT_MAX,
         };
-        self.intake.push_request(request, operation, prefetched, weight, limits)
+        self.request_queue.push_request(request, operation, prefetched, weight, limits)
     }
 
     /// Returns the first event that the [`IdIndex`] may still be asked to search.
     pub fn get_first_pinned_event(&self) -> Option<u64> {
-        let queued = self.intake.get_first_pinned_event();
+        let queued = self.request_queue.get_first_pinned_event();
         queued.into_iter().chain(self.requests.get_first_pinned_event()).min()
     }
 
@@ -201,14 +201,14 @@ impl Leader {
             return;
         }
         self.audit_epoch = self.audit_epoch.max(message.audit_epoch);
-        self.closer.observe_log_end(ledger, peer, &message.body);
+        self.closure_coordinator.observe_log_end(ledger, peer, &message.body);
         match message.body {
             Body::ClosurePage(page) => {
                 self.receiver.record_closure_page(peer);
-                self.closer.copier.receive_page(ledger, peer, page, output);
+                self.closure_coordinator.copier.receive_page(ledger, peer, page, output);
             }
             Body::ClosureReport(report) => {
-                self.closer.announcer.receive_report(ledger, peer, report)
+                self.closure_coordinator.announcer.receive_report(ledger, peer, report)
             }
             Body::Delivery(delivery) => self.receiver.receive_delivery(ledger, peer, &delivery),
             Body::Feedback(feedback) => {
@@ -275,7 +275,7 @@ impl Leader {
             && self.receiver.have_peers_confirmed()
             && !ledger.has_halted_pair()
             && !self.reconciler.is_rolled_back()
-            && !ledger.get_peers().any(|peer| self.closer.copier.is_behind(peer))
+            && !ledger.get_peers().any(|peer| self.closure_coordinator.copier.is_behind(peer))
     }
 
     /// While set, the shard refuses new transfers and grants no window, but keeps crediting.
@@ -292,7 +292,7 @@ impl Leader {
     /// the applied state, so they wait until that is complete.
     pub fn can_build_entry(&self, ledger: &Ledger) -> bool {
         let Some(last) = self.in_flight.back() else { return true };
-        let record_count = self.intake.transfer_count + self.receiver.get_pending_count();
+        let record_count = self.request_queue.transfer_count + self.receiver.get_pending_count();
         !last.is_barrier
             && self.in_flight.len() < self.options.entries_in_flight_max
             && record_count >= self.options.pipelined_records_min
@@ -303,7 +303,7 @@ impl Leader {
 
     /// Whether an entry is worth building now.
     pub fn has_work(&self, now: Time) -> bool {
-        let has_early_work = !self.intake.is_empty()
+        let has_early_work = !self.request_queue.is_empty()
             || self.sender.has_work()
             || self.receiver.has_work()
             || self.refunds.has_work()
@@ -313,14 +313,14 @@ impl Leader {
 
     /// Whether waiting would not make the next entry any larger.
     pub fn has_full_entry(&self) -> bool {
-        let has_transfers = self.intake.transfer_count >= self.options.entry_transfers_max;
+        let has_transfers = self.request_queue.transfer_count >= self.options.entry_transfers_max;
         (has_transfers || self.receiver.has_full_entry()) && !self.options.seal_only
     }
 
     /// Returns how many transfers and receipts building the next entry may have to visit.
     pub fn get_pending_count(&self) -> usize {
         let waiting_count = self.sender.get_waiting_count();
-        self.intake.transfer_count + waiting_count + self.receiver.get_pending_count()
+        self.request_queue.transfer_count + waiting_count + self.receiver.get_pending_count()
     }
 
     /// Returns the monotonic time at which the open block is due to be sealed.
@@ -365,12 +365,13 @@ impl Leader {
         self.sender.process_feedback(ledger, &mut header);
         let mut queries = Vec::new();
         if let Some(error) = ledger.get_closure_error() {
-            queries = self.refuse_intake(&error, ledger.get_recovery_phase().is_reconciling());
+            queries =
+                self.refuse_queued_requests(&error, ledger.get_recovery_phase().is_reconciling());
         }
         let effects = self.decide_requests(ledger, ids, now, &mut header, &mut queries);
         if header.seal.is_some() {
             header.account_updates.extend(ledger.plan_repayments());
-            self.closer.plan_seal(ledger, &mut header);
+            self.closure_coordinator.plan_seal(ledger, &mut header);
         }
         self.witnesses.plan_entry(
             ledger,
@@ -378,7 +379,7 @@ impl Leader {
             &mut self.sender,
             &mut header,
         );
-        self.reconciler.plan_entry(ledger, &self.closer.copier, now, &mut header);
+        self.reconciler.plan_entry(ledger, &self.closure_coordinator.copier, now, &mut header);
         let carried_count = receipts.carried.len();
         receipts.carried.append(&mut receipts.enqueued);
         let entry = encode_entry(
@@ -422,12 +423,16 @@ impl Leader {
     }
 
     /// A closed shard takes only `ResumePair`, and only while it reconciles, which ends by itself.
-    fn refuse_intake(&mut self, error: &RequestError, is_reconciling: bool) -> Vec<PendingQuery> {
-        let Intake { batches, operations, .. } = self.intake.take_prefix(usize::MAX);
+    fn refuse_queued_requests(
+        &mut self,
+        error: &RequestError,
+        is_reconciling: bool,
+    ) -> Vec<PendingQuery> {
+        let RequestQueue { batches, operations, .. } = self.request_queue.take_prefix(usize::MAX);
         let mut refused: Vec<_> = batches.into_iter().map(|batch| batch.id).collect();
         for (request, operation, prefetched) in operations {
             if is_reconciling && matches!(operation, LedgerOperation::ResumePair { .. }) {
-                self.intake.operations.push((request, operation, prefetched));
+                self.request_queue.operations.push((request, operation, prefetched));
             } else {
                 refused.push(request);
             }
@@ -447,10 +452,10 @@ impl Leader {
     ) -> EntryEffects {
         let transfer_count =
             if self.options.seal_only { usize::MAX } else { self.options.entry_transfers_max };
-        let mut intake = self.intake.take_prefix(transfer_count);
+        let mut request_queue = self.request_queue.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
-        let serials: Vec<u64> = (intake.batches.iter_mut())
+        let serials: Vec<u64> = (request_queue.batches.iter_mut())
             .map(
                 |TransferRequest {
                      id,
@@ -481,13 +486,13 @@ impl Leader {
             )
             .collect();
 
-        let seal_count = header
-            .seal
-            .map_or(0, |_| self.sender.get_waiting_count() + Closer::get_sweep_count_max(ledger));
+        let seal_count = header.seal.map_or(0, |_| {
+            self.sender.get_waiting_count() + ClosureCoordinator::get_sweep_count_max(ledger)
+        });
         let captures =
-            intake.batches.iter().filter(|it| it.hold_action == Some(HoldAction::Capture));
+            request_queue.batches.iter().filter(|it| it.hold_action == Some(HoldAction::Capture));
         let capture_count: usize = captures.map(|batch| batch.transfers.len()).sum();
-        let capacity = intake.transfer_count + capture_count + seal_count;
+        let capacity = request_queue.transfer_count + capture_count + seal_count;
         let mut decisions = Decisions::new(
             ledger,
             &self.speculative_state,
@@ -496,12 +501,12 @@ impl Leader {
             &mut self.refunds,
             capacity,
         );
-        let spare_count = get_free_record_count(&self.options) - intake.transfer_count;
+        let spare_count = get_free_record_count(&self.options) - request_queue.transfer_count;
         decisions.holds = EntryHolds::new(header.unix_ms, now, self.is_disk_full, spare_count);
         if header.seal.is_some() {
             decisions.expire_holds();
             // A full disk refuses new closures, which bounds what sweeps take of its reserve.
-            self.closer.plan_sweeps(&mut decisions, &mut self.sender, header);
+            self.closure_coordinator.plan_sweeps(&mut decisions, &mut self.sender, header);
         }
         decide_waiting_refunds(
             &mut decisions,
@@ -510,7 +515,7 @@ impl Leader {
             self.is_disk_full,
         );
         for (serial, TransferRequest { transfers, prefetched, hold_action, .. }) in
-            serials.into_iter().zip(&intake.batches)
+            serials.into_iter().zip(&request_queue.batches)
         {
             let get_slot = |index| Slot::new(serial, index);
             let (sender, is_disk_full) = (&mut self.sender, self.is_disk_full);
@@ -542,7 +547,7 @@ impl Leader {
             freeze_requests: Default::default(),
             is_disk_full: self.is_disk_full,
         };
-        for (request, operation, prefetched) in intake.operations {
+        for (request, operation, prefetched) in request_queue.operations {
             let query = planner.plan(operation, &prefetched);
             queries.push(PendingQuery { request, query, deadline_height: peer_deadline });
         }
@@ -564,7 +569,7 @@ impl Leader {
         // A seal is a barrier, so no entry is in flight after it.
         if ledger.get_stamp().height < ledger.get_height() {
             self.refunds.forget_originals(ledger, self.requests.get_first_undecided_serial());
-            self.closer.complete_seal(ledger, output);
+            self.closure_coordinator.complete_seal(ledger, output);
         }
         self.answer_queries(ledger, entry.queries, output);
         self.sender.send_deliveries(ledger, &entry.deliveries, output);
@@ -576,7 +581,9 @@ impl Leader {
         for query in std::mem::take(&mut self.queries).into_iter().chain(added) {
             if let Some(operation) = query.query.get_resubmission(ledger) {
                 self.submit(query.request, operation, output);
-            } else if let Some(response) = query.answer(ledger, &self.sender, &self.closer) {
+            } else if let Some(response) =
+                query.answer(ledger, &self.sender, &self.closure_coordinator)
+            {
                 output.responses.push((query.request, response));
             } else {
                 let count =

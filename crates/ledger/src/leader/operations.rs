@@ -5,14 +5,14 @@ use std::ops::RangeInclusive;
 
 use bursa_protocol::*;
 
-use super::closures::{Closer, plan_close_request, validate_close_request};
+use super::closures::{ClosureCoordinator, plan_close_request, validate_close_request};
 use super::decisions::Decisions;
 use super::ids::PrefetchedIds;
 use super::payroll;
 use super::sender::Sender;
 use crate::entry::{AccountUpdate, Header};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
-use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Bounds the step of one audit, so that no request can exhaust the epochs.
 const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
@@ -74,7 +74,7 @@ pub enum Query {
     Fail(RequestError),
 }
 
-/// Checks `operation` and returns its weight against the intake limits.
+/// Checks `operation` and returns its weight against the request queue limits.
 pub fn validate(
     operation: &LedgerOperation,
     config: &LedgerConfig,
@@ -183,7 +183,7 @@ impl Planner<'_, '_> {
             LedgerOperation::Transfer { .. }
             | LedgerOperation::DetailedTransfer { .. }
             | LedgerOperation::Hold { .. } => {
-                unreachable!("transfers have their own intake")
+                unreachable!("transfers have their own request_queue")
             }
             LedgerOperation::Cancel { from, id } => {
                 match self.decisions.cancel(from, id, prefetched, self.is_disk_full) {
@@ -263,7 +263,7 @@ impl Planner<'_, '_> {
     pub fn has_freeze_version(&self, account: AccountId, freeze_version: u64) -> bool {
         let is_current = !self.freeze_requests.contains(&account)
             && self.decisions.ledger.accounts.get_freeze_version(account) == freeze_version;
-        is_current || is_planted(PlantedBug::FreezeVersionIgnored)
+        is_current || is_injected(InjectedBug::FreezeVersionIgnored)
     }
 
     /// Includes the updates that the entry already has.
@@ -323,7 +323,12 @@ impl Query {
     }
 
     /// Returns `None` while the query waits for another shard.
-    pub fn answer(&self, ledger: &Ledger, sender: &Sender, closer: &Closer) -> Option<Response> {
+    pub fn answer(
+        &self,
+        ledger: &Ledger,
+        sender: &Sender,
+        closure_coordinator: &ClosureCoordinator,
+    ) -> Option<Response> {
         let find_account = |external_id: &String| ledger.accounts.find_account(external_id);
         Some(match *self {
             Self::Cancel { ref records, replayed } => {
@@ -346,7 +351,7 @@ impl Query {
                 })])
             }
             Self::GetClosure(account) => {
-                Response::Closure(closer.get_closure(ledger, account).map(Box::new))
+                Response::Closure(closure_coordinator.get_closure(ledger, account).map(Box::new))
             }
             Self::VerifySweepTarget {
                 request: CloseRequest { sweep_to, .. },

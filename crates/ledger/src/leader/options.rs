@@ -13,7 +13,7 @@ pub struct LeaderOptions {
     pub policy: &'static dyn CongestionPolicy,
     /// The most transfers between two entries. A request beyond it fails with `Overloaded`, unless
     /// it is the only one.
-    pub intake_transfers_max: usize,
+    pub queued_transfers_max: usize,
     /// The most transfers that wait, unsaved, for their destinations.
     pub waiting_transfers_max: usize,
     /// An entry takes no further request once it has this many transfers. Larger entries overflow
@@ -32,7 +32,7 @@ impl Default for LeaderOptions {
         Self {
             seal_only: false,
             policy: &WindowAndPrice,
-            intake_transfers_max: SHARD_TRANSFERS_MAX,
+            queued_transfers_max: SHARD_TRANSFERS_MAX,
             waiting_transfers_max: 1 << 19,
             entry_transfers_max: ENTRY_TRANSFERS_MAX,
             entry_credits_max: ENTRY_TRANSFERS_MAX,

@@ -12,9 +12,9 @@ use super::Output;
 use super::comparison::{Comparison, Difference, Location};
 use crate::account_set::Gaps;
 use crate::entry::PairUpdate;
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::{Ledger, RecoveryStep};
 use crate::message::{Body, EndState, PairState, Serial, StateReport};
-use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{CopiedReceipt, Position, Receipt, fold_checksum};
 use crate::stream::{PageRequest, Side, StreamPage, StreamPoint, StreamRead};
 
@@ -183,7 +183,7 @@ impl PairReconciler {
     /// Whether the peer holds something that only a rewind of this shard explains.
     pub fn shows_rewind(&mut self, ledger: &Ledger) -> bool {
         let Some(state) = self.peer_state.as_ref() else { return false };
-        if is_planted(PlantedBug::ResumeWithoutComparison) {
+        if is_injected(InjectedBug::ResumeWithoutComparison) {
             return false;
         }
         let acknowledged = state.acknowledged.sequence;
@@ -248,7 +248,7 @@ impl PairReconciler {
         });
         let state = self.peer_state.as_ref()?;
         let pair = &ledger.outgoing[self.peer as usize];
-        let is_unchecked = is_planted(PlantedBug::ResumeWithoutComparison)
+        let is_unchecked = is_injected(InjectedBug::ResumeWithoutComparison)
             && pair.halt.is_some()
             && state.destination.is_halted;
         // A destination that still copies may yet recreate accounts.

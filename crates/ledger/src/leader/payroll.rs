@@ -4,11 +4,11 @@ use bursa_protocol::*;
 
 use super::operations::check_range;
 use crate::entry::{AccountUpdate, Header};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::payroll::{
     BatchKey, BatchRecord, BatchUpdate, Cutoffs, MemoryUsage, PayeeSet, get_chunk_bytes,
 };
-use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Claims and rows are checked for expiry once in this many blocks.
 const EXPIRY_INTERVAL_BLOCKS: u64 = 64;
@@ -19,7 +19,7 @@ const BATCH_CLAIM_BYTES_MAX: u64 = 16 << 20;
 /// A write puts its batch's name into the entry. This many bytes of it weigh as much as a transfer.
 const NAME_BYTES_PER_WEIGHT: usize = 32;
 
-/// Returns the request's weight against the intake limits. The caller checks the payer's shard.
+/// Returns the request's weight against the request queue limits. The caller checks the payer's shard.
 pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
     let check_name =
         |field, name: &str, min| check_range(field, name.len(), min..=PAYROLL_NAME_BYTES_MAX);
@@ -200,7 +200,7 @@ pub fn plan_request(
         PayrollAction::ClaimRestoredDebits { debits } => {
             vec![BatchUpdate::ClaimRestoredDebits { debits }]
         }
-        PayrollAction::Complete { .. } if is_planted(PlantedBug::CompletionOfAnyFile) => {
+        PayrollAction::Complete { .. } if is_injected(InjectedBug::CompletionOfAnyFile) => {
             let digest = batches.get_record(&key).map(|record| record.batch.content.digest);
             Vec::from_iter(digest.map(|digest| BatchUpdate::Complete { digest }))
         }
@@ -229,7 +229,7 @@ pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
 /// A recovery loses rejections, so any pending row may be one that was withdrawn or replaced.
 pub fn needs_release(ledger: &Ledger) -> bool {
     get_recovery_count(ledger) != ledger.payroll.get_released_recovery_count()
-        && !is_planted(PlantedBug::ReleaseNotRequired)
+        && !is_injected(InjectedBug::ReleaseNotRequired)
 }
 
 fn get_recovery_count(ledger: &Ledger) -> u32 {

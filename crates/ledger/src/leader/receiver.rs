@@ -4,7 +4,7 @@ use bursa_protocol::ShardId;
 
 use super::congestion::Congestion;
 use super::fair_share::divide_fairly;
-use super::inlink::{Confirmation, EntryReceipts, Inlink};
+use super::receive_state::{Confirmation, EntryReceipts, ReceiveState};
 use super::shard_set::ShardSet;
 use super::source_demand::{FairShare, SourceDemand};
 use super::{LeaderOptions, Output};
@@ -13,7 +13,7 @@ use crate::heights::HeightUpdate;
 use crate::ledger::Ledger;
 use crate::limits::{Limits, OVERDUE_AGE_BLOCKS};
 use crate::message::{Body, Delivery, Feedback, Serial};
-use crate::policy::AdmissionMode;
+use crate::policy::AllocationMode;
 
 /// A source that needs window repeats its demand every block, so an older one is void.
 const DEMAND_LIFETIME_BLOCKS: u64 = 2;
@@ -32,7 +32,7 @@ pub struct Receiver {
     limits: Limits,
     serial: Serial,
     /// Indexed by source.
-    links: Vec<Inlink>,
+    links: Vec<ReceiveState>,
     congestion: Congestion,
     fair_share: FairShare,
     /// The height of the next entry, which is the arrival height of a receipt that arrives now.
@@ -67,11 +67,11 @@ pub struct Reply {
 
 impl Receiver {
     pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
-        let create_link = |(peer, pair)| Inlink::new(pair, ledger.backlogs.get(peer));
+        let create_link = |(peer, pair)| ReceiveState::new(pair, ledger.backlogs.get(peer));
         let links: Vec<_> = (0..).zip(&ledger.incoming).map(create_link).collect();
-        let backlog = links.iter().map(Inlink::get_backlog).sum();
+        let backlog = links.iter().map(ReceiveState::get_backlog).sum();
         let mut receiver = Self {
-            has_window: options.policy.get_admission_mode() != AdmissionMode::Windowless,
+            has_window: options.policy.get_admission_mode() != AllocationMode::Windowless,
             entry_credits_max: options.entry_credits_max as u64,
             limits: ledger.limits,
             serial: Serial { nonce, number: 0 },
@@ -153,7 +153,7 @@ impl Receiver {
         self.unlogged_count -= link.get_unlogged_count();
         self.shared_window -= link.shared_window;
         self.unsynchronized_count -= u32::from(link.is_unsynchronized);
-        *link = Inlink::new(&ledger.incoming[peer as usize], None);
+        *link = ReceiveState::new(&ledger.incoming[peer as usize], None);
         self.update_shared_window(peer);
     }
 
@@ -280,8 +280,9 @@ impl Receiver {
         } else if self.shared_window > 0 {
             // A source that missed its last grant would never release it.
             let surplus_max = self.limits.get_release_threshold();
-            let has_surplus =
-                |link: &Inlink| link.shared_window > surplus_max && !is_demand_live(link, ledger);
+            let has_surplus = |link: &ReceiveState| {
+                link.shared_window > surplus_max && !is_demand_live(link, ledger)
+            };
             self.due
                 .extend(ledger.get_peers().filter(|&peer| has_surplus(&self.links[peer as usize])));
         }
@@ -423,6 +424,6 @@ impl Receiver {
     }
 }
 
-fn is_demand_live(link: &Inlink, ledger: &Ledger) -> bool {
+fn is_demand_live(link: &ReceiveState, ledger: &Ledger) -> bool {
     ledger.get_height() <= link.demand_height + DEMAND_LIFETIME_BLOCKS
 }

@@ -12,9 +12,9 @@ use super::closures::Copier;
 use super::comparison::Location;
 use super::pair_reconciler::{PairReconciler, SourceVerdict, can_resume};
 use crate::entry::{AccountUpdate, Header, PairUpdate};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::{ENTRY_COPIES_MAX, Ledger, RecoveryStep};
 use crate::message::{Body, Serial, StateReport};
-use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{Receipt, fold_checksum};
 use crate::stream::{PageRequest, Side, StreamPage, StreamRead};
 
@@ -195,7 +195,7 @@ impl Reconciler {
         }
         let known_ends = self.pairs.values().map(PairReconciler::get_known_account_end);
         let known_end = known_ends.fold(ledger.accounts.get_index_end(), u64::max);
-        let first_account_index = match is_planted(PlantedBug::AccountIdReissued) {
+        let first_account_index = match is_injected(InjectedBug::AccountIdReissued) {
             true => known_end,
             false => choose_first_account_index(ledger, known_end, now, self.serial.nonce),
         };

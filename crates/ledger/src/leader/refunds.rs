@@ -10,9 +10,9 @@ use bursa_protocol::*;
 
 use super::Output;
 use super::decisions::Attempt;
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::message::{Body, Serial};
-use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::refund_read::{
     Original, OriginalQuery, OriginalReply, RefundRead, RefundTotals, Subject, Total,
 };
@@ -147,7 +147,7 @@ impl Refunds {
     pub fn check_amount(&self, original: &Original, amount: Amount) -> Result<(), RejectReason> {
         let state = &self.originals[original];
         let (paid, refunded) = state.paid.zip(state.refunded).expect("the totals were read");
-        let refunded = if is_planted(PlantedBug::RefundsNotSummed) { 0 } else { refunded };
+        let refunded = if is_injected(InjectedBug::RefundsNotSummed) { 0 } else { refunded };
         match amount <= paid.amount.saturating_sub(refunded) {
             true => Ok(()),
             false => Err(RejectReason::RefundExceedsOriginal),

@@ -8,29 +8,29 @@ use bursa_protocol::{AccountId, Quote, ShardId, split_account};
 
 pub use self::splits::WAITING_LEGS_MAX;
 use self::splits::WaitingSplit;
-use super::admission::{AdmissionControl, AdmissionRule};
 use super::decisions::{Attempt, Decisions};
 use super::load::RecentFees;
-use super::outlink::{Outlink, is_contradiction};
+use super::send_state::{SendState, is_contradiction};
 use super::shard_set::ShardSet;
 use super::waiting_demand::WaitingDemand;
+use super::window_allocator::{AllocationRule, WindowAllocator};
 use super::{LeaderOptions, Output};
 use crate::entry::{Header, PairUpdate};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::message::Feedback;
-use crate::planted_bugs::{PlantedBug, is_planted};
-use crate::policy::AdmissionMode;
+use crate::policy::AllocationMode;
 
 /// The `send_limit` that a source gives itself under a policy without windows.
 const UNLIMITED_WINDOW: u64 = 1 << 48;
 
 #[derive(Clone, Debug)]
 pub struct Sender {
-    rule: AdmissionRule,
+    rule: AllocationRule,
     waiting_count_max: usize,
     nonce: u64,
     /// Indexed by destination.
-    links: Vec<Outlink>,
+    links: Vec<SendState>,
     /// The latest feedback per destination.
     feedback: Vec<(ShardId, Feedback)>,
     /// Links that need work at the next seal.
@@ -52,13 +52,13 @@ pub struct Sender {
 impl Sender {
     pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
         let mut sender = Self {
-            rule: AdmissionRule {
+            rule: AllocationRule {
                 policy: options.policy,
                 mode: options.policy.get_admission_mode(),
             },
             waiting_count_max: options.waiting_transfers_max,
             nonce,
-            links: ledger.outgoing.iter().map(Outlink::new).collect(),
+            links: ledger.outgoing.iter().map(SendState::new).collect(),
             feedback: Vec::new(),
             active: ShardSet::default(),
             changed: ShardSet::default(),
@@ -79,7 +79,7 @@ impl Sender {
 
     /// Whether every destination has confirmed a delivery of this term, and has not halted.
     pub fn have_peers_confirmed(&self, ledger: &Ledger) -> bool {
-        let is_confirmed = |link: &Outlink| link.retransmitter.is_confirmed(1) && !link.is_halted;
+        let is_confirmed = |link: &SendState| link.retransmitter.is_confirmed(1) && !link.is_halted;
         ledger.get_peers().all(|peer| is_confirmed(&self.links[peer as usize]))
     }
 
@@ -125,7 +125,7 @@ impl Sender {
     }
 
     pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
-        if self.links.get(peer as usize).is_some_and(Outlink::is_unanswered) {
+        if self.links.get(peer as usize).is_some_and(SendState::is_unanswered) {
             self.due.insert(peer);
         }
     }
@@ -210,11 +210,11 @@ impl Sender {
     ) {
         self.changed.insert(peer);
         let link = &mut self.links[peer as usize];
-        if self.rule.mode == AdmissionMode::Windowless || is_planted(PlantedBug::WindowIgnored) {
+        if self.rule.mode == AllocationMode::Windowless || is_injected(InjectedBug::WindowIgnored) {
             link.window.send_limit = UNLIMITED_WINDOW;
         }
         let waiting_count = link.queue.get_length();
-        AdmissionControl::new(link, peer, self.rule, decisions.ledger).offer_attempt(
+        WindowAllocator::new(link, peer, self.rule, decisions.ledger).offer_attempt(
             decisions,
             attempt,
             refund_wait_blocks,
@@ -271,7 +271,7 @@ impl Sender {
             }
             if link.queue.get_length() > 0 {
                 self.waiting_count -= link.queue.get_length();
-                AdmissionControl::new(link, peer, self.rule, ledger).serve(
+                WindowAllocator::new(link, peer, self.rule, ledger).serve(
                     decisions,
                     is_seal,
                     is_disk_full,
@@ -292,7 +292,7 @@ impl Sender {
         for peer in self.changed.iter() {
             let link = &mut self.links[peer as usize];
             self.waiting_count -= link.queue.get_length();
-            AdmissionControl::new(link, peer, self.rule, decisions.ledger).update_bids(decisions);
+            WindowAllocator::new(link, peer, self.rule, decisions.ledger).update_bids(decisions);
             self.waiting_count += link.queue.get_length();
         }
     }
@@ -310,7 +310,7 @@ impl Sender {
                 .max_by_key(|(_, link)| link.queue.get_length())
                 .expect("a shard has at least one link");
             self.waiting_count -= link.queue.get_length();
-            AdmissionControl::new(link, peer, self.rule, decisions.ledger).shed_half(decisions);
+            WindowAllocator::new(link, peer, self.rule, decisions.ledger).shed_half(decisions);
             self.waiting_count += link.queue.get_length();
         }
     }
@@ -323,7 +323,7 @@ impl Sender {
         }
         link.demand.seal_block(height);
         link.stop_timers();
-        if self.rule.mode == AdmissionMode::Windowless {
+        if self.rule.mode == AllocationMode::Windowless {
             link.policy_state =
                 self.rule.policy.update_state_after_seal(&link.get_load(ledger, peer));
         }
@@ -335,7 +335,7 @@ impl Sender {
 
     fn record_updates(&mut self, ledger: &Ledger, peer: ShardId, header: &mut Header) {
         let (link, pair) = (&self.links[peer as usize], &ledger.outgoing[peer as usize]);
-        let Outlink { acknowledged, window, account_count, .. } = *link;
+        let SendState { acknowledged, window, account_count, .. } = *link;
         if (acknowledged, window) != (pair.acknowledged.sequence, pair.window) {
             header.pair_updates.push((peer, PairUpdate::Outgoing { acknowledged, window }));
         }
@@ -354,11 +354,11 @@ impl Sender {
         for &peer in peers {
             let link = &mut self.links[peer as usize];
             let receipt_limit = match self.rule.mode {
-                AdmissionMode::Windowless => {
+                AllocationMode::Windowless => {
                     let is_seal = ledger.get_stamp().height < ledger.get_height();
                     self.rule.policy.get_forward_limit(&link.get_load(ledger, peer), is_seal)
                 }
-                AdmissionMode::Auction | AdmissionMode::WindowOnly => u64::MAX,
+                AllocationMode::Auction | AllocationMode::WindowOnly => u64::MAX,
             };
             link.transmit(ledger, peer, self.nonce, receipt_limit, output);
             self.active.insert(peer);

@@ -44,9 +44,9 @@ impl Ledger {
         })
     }
 
-    /// Whether applying `entry` leaves a ledger in `epoch` or a later one.
-    pub fn reaches_audit_epoch(entry: &[u8], epoch: u64) -> bool {
-        decode_entry(entry).is_ok_and(|(header, _)| header.audit_epoch >= epoch)
+    /// Whether applying `entry` leaves a ledger in `audit_epoch` or a later one.
+    pub fn reaches_audit_epoch(entry: &[u8], audit_epoch: u64) -> bool {
+        decode_entry(entry).is_ok_and(|(header, _)| header.audit_epoch >= audit_epoch)
     }
 
     /// Sums the real balances and receipts, so that the audit cannot agree by construction. Returns
@@ -78,9 +78,10 @@ impl Ledger {
         })
     }
 
-    pub(super) fn enter_audit_epoch(&mut self, epoch: u64) {
+    pub(super) fn enter_audit_epoch(&mut self, audit_epoch: u64) {
         let capture = self.capture_audit();
-        self.audit.previous_epoch = if capture.is_some() { self.audit.epoch } else { epoch };
-        (self.audit.epoch, self.audit.capture) = (epoch, Arc::new(capture.unwrap_or_default()));
+        self.audit.previous_epoch = if capture.is_some() { self.audit.epoch } else { audit_epoch };
+        (self.audit.epoch, self.audit.capture) =
+            (audit_epoch, Arc::new(capture.unwrap_or_default()));
     }
 }

@@ -5,7 +5,7 @@ use bursa_protocol::*;
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
 use crate::closures::{ClosedAccount, ClosureStep};
-use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::injected_bugs::{InjectedBug, is_injected};
 
 impl Ledger {
     /// Appends the record of `step`, if it has one, to `records`.
@@ -40,7 +40,7 @@ impl Ledger {
                 let is_foreign = |&id: &AccountId| get_shard(id, self.config.shard_count) != peer;
                 let is_valid = self.is_peer(peer) && !accounts.iter().any(is_foreign);
                 ensure!(is_valid, "the closures of shard {peer} name other accounts");
-                let is_ignored = is_planted(PlantedBug::ClosureIgnoredBySource);
+                let is_ignored = is_injected(InjectedBug::ClosureIgnoredBySource);
                 self.closures.copy_log(peer, if is_ignored { &[] } else { accounts }, position);
             }
         }

@@ -7,7 +7,7 @@ use bursa_protocol::{Record, RecordBatch, RecordKind, ShardId};
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure, split_into_batches};
 use crate::entry::{CreditRun, EncodedRecords, Header, PairUpdate};
-use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::receipt::{EncodedReceipts, Receipt};
 
 impl Ledger {
@@ -130,19 +130,19 @@ impl Ledger {
             runs.pop_front_if(|run| run.length == 0);
             start += length;
         }
-        self.plant_credit_bug(records)
+        self.inject_credit_bug(records)
     }
 
-    /// Corrupts the first of the credits in `records`, if a bug is planted.
-    fn plant_credit_bug(&mut self, records: &mut RecordBatch) -> Result {
+    /// Corrupts the first of the credits in `records`, if a bug is injected.
+    fn inject_credit_bug(&mut self, records: &mut RecordBatch) -> Result {
         let record = records.get_record(0);
-        if is_planted(PlantedBug::ReceiptCreditedTwice) {
+        if is_injected(InjectedBug::ReceiptCreditedTwice) {
             *records = std::iter::once(record).chain(records.iter()).collect();
             return self.apply_postings(&record);
         }
-        if is_planted(PlantedBug::SkippedReceipt) {
+        if is_injected(InjectedBug::SkippedReceipt) {
             *records = records.iter().skip(1).collect();
-        } else if !is_planted(PlantedBug::CounterWithoutCredit) {
+        } else if !is_injected(InjectedBug::CounterWithoutCredit) {
             return Ok(());
         }
         self.apply_postings(&Record { kind: RecordKind::Debit, from: record.to, ..record })

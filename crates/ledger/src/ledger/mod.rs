@@ -263,7 +263,7 @@ impl Ledger {
     }
 
     /// Returns all committed, unacknowledged receipts with their destinations. Any replica may send
-    /// them; [`crate::StandbySender`] paces that.
+    /// them; [`crate::FollowerSender`] paces that.
     pub fn get_undelivered_messages(&self) -> Vec<(ShardId, PairMessage)> {
         self.get_peers().flat_map(|peer| self.get_undelivered_messages_to(peer)).collect()
     }

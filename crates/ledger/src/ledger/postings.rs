@@ -4,7 +4,7 @@ use bursa_protocol::{Amount, Posting, PostingKind, Record};
 
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
-use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::receipt::fold_checksum;
 
 impl Ledger {
@@ -32,7 +32,7 @@ impl Ledger {
             ensure!(amount <= Amount::MAX - *balance, "{record:?} overflows {balance}");
         } else if *balance < amount.saturating_add(fee) {
             ensure!(
-                is_planted(PlantedBug::Overdraft),
+                is_injected(InjectedBug::Overdraft),
                 "{record:?} overdraws a balance of {balance}"
             );
             *balance = amount.saturating_add(fee);

@@ -12,8 +12,8 @@ use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
 use crate::account_set::{AccountSet, Gaps};
 use crate::entry::{AccountUpdate, decode_entry};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::pair::{Halt, Window};
-use crate::planted_bugs::{PlantedBug, is_planted};
 use crate::receipt::{CopiedReceipt, Position, Receipt, fold_checksum};
 use crate::stream::{Side, StreamPoint, create_resume_record};
 
@@ -136,7 +136,7 @@ impl Ledger {
         self.recovery.summary =
             RecoverySummary { recovery_count: previous.recovery_count + 1, ..summary };
         self.recovery.is_second_voter_required = false;
-        if !is_planted(PlantedBug::RecoveryWithoutReconciliation) {
+        if !is_injected(InjectedBug::RecoveryWithoutReconciliation) {
             self.close(RecoveryPhase::Copying);
         }
     }
@@ -161,7 +161,7 @@ impl Ledger {
         let summary = &mut self.recovery.summary;
         if summary.phase.is_reconciling()
             && resume_count > self.outgoing[destination as usize].resume_count
-            && !is_planted(PlantedBug::MissedRecoveryIgnored)
+            && !is_injected(InjectedBug::MissedRecoveryIgnored)
         {
             (summary.last_intact_entry, summary.intact_event_count) = (None, 0);
         }

@@ -3,12 +3,12 @@
 #![allow(clippy::disallowed_types, reason = "no test iterates over a hash map")]
 
 mod accounts;
-mod admission;
 mod arrival;
 mod closures;
 mod debts;
 mod details;
 mod fees;
+mod follower_sender;
 mod harness;
 mod holds;
 mod payroll;
@@ -17,7 +17,7 @@ mod random_faults;
 mod random_rewinds;
 mod receipts;
 mod rewinds;
-mod standby;
 mod steady_floods;
 mod transfer_rules;
+mod window_allocation;
 mod witnesses;

@@ -59,7 +59,7 @@ fn create_cluster(random: &mut StdRng) -> Cluster {
     };
     let options = LeaderOptions {
         seal_only: random.random_bool(0.2),
-        intake_transfers_max: random.random_range(5..100),
+        queued_transfers_max: random.random_range(5..100),
         waiting_transfers_max: random.random_range(1..100),
         entry_credits_max: random.random_range(1..50),
         pipelined_records_min: 0,

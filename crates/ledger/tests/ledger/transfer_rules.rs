@@ -175,7 +175,7 @@ fn account_creation_on_a_full_disk_only_replays() {
 
 #[test]
 fn invalid_and_excess_requests_fail_at_once() {
-    let options = LeaderOptions { intake_transfers_max: 2, ..LeaderOptions::default() };
+    let options = LeaderOptions { queued_transfers_max: 2, ..LeaderOptions::default() };
     let mut cluster = Cluster::with_options(create_config(2, 100), options);
     let create_batch = |from, length| LedgerOperation::Transfer {
         transfers: vec![create_transfer(1, from, 2, 1); length],

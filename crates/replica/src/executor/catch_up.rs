@@ -1,6 +1,6 @@
 //! Connects the two ends of a snapshot transfer to Raft, the peers and the disk.
 
-use bursa_ledger::{PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, is_injected};
 use bursa_protocol::NodeId;
 use bursa_protocol::wire::encode_value;
 use bursa_storage::{
@@ -140,7 +140,7 @@ impl ShardExecutor {
         self.output.run_job(JobClass::Bulk, move || {
             let damage = segment.and_then(|segment| segment.read_payload(&*disk).err());
             let mut result = read_segment_copy(&*disk, shard, number);
-            if is_planted(PlantedBug::RepairByFile) {
+            if is_injected(InjectedBug::RepairByFile) {
                 result = read_file(&*disk, &get_segment_name(shard, number))
                     .map_err(Into::into)
                     .and(result);

@@ -1,6 +1,6 @@
 //! What a replica does when it meets another recovery epoch of its shard.
 //!
-//! The replica of the lower epoch stops at once, and runs an [`EpochCheck`]. If a majority still
+//! The replica of the lower epoch stops at once, and runs an [`RecoveryEpochCheck`]. If a majority still
 //! holds its epoch, it stops the higher one too, and the operator chooses. If none can, it gives its
 //! epoch up. No history therefore wins by its number.
 
@@ -14,7 +14,9 @@ use crate::context::NodeContext;
 use crate::message::ShardMessage;
 use crate::output::Action;
 use crate::raft_types::{get_first_term, get_node, get_recovery_epoch};
-use crate::recovery::{EpochCheck, EpochVerdict, OtherEpoch, StateLossEvidence};
+use crate::recovery::{
+    OtherRecoveryEpoch, RecoveryEpochCheck, RecoveryEpochVerdict, StateLossEvidence,
+};
 use crate::wal_record::ReplicaValidity;
 
 impl ShardExecutor {
@@ -39,8 +41,9 @@ impl ShardExecutor {
             self.output.push(Action::RecordTerm(term));
             self.record_evidence(StateLossEvidence::HigherEpoch, context);
             if self.epoch_check.as_ref().is_none_or(|check| check.other.epoch < epoch) {
-                let other = OtherEpoch { epoch, node };
-                self.epoch_check = Some(EpochCheck::new(other, self.rng.random(), context.node));
+                let other = OtherRecoveryEpoch { epoch, node };
+                self.epoch_check =
+                    Some(RecoveryEpochCheck::new(other, self.rng.random(), context.node));
                 self.tick_epoch_check(context);
             }
         } else if self.get_held_epoch().is_some() {
@@ -88,8 +91,8 @@ impl ShardExecutor {
         };
         match check.get_verdict(&self.list_voter_sets(context), |node| context.map.is_member(node))
         {
-            EpochVerdict::Held => {
-                let OtherEpoch { epoch, node } = check.other;
+            RecoveryEpochVerdict::Held => {
+                let OtherRecoveryEpoch { epoch, node } = check.other;
                 let mut nodes = BTreeSet::from_iter(self.get_peer_nodes(context));
                 nodes.insert(node);
                 for node in nodes {
@@ -97,10 +100,10 @@ impl ShardExecutor {
                     self.output.send(node, ShardMessage::Divergence { term });
                 }
             }
-            EpochVerdict::Abandoned => {
+            RecoveryEpochVerdict::Abandoned => {
                 self.record_evidence(StateLossEvidence::AbandonedEpoch, context)
             }
-            EpochVerdict::Undecided => {}
+            RecoveryEpochVerdict::Undecided => {}
         }
     }
 

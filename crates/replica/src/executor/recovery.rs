@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use bursa_ledger::{Ledger, PlantedBug, RequestId, is_planted};
+use bursa_ledger::{InjectedBug, Ledger, RequestId, is_injected};
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, HistoryPoint, LogCondition, LogEnd, REPLICA_COUNT, RecoveryPhase,
     RecoveryPlan, Response,
@@ -50,7 +50,7 @@ impl ShardExecutor {
         // A later recovery epoch may have branched from this log at any index, even a committed one.
         let has_missed_recovery = get_recovery_epoch(highest_term)
             > self.consensus.get_recovery_epoch()
-            && !is_planted(PlantedBug::MissedRecoveryIgnored);
+            && !is_injected(InjectedBug::MissedRecoveryIgnored);
         let is_forked = plan.is_forked || has_missed_recovery;
         let commit_index = self.find_commit_index(&plan.commits);
         let (committed_entries, mut later_entries): (Vec<_>, Vec<_>) =
@@ -106,7 +106,7 @@ impl ShardExecutor {
             > get_recovery_epoch(plan.highest_term)
         {
             Err(format!("shard {shard} has been recovered since node {node} was chosen"))
-        } else if self.consensus.state.get_disposal_mut().is_some_and(|it| it.has_successor()) {
+        } else if self.consensus.state.get_cleanup_mut().is_some_and(|it| it.has_successor()) {
             Err(format!("shard {shard} needs no recovery: its leader rebuilds node {node}"))
         } else {
             Ok(())

@@ -16,12 +16,12 @@ use crate::recovery::StateLossEvidence;
 const LEADERLESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl ShardExecutor {
-    /// A leader's messages to the new id of an invalid replica dispose of its state, and then replace
+    /// A leader's messages to the new id of an invalid replica clean up its state, and then replace
     /// it with an empty one.
     pub(super) fn replace_if_readmitted(&mut self, message: &RaftMessage, context: &NodeContext) {
         let &RaftMessage { from, to, term, .. } = message;
         if self.consensus.state.get_new_id() == Some(to)
-            && self.advance_disposal(get_node(from), term, context)
+            && self.advance_cleanup(get_node(from), term, context)
         {
             self.replace_replica(StoredReplica::create_empty(to, context), context);
         } else if self.is_empty()
@@ -206,8 +206,9 @@ impl ShardExecutor {
             && reply.is_membership_final
             && !reply.membership.contains(self.consensus.raft.get_id())
         {
-            let is_disposable = self.advance_disposal(get_node(reply.replica), reply.term, context);
-            if is_disposable
+            let can_discard_state =
+                self.advance_cleanup(get_node(reply.replica), reply.term, context);
+            if can_discard_state
                 && !context.is_assigned(self.shard)
                 && !reply.needs_copy
                 && self.run_maintainer(context, |maintainer, replica| {

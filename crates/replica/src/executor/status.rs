@@ -1,6 +1,6 @@
 //! How a replica describes itself.
 
-use bursa_ledger::{PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, is_injected};
 use bursa_protocol::{IdIndexState, ReplicaStatus, Role};
 
 use super::ShardExecutor;
@@ -24,7 +24,7 @@ impl ShardExecutor {
             leader: self
                 .consensus
                 .get_leader_node()
-                .filter(|_| self.is_leading() || !is_planted(PlantedBug::FollowerHidesLeader)),
+                .filter(|_| self.is_leading() || !is_injected(InjectedBug::FollowerHidesLeader)),
             term: self.consensus.raft.get_term(),
             applied_index: self.consensus.raft.get_applied_index(),
             state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),

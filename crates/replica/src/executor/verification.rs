@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
-use bursa_ledger::{PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, is_injected};
 use bursa_protocol::{NodeId, NodeState, ShardId, VerificationStatus};
 use rand::Rng;
 
@@ -183,10 +183,10 @@ impl ShardExecutor {
             }
             return;
         }
-        if is_planted(PlantedBug::VoteFloorIgnored) {
+        if is_injected(InjectedBug::VoteFloorIgnored) {
             floor = LogPosition::default();
         }
-        if !is_planted(PlantedBug::VoteNotSpent) {
+        if !is_injected(InjectedBug::VoteNotSpent) {
             self.consensus.raft.enter_term_without_vote(term);
         }
         tracing::debug!(shard = self.shard, term, ?floor, "the replica is verified");
@@ -334,7 +334,7 @@ impl ShardExecutor {
         incarnations: &IncarnationTable,
         context: &NodeContext,
     ) -> bool {
-        if is_planted(PlantedBug::EarlierIncarnationAdmitted) {
+        if is_injected(InjectedBug::EarlierIncarnationAdmitted) {
             return true;
         }
         let (id, own) = (self.consensus.raft.get_id(), self.get_own_incarnation());

@@ -18,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::executor::ExecutorSummary;
-use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::Message;
+use crate::node_services::NodeServices;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -113,16 +113,21 @@ impl ArchivePeers {
     }
 
     /// `is_failing` tells that this node cannot use its store.
-    pub fn tick(&mut self, summaries: &[ExecutorSummary], is_failing: bool, host: &mut Host) {
-        let (now, map) = (host.get_time(), host.context.map.clone());
+    pub fn tick(
+        &mut self,
+        summaries: &[ExecutorSummary],
+        is_failing: bool,
+        services: &mut NodeServices,
+    ) {
+        let (now, map) = (services.get_time(), services.context.map.clone());
         let shards = || summaries.iter().map(|summary| summary.status.shard);
         let leaving_shards =
-            BTreeSet::from_iter(shards().filter(|&it| !host.context.is_assigned(it)));
+            BTreeSet::from_iter(shards().filter(|&it| !services.context.is_assigned(it)));
         // A probe of an earlier time is also in every copy that was made since.
-        if !leaving_shards.is_subset(&host.context.archive_handovers.leaving_shards) {
-            self.discard_probe(&mut host.context);
+        if !leaving_shards.is_subset(&services.context.archive_handovers.leaving_shards) {
+            self.discard_probe(&mut services.context);
         }
-        let handovers = &mut host.context.archive_handovers;
+        let handovers = &mut services.context.archive_handovers;
         handovers.leaving_shards = leaving_shards;
         handovers
             .successors
@@ -130,13 +135,13 @@ impl ArchivePeers {
 
         let mut peers =
             BTreeSet::from_iter(shards().flat_map(|it| map.get_replica_nodes(it)).copied());
-        peers.remove(&host.context.node);
+        peers.remove(&services.context.node);
         self.denying_peers.retain(|peer| peers.contains(peer));
         peers.retain(|peer| !handovers.readers.contains(peer));
         if self.nonce.is_none() && !peers.is_empty() {
-            self.nonce = Some(host.rng.random());
+            self.nonce = Some(services.rng.random());
         }
-        peers.retain(|&peer| host.context.peers.get(peer).is_reachable(now));
+        peers.retain(|&peer| services.context.peers.get(peer).is_reachable(now));
         if let Some((nonce, config)) = self.nonce.zip(map.archive.as_ref())
             && self.is_written
             && now >= self.next_query
@@ -146,22 +151,27 @@ impl ArchivePeers {
                 send_message(
                     peer,
                     ArchiveMessage::ProbeQuery { url: config.url.clone(), nonce },
-                    host,
+                    services,
                 );
             }
         }
-        send_successors(summaries, is_failing, host);
-        if now >= self.next_object_query && query_damaged_object(summaries, host) {
+        send_successors(summaries, is_failing, services);
+        if now >= self.next_object_query && query_damaged_object(summaries, services) {
             self.next_object_query = now + QUERY_INTERVAL;
         }
     }
 
-    pub fn receive_message(&mut self, peer: NodeId, message: ArchiveMessage, host: &mut Host) {
-        let context = &mut host.context;
+    pub fn receive_message(
+        &mut self,
+        peer: NodeId,
+        message: ArchiveMessage,
+        services: &mut NodeServices,
+    ) {
+        let context = &mut services.context;
         match message {
             ArchiveMessage::ProbeQuery { url, nonce } => {
                 if context.map.archive.as_ref().is_some_and(|config| config.url == url) {
-                    run_archive_job(peer, host, move |archive| {
+                    run_archive_job(peer, services, move |archive| {
                         archive.check_marker()?;
                         let is_found = archive.has_shared_probe(nonce)?;
                         Ok(Some(ArchiveMessage::ProbeReply { nonce, is_found }))
@@ -185,13 +195,15 @@ impl ArchivePeers {
                     context.archive_handovers.successors.insert((shard, peer), nodes);
                 }
             }
-            ArchiveMessage::ObjectQuery { name } => run_archive_job(peer, host, move |archive| {
-                let contents = get_object(archive.get_store(), &name)?;
-                Ok(Some(ArchiveMessage::Object { name, contents }))
-            }),
+            ArchiveMessage::ObjectQuery { name } => {
+                run_archive_job(peer, services, move |archive| {
+                    let contents = get_object(archive.get_store(), &name)?;
+                    Ok(Some(ArchiveMessage::Object { name, contents }))
+                })
+            }
             // An object is stored under its digest, so wrong contents replace nothing.
             ArchiveMessage::Object { name, contents } => {
-                run_archive_job(peer, host, move |archive| {
+                run_archive_job(peer, services, move |archive| {
                     let Some((directory, _)) = name.rsplit_once('/') else { return Ok(None) };
                     archive.check_marker()?;
                     put_object(archive.get_store(), directory, contents).map(|_| None)
@@ -203,9 +215,9 @@ impl ArchivePeers {
 
 /// A node that cannot use its store, or whose disk is full, accepts any successor, since the archive
 /// must not hold up a shard. It still keeps its files.
-fn send_successors(summaries: &[ExecutorSummary], is_failing: bool, host: &mut Host) {
+fn send_successors(summaries: &[ExecutorSummary], is_failing: bool, services: &mut NodeServices) {
     for ExecutorSummary { status, .. } in summaries {
-        let (context, shard) = (&host.context, status.shard);
+        let (context, shard) = (&services.context, status.shard);
         if let Some(leader) = status.leader.filter(|_| !context.is_assigned(shard)) {
             let readers = &context.archive_handovers.readers;
             let is_successor =
@@ -214,7 +226,7 @@ fn send_successors(summaries: &[ExecutorSummary], is_failing: bool, host: &mut H
             send_message(
                 leader,
                 ArchiveMessage::Successors { shard, nodes: nodes.collect() },
-                host,
+                services,
             );
         }
     }
@@ -222,32 +234,32 @@ fn send_successors(summaries: &[ExecutorSummary], is_failing: bool, host: &mut H
 
 /// The other voters may have archived a segment through another mount while this one was down.
 /// Returns whether any object is damaged.
-fn query_damaged_object(summaries: &[ExecutorSummary], host: &mut Host) -> bool {
+fn query_damaged_object(summaries: &[ExecutorSummary], services: &mut NodeServices) -> bool {
     let objects = (summaries.iter().map(|summary| &summary.status))
         .flat_map(|status| status.damaged_objects.iter().map(|name| (status.shard, name)));
-    let Some((shard, name)) = objects.choose(&mut host.rng) else { return false };
-    let context = &host.context;
+    let Some((shard, name)) = objects.choose(&mut services.rng) else { return false };
+    let context = &services.context;
     let peers = context.map.get_replica_nodes(shard).iter().filter(|&&node| node != context.node);
-    if let Some(&peer) = peers.choose(&mut host.rng) {
-        send_message(peer, ArchiveMessage::ObjectQuery { name: name.clone() }, host);
+    if let Some(&peer) = peers.choose(&mut services.rng) {
+        send_message(peer, ArchiveMessage::ObjectQuery { name: name.clone() }, services);
     }
     true
 }
 
-fn send_message(peer: NodeId, message: ArchiveMessage, host: &mut Host) {
-    host.send(peer, Message::Archive(message));
+fn send_message(peer: NodeId, message: ArchiveMessage, services: &mut NodeServices) {
+    services.send(peer, Message::Archive(message));
 }
 
 /// Sends the result of `work` to `peer`. A failure has no reply, and the peer asks again.
 fn run_archive_job(
     peer: NodeId,
-    host: &mut Host,
+    services: &mut NodeServices,
     work: impl FnOnce(Arc<Archive>) -> Result<Option<ArchiveMessage>, StorageError> + Send + 'static,
 ) {
-    if let Some(archive) = host.context.archive.clone()
-        && let Some(permit) = host.context.limits.internal_archive_reads.try_acquire()
+    if let Some(archive) = services.context.archive.clone()
+        && let Some(permit) = services.context.limits.internal_archive_reads.try_acquire()
     {
-        host.run_job(JobClass::Archive, move || {
+        services.run_job(JobClass::Archive, move || {
             let _permit = permit;
             Outcome::ArchiveQueried { peer, reply: work(archive).ok().flatten() }
         });

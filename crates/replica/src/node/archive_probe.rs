@@ -11,9 +11,9 @@ use bursa_storage::StorageError;
 use super::archive_peers::ArchivePeers;
 use crate::JobClass;
 use crate::context::NodeContext;
-use crate::host::Host;
 use crate::io::{ArchiveProbeOutcome, Outcome};
 use crate::node_map::MapSource;
+use crate::node_services::NodeServices;
 
 const PROBE_INTERVAL_MIN: Duration = Duration::from_secs(2);
 
@@ -48,17 +48,18 @@ impl ArchiveProbe {
         self.error.is_some()
     }
 
-    pub fn start_if_due(&mut self, host: &mut Host) {
+    pub fn start_if_due(&mut self, services: &mut NodeServices) {
         let nonce = self.peers.get_pending_nonce();
         let is_urgent = nonce.is_some() && self.error.is_none();
-        let is_due = !self.is_running && (is_urgent || host.get_time() >= self.next_start);
-        let Some(archive) = host.context.archive.as_ref().filter(|_| is_due).map(Arc::clone) else {
+        let is_due = !self.is_running && (is_urgent || services.get_time() >= self.next_start);
+        let Some(archive) = services.context.archive.as_ref().filter(|_| is_due).map(Arc::clone)
+        else {
             return;
         };
         (self.is_running, self.probe_count) = (true, self.probe_count + 1);
         let writes = self.error.is_some() || self.probe_count.is_multiple_of(PROBES_PER_WRITE);
-        let node = host.context.node;
-        host.run_job(JobClass::Archive, move || {
+        let node = services.context.node;
+        services.run_job(JobClass::Archive, move || {
             let write = |()| if writes { archive.write_probe(node) } else { Ok(()) };
             let write_shared = |()| nonce.map_or(Ok(()), |it| archive.write_shared_probe(it));
             let result = archive.check_marker().and_then(write).and_then(write_shared);
@@ -78,9 +79,9 @@ impl ArchiveProbe {
         });
     }
 
-    pub fn record_result(&mut self, outcome: ArchiveProbeOutcome, host: &mut Host) {
+    pub fn record_result(&mut self, outcome: ArchiveProbeOutcome, services: &mut NodeServices) {
         let ArchiveProbeOutcome { result, later_moves } = outcome;
-        adopt_reverted_moves(later_moves, host);
+        adopt_reverted_moves(later_moves, services);
         if let Ok(Some(nonce)) = result {
             self.peers.record_write(nonce);
         }
@@ -90,17 +91,17 @@ impl ArchiveProbe {
             Some(error) => tracing::warn!(%error, "the archive is failing"),
             None => tracing::info!("the archive works again"),
         }
-        let node_count = host.context.map.get_members().count() as u32;
+        let node_count = services.context.map.get_members().count() as u32;
         let interval = PROBE_INTERVAL_MIN.max(PROBE_INTERVAL_PER_NODE * node_count);
-        (self.is_running, self.next_start) = (false, host.get_time() + interval);
+        (self.is_running, self.next_start) = (false, services.get_time() + interval);
         self.error = error;
     }
 }
 
 /// Only a recovery of the map's shard can have dropped a move from the map. A record of this epoch or
 /// of a later one is that of an unfinished command, or of a clone, whose store must get no uploads.
-fn adopt_reverted_moves(mut moves: Vec<ArchiveMove>, host: &mut Host) {
-    let map = &host.context.map;
+fn adopt_reverted_moves(mut moves: Vec<ArchiveMove>, services: &mut NodeServices) {
+    let map = &services.context.map;
     moves.retain(|it| it.map_version < map.recovered_version);
     if let Some(archive) = map.archive.as_ref().filter(|_| !moves.is_empty()) {
         let archive = archive.with_moves(moves);
@@ -110,8 +111,8 @@ fn adopt_reverted_moves(mut moves: Vec<ArchiveMove>, host: &mut Host) {
         );
         let map = ClusterMap {
             archive: Some(archive),
-            ..ClusterMap::clone(host.context.node_map.get_own())
+            ..ClusterMap::clone(services.context.node_map.get_own())
         };
-        host.adopt_map(&Arc::new(map), MapSource::Local);
+        services.adopt_map(&Arc::new(map), MapSource::Local);
     }
 }

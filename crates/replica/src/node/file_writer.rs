@@ -5,9 +5,9 @@ use std::time::Duration;
 use bursa_storage::StorageError;
 
 use crate::JobClass;
-use crate::host::Host;
 use crate::io::Outcome;
 use crate::node_file::NodeFile;
+use crate::node_services::NodeServices;
 use crate::raft_types::get_recovery_epoch;
 use crate::wal_queue::AppendSequence;
 use crate::write_failures::WriteFailures;
@@ -27,55 +27,55 @@ pub struct NodeFileWriter {
 }
 
 impl NodeFileWriter {
-    pub fn new(mut file: NodeFile, host: &mut Host) -> Self {
+    pub fn new(mut file: NodeFile, services: &mut NodeServices) -> Self {
         for (&shard, &term) in &file.recovery_terms {
-            host.context.router.record_term(shard, term);
+            services.context.router.record_term(shard, term);
         }
-        file.owner = Some((host.context.map.cluster_id, host.context.node));
-        file.boot_epoch += 1;
+        file.owner = Some((services.context.map.cluster_id, services.context.node));
+        file.boot_generation += 1;
         Self {
             file,
             required_sequence: 0,
-            write_at: Some(host.get_time()),
+            write_at: Some(services.get_time()),
             is_writing: false,
             write_failures: WriteFailures::default(),
         }
     }
 
     /// Postpones every write until the records that are queued now are durable.
-    pub fn wait_for_wal(&mut self, host: &Host) {
-        self.required_sequence = host.wal.get_last_sequence();
+    pub fn wait_for_wal(&mut self, services: &NodeServices) {
+        self.required_sequence = services.wal.get_last_sequence();
     }
 
-    pub fn get_boot_epoch(&self) -> u64 {
-        self.file.boot_epoch
+    pub fn get_boot_generation(&self) -> u64 {
+        self.file.boot_generation
     }
 
     /// Persists each recovery epoch that the router has newly heard of. A recovery from a replica
     /// that missed it must know of it, whichever nodes have restarted by then.
-    pub fn record_recovery_terms(&mut self, host: &Host) {
-        for shard in 0..host.context.map.ledger.shard_count {
-            let term = host.context.router.get_highest_term(shard);
+    pub fn record_recovery_terms(&mut self, services: &NodeServices) {
+        for shard in 0..services.context.map.ledger.shard_count {
+            let term = services.context.router.get_highest_term(shard);
             let stored_term = self.file.recovery_terms.get(&shard).copied().unwrap_or(0);
             if get_recovery_epoch(term) > get_recovery_epoch(stored_term) {
                 self.file.recovery_terms.insert(shard, term);
-                self.write_at = Some(host.get_time());
+                self.write_at = Some(services.get_time());
             }
         }
     }
 
-    pub fn poll(&mut self, host: &mut Host) {
-        let (now, wal_position) = (host.get_time(), host.context.wal.position);
+    pub fn poll(&mut self, services: &mut NodeServices) {
+        let (now, wal_position) = (services.get_time(), services.context.wal.position);
         if self.file.wal_position != Some(wal_position) {
             self.write_at.get_or_insert(now + WRITE_INTERVAL);
         }
         if !self.is_writing
-            && host.context.wal.is_durable(self.required_sequence)
+            && services.context.wal.is_durable(self.required_sequence)
             && self.write_at.take_if(|time| now >= *time).is_some()
         {
-            let (disk, file) = (host.context.store.disk.clone(), self.file.clone());
+            let (disk, file) = (services.context.store.disk.clone(), self.file.clone());
             (self.file.wal_position, self.is_writing) = (Some(wal_position), true);
-            host.run_job(JobClass::Background, move || {
+            services.run_job(JobClass::Background, move || {
                 Outcome::NodeFileWritten(file.write(&*disk, wal_position))
             });
         }

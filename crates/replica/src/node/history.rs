@@ -78,7 +78,7 @@ impl GrowthMeter {
 impl Node {
     /// Follows the cluster map. Opening a store does not contact it.
     pub(super) fn update_archive(&mut self) {
-        let context = &mut self.host.context;
+        let context = &mut self.services.context;
         if self.history.archive_config != context.map.archive {
             let [old_url, url] = [&self.history.archive_config, &context.map.archive]
                 .map(|config| config.as_ref().map(|config| &config.url));
@@ -100,12 +100,13 @@ impl Node {
 
     pub(super) fn tick_history(&mut self, summaries: &[ExecutorSummary]) {
         self.start_scrub(ScrubTarget::Disk);
-        if self.host.context.map.archive.is_some() {
-            let is_failing = self.host.context.archive.is_none() || self.history.probe.is_failing();
-            self.history.probe.peers.tick(summaries, is_failing, &mut self.host);
+        if self.services.context.map.archive.is_some() {
+            let is_failing =
+                self.services.context.archive.is_none() || self.history.probe.is_failing();
+            self.history.probe.peers.tick(summaries, is_failing, &mut self.services);
         }
-        if self.host.context.archive.is_some() {
-            self.history.probe.start_if_due(&mut self.host);
+        if self.services.context.archive.is_some() {
+            self.history.probe.start_if_due(&mut self.services);
             self.start_scrub(ScrubTarget::Archive);
             self.start_eviction(summaries);
         }
@@ -115,12 +116,12 @@ impl Node {
     pub(super) fn measure_growth(&mut self, summaries: &[ExecutorSummary]) {
         let ready = summaries.iter().filter(|summary| summary.is_ready);
         let event_counts = ready.map(|summary| (summary.status.shard, summary.status.event_count));
-        self.history.growth.record_sample(event_counts.collect(), self.host.get_time());
+        self.history.growth.record_sample(event_counts.collect(), self.services.get_time());
     }
 
     /// Offers the turn to one replica after another, until one takes the permit.
     fn start_scrub(&mut self, target: ScrubTarget) {
-        let (context, counters) = (&self.host.context, &self.host.counters);
+        let (context, counters) = (&self.services.context, &self.services.counters);
         let (options, limits) = (context.options.scrub, &context.limits);
         let (total_bytes, rate, permits) = match target {
             ScrubTarget::Disk => {
@@ -150,7 +151,7 @@ impl Node {
 
     /// Has the replica with the most local history delete what exceeds the limit.
     fn start_eviction(&mut self, summaries: &[ExecutorSummary]) {
-        let context = &self.host.context;
+        let context = &self.services.context;
         let over_limit = get_local_history_bytes(summaries).saturating_sub(self.get_local_limit());
         let free_bytes_min = EVICTION_RESERVE_FACTOR * context.options.disk_reserve_bytes;
         let shortage =
@@ -167,12 +168,12 @@ impl Node {
     }
 
     fn get_local_limit(&self) -> u64 {
-        let archive = self.host.context.map.archive.as_ref();
+        let archive = self.services.context.map.archive.as_ref();
         archive.map_or(u64::MAX, |archive| archive.local_history_mib.saturating_mul(1 << 20))
     }
 
     pub(super) fn get_history_status(&self, summaries: &[ExecutorSummary]) -> HistoryStatus {
-        let context = &self.host.context;
+        let context = &self.services.context;
         let task_error = summaries.iter().find_map(|summary| summary.archive_error.as_ref());
         let archive_error = (self.history.open_error.clone())
             .or_else(|| self.history.probe.get_error())
@@ -185,7 +186,7 @@ impl Node {
             disk_seconds_left: usable_bytes
                 .and_then(|bytes| self.history.growth.estimate_seconds_left(bytes)),
             archive_error,
-            retained_histories: self.host.retained_ids.iter().copied().collect(),
+            retained_histories: self.services.retained_ids.iter().copied().collect(),
             ..HistoryStatus::default()
         };
         for ExecutorSummary { history, .. } in summaries {
@@ -211,10 +212,10 @@ impl Node {
                 self.probe_archive(request, config, nonce.as_u128(), role, is_first)
             }
             ArchiveStep::CopyRetained { copy, source, check } => {
-                let open_store = self.host.context.options.open_store.clone();
+                let open_store = self.services.context.options.open_store.clone();
                 let open_copy = move || ArchiveCopy::open(&open_store, &source, &config.url, nonce);
                 let progress = self.poll_retained_copy(copy, check, open_copy);
-                self.host.respond(request, Response::Backup(progress));
+                self.services.respond(request, Response::Backup(progress));
                 Ok(())
             }
             ArchiveStep::ReadMoves => self.read_moves(request, config),
@@ -229,7 +230,7 @@ impl Node {
         request: RequestId,
         config: ArchiveConfig,
     ) -> Result<(), RequestError> {
-        let context = &self.host.context;
+        let context = &self.services.context;
         let (open_store, cluster_id) = (context.options.open_store.clone(), context.map.cluster_id);
         self.respond_from_archive_job(request, move || {
             let archive =
@@ -248,7 +249,7 @@ impl Node {
         config: ArchiveConfig,
         is_complete: bool,
     ) -> Result<(), RequestError> {
-        let context = &self.host.context;
+        let context = &self.services.context;
         let (open_store, cluster_id) = (context.options.open_store.clone(), context.map.cluster_id);
         self.run_archive_job(request, move || {
             let store = open_store.0(&config.url).map_err(StorageError::StoreUnavailable)?;
@@ -273,7 +274,7 @@ impl Node {
         role: StoreRole,
         is_first: bool,
     ) -> Result<(), RequestError> {
-        let context = &self.host.context;
+        let context = &self.services.context;
         // A delayed request would leave a marker in a store that never becomes the archive.
         if role == StoreRole::First
             && let Some(current) = context.map.archive.as_ref().filter(|it| it.url != config.url)
@@ -327,9 +328,9 @@ impl Node {
         request: RequestId,
         work: impl FnOnce() -> Response + Send + 'static,
     ) -> Result<(), RequestError> {
-        let permits = &self.host.context.limits.archive_reads;
+        let permits = &self.services.context.limits.archive_reads;
         let permit = permits.try_acquire().ok_or(RequestError::Overloaded)?;
-        self.host.run_job(JobClass::Archive, move || {
+        self.services.run_job(JobClass::Archive, move || {
             let _permit = permit;
             Outcome::Answer { request, response: work() }
         });

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use bursa_ledger::{PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, is_injected};
 use bursa_protocol::ShardId;
 use bursa_storage::{StorageError, WalRecovery, parse_segment_name};
 
 use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
 use crate::executor::StoredReplica;
-use crate::host::Host;
+use crate::node_services::NodeServices;
 use crate::raft_group::LogPromise;
 use crate::raft_types::{GENESIS, LogPosition, draw_replica_id, get_node, get_recovery_epoch};
 use crate::recovery::StateLossEvidence;
@@ -26,22 +26,22 @@ use crate::wal_replay::{ShardReplay, replay_shards};
 pub fn load_replicas(
     recovery: WalRecovery,
     validity: ReplicaValidity,
-    host: &mut Host,
+    services: &mut NodeServices,
 ) -> Result<BTreeMap<ShardId, Option<StoredReplica>>, StorageError> {
-    let files = host.context.store.disk.list_files()?;
+    let files = services.context.store.disk.list_files()?;
     let get_shard = |file: &String| parse_snapshot_name(file).or_else(|| parse_segment_name(file));
     let stored_shards: BTreeSet<_> = files.iter().filter_map(get_shard).collect();
     let mut replicas = BTreeMap::new();
-    for (shard, replay) in replay_shards(recovery, host.context.map.ledger.shard_count) {
+    for (shard, replay) in replay_shards(recovery, services.context.map.ledger.shard_count) {
         // A removed replica has recorded that it is lost, and deleted its files.
         let is_present = stored_shards.contains(&shard)
             || replay.has_log()
-                && (host.context.is_assigned(shard)
+                && (services.context.is_assigned(shard)
                     || replay
                         .get_state()
                         .is_some_and(|state| state.validity < ReplicaValidity::Lost));
         if is_present {
-            replicas.insert(shard, load_replica(shard, replay, validity, host)?);
+            replicas.insert(shard, load_replica(shard, replay, validity, services)?);
         }
     }
     Ok(replicas)
@@ -52,14 +52,15 @@ fn load_replica(
     shard: ShardId,
     replay: ShardReplay,
     validity: ReplicaValidity,
-    host: &mut Host,
+    services: &mut NodeServices,
 ) -> Result<Option<StoredReplica>, StorageError> {
-    let context = &host.context;
+    let context = &services.context;
     let (mut snapshot, machine) = match load_snapshot(shard, &replay, context)? {
         Some((snapshot, machine)) => (snapshot, Some(machine)),
         None if replay.has_log() => {
             let replica = replay.get_state().map(|state| state.replica);
-            let replica = replica.unwrap_or_else(|| draw_replica_id(context.node, &mut host.rng));
+            let replica =
+                replica.unwrap_or_else(|| draw_replica_id(context.node, &mut services.rng));
             let wal_position = context.wal.position;
             (SnapshotHeader { replica, wal_position, ..SnapshotHeader::default() }, None)
         }
@@ -128,7 +129,7 @@ fn load_replica(
     if context.options.trusts_rebooted_disks && state.validity == ReplicaValidity::Valid {
         verification.floor.get_or_insert_default();
     } else if verification.wal_nonce != Some(context.wal_nonce)
-        && !is_planted(PlantedBug::RebootedDiskTrusted)
+        && !is_injected(InjectedBug::RebootedDiskTrusted)
     {
         verification.floor = None;
     }

@@ -9,9 +9,9 @@ use rand::seq::IteratorRandom;
 use super::Node;
 use crate::JobClass;
 use crate::executor::{ExecutorSummary, ShardInput, TICK_INTERVAL};
-use crate::host::Host;
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
+use crate::node_services::NodeServices;
 
 const TICKS_PER_REPORT: u64 = 10;
 const TICKS_PER_DISK_CHECK: u64 = 2;
@@ -29,19 +29,21 @@ const RESERVED_SPACE_BYTES_MAX: u64 = 512 << 20;
 impl Node {
     pub(super) fn tick(&mut self) {
         // After a pause there is one tick, not a burst that would time every leader out.
-        self.next_tick = self.host.get_time() + TICK_INTERVAL;
+        self.next_tick = self.services.get_time() + TICK_INTERVAL;
         self.tick_count += 1;
         self.update_replica_set();
         let summaries = &self.get_summaries();
         self.update_raft_peers(summaries);
-        self.pacer.set_peer_count(self.host.context.router.get_peer_count(&self.host.context.map));
+        self.pacer.set_peer_count(
+            self.services.context.router.get_peer_count(&self.services.context.map),
+        );
         let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
-        self.pacer.record_event_count(event_count, self.host.get_time());
+        self.pacer.record_event_count(event_count, self.services.get_time());
         self.adjust_bulk_rate();
-        self.host.context.is_missing_appends = summaries.iter().any(|it| it.is_missing_appends);
+        self.services.context.is_missing_appends = summaries.iter().any(|it| it.is_missing_appends);
         self.send_health(summaries);
         self.store_map();
-        self.file_writer.record_recovery_terms(&self.host);
+        self.file_writer.record_recovery_terms(&self.services);
         if self.tick_count % TICKS_PER_DISK_CHECK == 1 {
             self.measure_free_space(summaries);
         }
@@ -65,7 +67,9 @@ impl Node {
 
     /// Creates the replicas that the map has newly placed here.
     pub(super) fn update_replica_set(&mut self) {
-        for shard in self.host.context.map.clone().get_assigned_shards(self.host.context.node) {
+        for shard in
+            self.services.context.map.clone().get_assigned_shards(self.services.context.node)
+        {
             if !self.replicas.contains_key(&shard) {
                 self.add_replica(shard, None);
             }
@@ -74,7 +78,7 @@ impl Node {
 
     /// Bulk work loads the peers that serve it too, so it also yields to their commits.
     fn adjust_bulk_rate(&mut self) {
-        let Host { context, congestion, bulk_pacer, .. } = &mut self.host;
+        let NodeServices { context, congestion, bulk_pacer, .. } = &mut self.services;
         let now = context.get_time();
         congestion.tick(now);
         let mut peers = self.raft_peers.iter().map(|&peer| context.peers.get(peer));
@@ -83,53 +87,61 @@ impl Node {
     }
 
     fn send_health(&mut self, summaries: &[ExecutorSummary]) {
-        let host = &mut self.host;
+        let services = &mut self.services;
         let id_indexes = (summaries.iter())
             .map(|summary| (summary.status.shard, summary.status.id_index))
             .filter(|&(_, state)| state != IdIndexState::Complete);
         let health = Health {
             process_nonce: self.process_nonce,
-            map: host.context.node_map.get_summary(),
-            disk_full: host.context.is_disk_full(),
-            is_awaiting_replication: host.context.is_missing_appends
+            map: services.context.node_map.get_summary(),
+            disk_full: services.context.is_disk_full(),
+            is_awaiting_replication: services.context.is_missing_appends
                 || summaries.iter().any(|summary| summary.is_receiving_snapshot),
-            is_locally_fit: host.context.is_locally_fit()
+            is_locally_fit: services.context.is_locally_fit()
                 && !summaries.iter().any(|it| it.is_catching_up && !it.is_receiving_snapshot),
-            is_congested: host.congestion.is_congested(),
-            append_latency: host.wal.get_recent_latency(),
+            is_congested: services.congestion.is_congested(),
+            append_latency: services.wal.get_recent_latency(),
             id_indexes: id_indexes.collect(),
         };
         for &peer in &self.raft_peers {
-            host.send(peer, Message::Health(health.clone()));
+            services.send(peer, Message::Health(health.clone()));
         }
 
         let is_report_tick = self.tick_count.is_multiple_of(TICKS_PER_REPORT);
         let is_due = |&node: &NodeId| {
-            host.get_time() >= host.context.peers.get(node).last_sent + KEEPALIVE_INTERVAL
+            services.get_time() >= services.context.peers.get(node).last_sent + KEEPALIVE_INTERVAL
         };
-        let mut others: Vec<_> =
-            host.context.router.get_grid_neighbors(&host.context.map).filter(is_due).collect();
+        let mut others: Vec<_> = services
+            .context
+            .router
+            .get_grid_neighbors(&services.context.map)
+            .filter(is_due)
+            .collect();
         // Spreads the map between nodes that share no shard. A node whose map is so old that it
         // has no peers left may ask anyone.
         if is_report_tick {
             let is_reachable =
-                |&peer: &NodeId| host.context.peers.get(peer).is_reachable(host.get_time());
+                |&peer: &NodeId| services.context.peers.get(peer).is_reachable(services.get_time());
             let has_peers = self.raft_peers.iter().any(is_reachable);
-            let neighbors =
-                host.context.router.get_grid_neighbors(&host.context.map).filter(|_| has_peers);
-            let members = host.context.map.get_members().map(|(node, _)| node);
-            others
-                .extend(neighbors.choose(&mut host.rng).or_else(|| members.choose(&mut host.rng)));
+            let neighbors = services
+                .context
+                .router
+                .get_grid_neighbors(&services.context.map)
+                .filter(|_| has_peers);
+            let members = services.context.map.get_members().map(|(node, _)| node);
+            others.extend(
+                neighbors.choose(&mut services.rng).or_else(|| members.choose(&mut services.rng)),
+            );
         }
         others.retain(|node| !self.raft_peers.contains(node));
         for &node in &others {
-            host.send(node, Message::Health(health.clone()));
+            services.send(node, Message::Health(health.clone()));
         }
         if is_report_tick {
             others.extend(&self.raft_peers);
             // A drained node has no peers, and would start a restored first state unless it is told.
             if self.replicas.contains_key(&CLUSTER_MAP_SHARD) {
-                let members = self.host.context.map.get_members();
+                let members = self.services.context.map.get_members();
                 let drained = members.filter(|(_, info)| info.state != NodeState::Active);
                 others.extend(drained.map(|(node, _)| node));
             }
@@ -138,28 +150,28 @@ impl Node {
     }
 
     fn send_report(&mut self, summaries: &[ExecutorSummary]) {
-        let host = &mut self.host;
+        let services = &mut self.services;
         let shards = summaries.iter().filter_map(|summary| summary.report).collect();
         let leaders = summaries.iter().filter(|summary| summary.report.is_some());
         let retaining_nodes = leaders.flat_map(|summary| &summary.status.retaining_nodes);
         let report = Report {
-            node: host.context.node,
-            map_version: host.context.map.version,
-            is_congested: host.congestion.is_congested(),
-            disk_full: host.context.is_disk_full(),
-            disk_stalled: host.context.wal.is_stalled(host.get_time()),
-            has_state: !summaries.is_empty() || !host.retained_ids.is_empty(),
+            node: services.context.node,
+            map_version: services.context.map.version,
+            is_congested: services.congestion.is_congested(),
+            disk_full: services.context.is_disk_full(),
+            disk_stalled: services.context.wal.is_stalled(services.get_time()),
+            has_state: !summaries.is_empty() || !services.retained_ids.is_empty(),
             retaining_nodes: retaining_nodes.copied().collect(),
             shards,
         };
-        host.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
+        services.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
         self.dispatch(CLUSTER_MAP_SHARD, ShardInput::PlanPlacement);
     }
 
     /// Trims every log by the same fraction, so that all cover about the same time.
     fn trim_logs(&mut self, summaries: &[ExecutorSummary]) {
         let total_bytes: usize = summaries.iter().map(|summary| summary.log_bytes).sum();
-        let budget_bytes = self.host.context.options.log_cache_bytes;
+        let budget_bytes = self.services.context.options.log_cache_bytes;
         if total_bytes > budget_bytes {
             for &ExecutorSummary { log_bytes, status: ReplicaStatus { shard, .. }, .. } in summaries
             {
@@ -173,8 +185,8 @@ impl Node {
         if !self.is_measuring_disk {
             self.is_measuring_disk = true;
             let (disk, reserved_bytes) =
-                (self.host.context.store.disk.clone(), get_reserved_space_bytes(summaries));
-            self.host.run_job(JobClass::Read, move || {
+                (self.services.context.store.disk.clone(), get_reserved_space_bytes(summaries));
+            self.services.run_job(JobClass::Read, move || {
                 if let Err(error) = adjust_reserved_space(&*disk, reserved_bytes) {
                     tracing::warn!(%error, reserved_bytes, "adjusting the reserved space failed");
                 }

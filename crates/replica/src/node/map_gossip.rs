@@ -35,9 +35,9 @@ impl MapGossip {
 impl Node {
     pub(super) fn receive_map(&mut self, peer: NodeId, map: Arc<ClusterMap>, is_verified: bool) {
         let source = if is_verified { MapSource::Verified } else { MapSource::UnverifiedPeer };
-        self.host.adopt_map(&map, source);
+        self.services.adopt_map(&map, source);
         // The sender may share no shard with this node, and would wait for a random exchange.
-        if is_verified && *self.host.context.node_map.get_own() != map {
+        if is_verified && *self.services.context.node_map.get_own() != map {
             self.send_map_if_needed(peer, NodeMap::new(map, MapState::Verified).get_summary());
         }
     }
@@ -45,7 +45,7 @@ impl Node {
     /// A node that was added before this one may run on a map that does not list this node, as after
     /// the loss of its disk. It then receives this node's packets, but has no address to answer to.
     pub(super) fn send_map_if_silent(&mut self, peer: NodeId) {
-        let context = &self.host.context;
+        let context = &self.services.context;
         if peer < context.node && !context.peers.get(peer).is_reachable(context.get_time()) {
             self.send_map_if_needed(peer, MapSummary::default());
         }
@@ -53,7 +53,7 @@ impl Node {
 
     /// Passes a new map on at once, so that a token works everywhere as soon as it is created.
     pub(super) fn push_map(&mut self) {
-        let node_map = &self.host.context.node_map;
+        let node_map = &self.services.context.node_map;
         let Some(map) = node_map.get_verified() else { return };
         if self.map_gossip.pushed == node_map.get_summary() {
             return;
@@ -70,7 +70,7 @@ impl Node {
     }
 
     pub(super) fn send_map_if_needed(&mut self, peer: NodeId, peer_map: MapSummary) {
-        let (now, context) = (self.host.get_time(), &mut self.host.context);
+        let (now, context) = (self.services.get_time(), &mut self.services.context);
         if context.node_map.is_needed_by(peer_map)
             && context.map.is_member(peer)
             && now >= context.peers.get(peer).next_map_send
@@ -81,14 +81,14 @@ impl Node {
     }
 
     fn send_map(&mut self, peer: NodeId) {
-        let node_map = &self.host.context.node_map;
+        let node_map = &self.services.context.node_map;
         let (map, is_verified) = (node_map.get_own().clone(), node_map.get_verified().is_some());
-        self.host.send(peer, Message::ClusterMap { map, is_verified });
+        self.services.send(peer, Message::ClusterMap { map, is_verified });
     }
 
     /// An initial map is not stored, since a restart admits clients by a stored one.
     pub(super) fn store_map(&mut self) {
-        let (context, gossip) = (&self.host.context, &mut self.map_gossip);
+        let (context, gossip) = (&self.services.context, &mut self.map_gossip);
         let current = &context.node_map;
         if current.get_state() == MapState::Initial
             || gossip.writing.is_some()
@@ -99,7 +99,7 @@ impl Node {
         gossip.writing = Some(current.clone());
         let (disk, map) = (context.store.disk.clone(), current.get_own().clone());
         let verified_nonce = current.get_verified().map(|_| context.wal_nonce);
-        self.host.run_job(JobClass::Background, move || {
+        self.services.run_job(JobClass::Background, move || {
             Outcome::MapFileWritten(write_map(&*disk, map, verified_nonce))
         });
     }
@@ -114,7 +114,7 @@ impl Node {
             }
             Err(error) => {
                 tracing::warn!(%error, "writing the cluster map failed");
-                gossip.write_failures.record_failure(self.host.get_time());
+                gossip.write_failures.record_failure(self.services.get_time());
             }
         }
     }

@@ -14,15 +14,15 @@ use crate::{Lane, Packet};
 
 impl Node {
     pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
-        let now = self.host.get_time();
-        let sender = self.host.context.peers.get_mut(peer);
+        let now = self.services.get_time();
+        let sender = self.services.context.peers.get_mut(peer);
         sender.record_packet(now);
         if packet.messages.first().is_some_and(|message| message.get_lane() == Lane::Bulk) {
             sender.last_part_received = now;
         }
         for message in packet.messages {
             // No address can have vouched for the process of a node that the map does not list.
-            let is_listed = (peer as usize) < self.host.context.map.nodes.len();
+            let is_listed = (peer as usize) < self.services.context.map.nodes.len();
             if is_listed || matches!(message, Message::ClusterMap { .. }) {
                 self.receive_message(peer, message);
             }
@@ -30,15 +30,15 @@ impl Node {
     }
 
     fn receive_message(&mut self, peer: NodeId, message: Message) {
-        let host = &mut self.host;
+        let services = &mut self.services;
         match message {
             Message::Shard { shard, message: ShardMessage::VerificationRequest(request) }
-                if shard < host.context.map.ledger.shard_count
+                if shard < services.context.map.ledger.shard_count
                     && !self.replicas.contains_key(&shard) =>
             {
-                let reply = request.create_reply(get_placement(shard, &host.context), None);
+                let reply = request.create_reply(get_placement(shard, &services.context), None);
                 let message = ShardMessage::VerificationReply(Box::new(reply));
-                host.send(peer, Message::Shard { shard, message })
+                services.send(peer, Message::Shard { shard, message })
             }
             Message::Shard { shard, message: ShardMessage::RetentionQuery { nonce } } => {
                 self.answer_retention_query(peer, shard, nonce)
@@ -46,48 +46,48 @@ impl Node {
             Message::Shard { shard, message } => {
                 self.dispatch(shard, ShardInput::Message { peer, message })
             }
-            Message::Routed { target, message, .. } if target == host.context.node => {
+            Message::Routed { target, message, .. } if target == services.context.node => {
                 if let Some(origin) = message.get_requester() {
-                    host.context.router.paths.record_request(origin, peer);
+                    services.context.router.paths.record_request(origin, peer);
                 }
                 self.receive_routed_message(peer, message)
             }
             Message::Routed { target, is_relayed, message } => {
-                let NodeContext { router, peers, .. } = &host.context;
+                let NodeContext { router, peers, .. } = &services.context;
                 let hop = if is_relayed {
                     target
                 } else {
-                    router.paths.choose_second_hop(peer, target, peers, host.get_time())
+                    router.paths.choose_second_hop(peer, target, peers, services.get_time())
                 };
                 let message = Message::Routed { target, is_relayed: true, message };
-                host.enqueue_message(hop, message, false);
+                services.enqueue_message(hop, message, false);
             }
             Message::Health(health) => self.receive_health(peer, health),
             Message::Archive(message) => {
                 // An earlier message may have changed the map.
                 self.update_archive();
-                self.history.probe.peers.receive_message(peer, message, &mut self.host)
+                self.history.probe.peers.receive_message(peer, message, &mut self.services)
             }
             Message::ClusterMap { map, is_verified } => self.receive_map(peer, map, is_verified),
         }
     }
 
     fn receive_health(&mut self, peer: NodeId, health: Health) {
-        let now = self.host.get_time();
-        if self.host.context.peers.get(peer).process_nonce != Some(health.process_nonce) {
+        let now = self.services.get_time();
+        if self.services.context.peers.get(peer).process_nonce != Some(health.process_nonce) {
             self.broadcast(|| ShardInput::PeerRestart(peer));
         }
         self.send_map_if_needed(peer, health.map);
-        self.host.context.peers.record_health(peer, health, now);
+        self.services.context.peers.record_health(peer, health, now);
     }
 
     pub(super) fn handle_peer_down(&mut self, peer: NodeId) {
-        self.host.context.peers.get_mut(peer).record_down(self.host.context.now.monotonic);
+        self.services.context.peers.get_mut(peer).record_down(self.services.context.now.monotonic);
         self.broadcast(|| ShardInput::PeerDown(peer));
     }
 
     pub(super) fn receive_routed_message(&mut self, peer: NodeId, message: RoutedMessage) {
-        let is_valid = |shard: ShardId| shard < self.host.context.map.ledger.shard_count;
+        let is_valid = |shard: ShardId| shard < self.services.context.map.ledger.shard_count;
         match message {
             RoutedMessage::Pair(envelope)
                 if is_valid(envelope.source)
@@ -97,16 +97,16 @@ impl Node {
                 self.receive_pair_envelope(envelope)
             }
             RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
-                let is_repeated = self.host.context.router.get_leader(shard) == hint;
+                let is_repeated = self.services.context.router.get_leader(shard) == hint;
                 if is_repeated && self.replicas.contains_key(&shard) {
                     self.dispatch(shard, ShardInput::LeaderChange(shard));
                 }
-                self.host.learn_leader(shard, hint)
+                self.services.learn_leader(shard, hint)
             }
             RoutedMessage::FindLeader { shard, origin } if is_valid(shard) => {
                 let hint = self.get_leader_hint(shard);
                 if hint.term > 0 {
-                    self.host.send_routed(origin, RoutedMessage::Leader { shard, hint });
+                    self.services.send_routed(origin, RoutedMessage::Leader { shard, hint });
                 }
             }
             RoutedMessage::Arrival { source, destination, arrived_end } if is_valid(source) => {
@@ -114,39 +114,41 @@ impl Node {
             }
             RoutedMessage::Report(report) => self.receive_report(report),
             RoutedMessage::ReportReceived => {
-                self.host.context.router.record_answer(CLUSTER_MAP_SHARD)
+                self.services.context.router.record_answer(CLUSTER_MAP_SHARD)
             }
             RoutedMessage::PathProbe { origin, first_hop } => {
-                let reply = RoutedMessage::PathReply { target: self.host.context.node, first_hop };
-                self.host.send_via(peer, origin, reply);
+                let reply =
+                    RoutedMessage::PathReply { target: self.services.context.node, first_hop };
+                self.services.send_via(peer, origin, reply);
             }
             RoutedMessage::PathReply { target, first_hop } => {
-                self.host.context.router.paths.record_probe_reply(target, first_hop)
+                self.services.context.router.paths.record_probe_reply(target, first_hop)
             }
             _ => tracing::warn!("dropped a message that names an invalid shard"),
         }
     }
 
     fn receive_pair_envelope(&mut self, mut envelope: PairEnvelope) {
-        let host = &mut self.host;
+        let services = &mut self.services;
         let PairEnvelope { source, destination, origin, .. } = envelope;
-        let is_standby = origin.term == get_first_term(get_recovery_epoch(origin.term));
-        let standby_node = is_standby.then_some(origin.node);
-        if !is_standby {
-            host.learn_leader(source, origin);
+        let is_from_follower = origin.term == get_first_term(get_recovery_epoch(origin.term));
+        let follower_node = is_from_follower.then_some(origin.node);
+        if !is_from_follower {
+            services.learn_leader(source, origin);
         }
         if envelope.message.is_answer() {
-            host.context.router.record_answer(source);
+            services.context.router.record_answer(source);
         }
         if self.replicas.get(&destination).is_some_and(ExecutorSlot::is_leading) {
-            let input = ShardInput::PairMessage { source, standby_node, message: envelope.message };
+            let input =
+                ShardInput::PairMessage { source, follower_node, message: envelope.message };
             return self.dispatch(destination, input);
         }
-        let (hint, host) = (self.get_leader_hint(destination), &mut self.host);
-        if hint.node != host.context.node && !envelope.is_forwarded {
+        let (hint, services) = (self.get_leader_hint(destination), &mut self.services);
+        if hint.node != services.context.node && !envelope.is_forwarded {
             envelope.is_forwarded = true;
-            host.send_routed(hint.node, RoutedMessage::Pair(envelope));
-            host.send_routed(origin.node, RoutedMessage::Leader { shard: destination, hint });
+            services.send_routed(hint.node, RoutedMessage::Pair(envelope));
+            services.send_routed(origin.node, RoutedMessage::Leader { shard: destination, hint });
         }
     }
 
@@ -154,12 +156,12 @@ impl Node {
     /// whose history may be lost, and that hint would outrank the current one on every asking node.
     fn get_leader_hint(&self, shard: ShardId) -> LeaderHint {
         let followed = self.replicas.get(&shard).and_then(ExecutorSlot::get_followed_leader);
-        followed.unwrap_or_else(|| self.host.context.router.get_leader(shard))
+        followed.unwrap_or_else(|| self.services.context.router.get_leader(shard))
     }
 
     fn receive_report(&mut self, report: Report) {
         if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ExecutorSlot::is_leading) {
-            self.host.send_routed(report.node, RoutedMessage::ReportReceived);
+            self.services.send_routed(report.node, RoutedMessage::ReportReceived);
             self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(report));
         }
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::{PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, is_injected};
 use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
     Continuity, Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery,
@@ -23,9 +23,9 @@ use super::map_gossip::MapGossip;
 use crate::bulk::BulkPacer;
 use crate::context::{NodeContext, SharedLimits};
 use crate::executor::StoredReplica;
-use crate::host::Host;
 use crate::node_file::NodeFile;
 use crate::node_map::{MapState, NodeMap};
+use crate::node_services::NodeServices;
 use crate::outbox::Outbox;
 use crate::pacer::Pacer;
 use crate::peers::Peers;
@@ -155,7 +155,7 @@ impl Node {
             node_map,
             initial_map,
         };
-        let mut host = Host {
+        let mut services = NodeServices {
             context,
             wal,
             outbox: Outbox::default(),
@@ -177,9 +177,9 @@ impl Node {
             (false, Continuity::Stale) => StateLossEvidence::StaleDisk.get_validity(),
             (false, _) => ReplicaValidity::Valid,
         };
-        host.counters.damaged_files_found += u64::from(recovery.damage_end > 0);
-        let mut replicas = load_replicas(recovery, validity, &mut host)?;
-        restore_commits(&mut replicas, &host.context)?;
+        services.counters.damaged_files_found += u64::from(recovery.damage_end > 0);
+        let mut replicas = load_replicas(recovery, validity, &mut services)?;
+        restore_commits(&mut replicas, &services.context)?;
         // An erased node has only the map of its configuration, however often it restarts.
         let is_erased = stored_map.is_none()
             && replicas
@@ -187,13 +187,14 @@ impl Node {
                 .flatten()
                 .all(|replica| replica.machine.is_none() && replica.entries.is_empty());
         if is_erased {
-            host.context.node_map = NodeMap::new(host.context.map.clone(), MapState::Initial);
+            services.context.node_map =
+                NodeMap::new(services.context.map.clone(), MapState::Initial);
         }
         let mut node = Self {
-            file_writer: NodeFileWriter::new(file.unwrap_or_default(), &mut host),
-            process_nonce: host.rng.random(),
-            map_gossip: MapGossip::new(&host.context.node_map, stored_map),
-            host,
+            file_writer: NodeFileWriter::new(file.unwrap_or_default(), &mut services),
+            process_nonce: services.rng.random(),
+            map_gossip: MapGossip::new(&services.context.node_map, stored_map),
+            services,
             replicas: BTreeMap::new(),
             pacer,
             history: Default::default(),
@@ -209,12 +210,12 @@ impl Node {
             node.add_replica(shard, stored);
         }
         node.update_replica_set();
-        node.file_writer.wait_for_wal(&node.host);
+        node.file_writer.wait_for_wal(&node.services);
         Ok(node)
     }
 
     pub fn get_continuity(&self) -> Continuity {
-        self.host.context.continuity
+        self.services.context.continuity
     }
 }
 
@@ -285,7 +286,7 @@ fn open_wal(
         || Wal::open_with_runtime_store(disk.clone(), options.wal, options.runtime_store.clone());
     match open() {
         Ok((_, recovery))
-            if recovery.damage_end > 0 && is_planted(PlantedBug::DeleteDamagedWal) => {}
+            if recovery.damage_end > 0 && is_injected(InjectedBug::DeleteDamagedWal) => {}
         Ok((wal, recovery)) => {
             if recovery.damage_end > 0 {
                 let (lost_range_count, is_end_unknown) =

@@ -20,34 +20,38 @@ impl Node {
     /// A shard's log lacks a history that an earlier release has retained, or whose entry a later
     /// recovery has lost.
     pub(super) fn report_retentions(&mut self, summaries: &[ExecutorSummary]) {
-        let node = self.host.context.node;
+        let node = self.services.context.node;
         // A leader's query does not reach its own node.
         for summary in summaries.iter().filter(|it| it.status.role == Role::Leader) {
             if summary.status.retaining_nodes.contains(&node) {
                 self.answer_retention_query(node, summary.status.shard, 0);
             }
         }
-        for RetainedId { shard, .. } in self.host.retained_ids.clone() {
+        for RetainedId { shard, .. } in self.services.retained_ids.clone() {
             let message = ShardMessage::Retention { nonce: None };
-            self.send_to_replica(self.host.context.router.get_leader(shard).node, shard, message);
+            self.send_to_replica(
+                self.services.context.router.get_leader(shard).node,
+                shard,
+                message,
+            );
         }
     }
 
     pub(super) fn answer_retention_query(&mut self, peer: NodeId, shard: ShardId, nonce: u64) {
         // A replica that is out of consensus may be about to retain its history.
         let is_settled = self.replicas.get(&shard).is_none_or(|slot| {
-            let role = slot.get_summary(&self.host.context).status.role;
+            let role = slot.get_summary(&self.services.context).status.role;
             matches!(role, Role::Leader | Role::Follower)
         });
-        if is_settled && self.host.retained_ids.iter().all(|id| id.shard != shard) {
+        if is_settled && self.services.retained_ids.iter().all(|id| id.shard != shard) {
             self.send_to_replica(peer, shard, ShardMessage::RetentionEnded { nonce });
         }
     }
 
     fn send_to_replica(&mut self, node: NodeId, shard: ShardId, message: ShardMessage) {
-        match node == self.host.context.node {
+        match node == self.services.context.node {
             true => self.dispatch(shard, ShardInput::Message { peer: node, message }),
-            false => self.host.send(node, Message::Shard { shard, message }),
+            false => self.services.send(node, Message::Shard { shard, message }),
         }
     }
 
@@ -57,8 +61,8 @@ impl Node {
         id: RetainedId,
         action: RetainedAction,
     ) -> Result<(), RequestError> {
-        let context = &self.host.context;
-        if !self.host.retained_ids.contains(&id) {
+        let context = &self.services.context;
+        if !self.services.retained_ids.contains(&id) {
             let message = format!("node {} has no retained history {id}", context.node);
             return Err(RequestError::Invalid(message));
         }
@@ -67,7 +71,7 @@ impl Node {
         let to_failure = |error: StorageError| {
             Response::Failed(RequestError::HistoryUnavailable(error.to_string()))
         };
-        self.host.run_job(JobClass::Archive, move || {
+        self.services.run_job(JobClass::Archive, move || {
             let open_history = || RetainedHistory::open(disk.clone(), config, id);
             let result = match action {
                 RetainedAction::Describe => {
@@ -105,9 +109,9 @@ impl Node {
             }
             None => {}
         }
-        let context = &self.host.context;
+        let context = &self.services.context;
         let (disk, config) = (context.store.disk.clone(), context.map.ledger);
-        self.host.run_job(JobClass::Archive, move || {
+        self.services.run_job(JobClass::Archive, move || {
             let copy_history = |retained_id| {
                 let history = RetainedHistory::open(disk.clone(), config, retained_id);
                 let result = history.and_then(|it| open_copy()?.copy_history(&it.view, check));
@@ -125,7 +129,7 @@ impl Node {
 
     pub(super) fn complete_retained_deletion(&mut self, request: RequestId, id: RetainedId) {
         tracing::warn!(%id, "the operator has deleted a retained history");
-        self.host.retained_ids.remove(&id);
-        self.host.respond(request, Response::RetainedHistoryDeleted);
+        self.services.retained_ids.remove(&id);
+        self.services.respond(request, Response::RetainedHistoryDeleted);
     }
 }

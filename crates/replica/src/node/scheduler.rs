@@ -12,8 +12,8 @@ use super::Node;
 use crate::Effect;
 use crate::context::NodeContext;
 use crate::executor::{ShardExecutor, ShardInput, StoredReplica};
-use crate::host::Host;
 use crate::message::{Message, ShardMessage};
+use crate::node_services::NodeServices;
 use crate::pacer::Pacer;
 use crate::raft_types::draw_replica_id;
 use crate::slot::ExecutorSlot;
@@ -27,12 +27,12 @@ type SharedContext = Option<Arc<NodeContext>>;
 impl Node {
     /// Without `stored`, the replica starts empty.
     pub(super) fn add_replica(&mut self, shard: ShardId, stored: Option<StoredReplica>) {
-        let Host { context, rng, .. } = &mut self.host;
+        let NodeServices { context, rng, .. } = &mut self.services;
         let stored = stored.unwrap_or_else(|| {
             StoredReplica::create_empty(draw_replica_id(context.node, rng), context)
         });
         let mut executor = ShardExecutor::new(shard, stored, rng.random(), context);
-        self.host.take_output(shard, &mut executor.output);
+        self.services.take_output(shard, &mut executor.output);
         self.replicas.insert(shard, ExecutorSlot::new(executor));
     }
 
@@ -42,8 +42,8 @@ impl Node {
             // The replica was deleted while the input waited, or while its job ran.
             return self.refuse_input(shard, input);
         };
-        if let Some(executor) = slot.handle(input, &self.host.context) {
-            self.host.take_output(shard, &mut executor.output);
+        if let Some(executor) = slot.handle(input, &self.services.context) {
+            self.services.take_output(shard, &mut executor.output);
             if executor.is_deleted() {
                 self.replicas.remove(&shard);
             }
@@ -53,12 +53,12 @@ impl Node {
     fn refuse_input(&mut self, shard: ShardId, input: ShardInput) {
         if let ShardInput::Message { peer, message: ShardMessage::EpochQuery { nonce } } = input {
             let message = ShardMessage::EpochReport { nonce: Some(nonce), held_epoch: None };
-            self.host.send(peer, Message::Shard { shard, message });
+            self.services.send(peer, Message::Shard { shard, message });
         } else if let ShardInput::Fence { id, .. } = input {
-            self.host.respond(id, bursa_protocol::Response::ShardFenced);
+            self.services.respond(id, bursa_protocol::Response::ShardFenced);
         } else if let Some(id) = input.get_request() {
-            let leader = Some(self.host.context.router.get_leader(shard).node);
-            self.host.fail_request(id, bursa_protocol::RequestError::NotLeader { leader });
+            let leader = Some(self.services.context.router.get_leader(shard).node);
+            self.services.fail_request(id, bursa_protocol::RequestError::NotLeader { leader });
         }
     }
 
@@ -69,7 +69,7 @@ impl Node {
     }
 
     pub(super) fn complete_step(&mut self, shard: ShardId, mut executor: Box<ShardExecutor>) {
-        self.host.take_output(shard, &mut executor.output);
+        self.services.take_output(shard, &mut executor.output);
         let slot = self.replicas.get_mut(&shard).expect("only an idle executor is deleted");
         for input in slot.complete_job(executor) {
             self.dispatch(shard, input);
@@ -77,30 +77,31 @@ impl Node {
     }
 
     pub(super) fn poll_replicas(&mut self, now: Duration) {
-        let (host, mut shared, mut applied_shards) = (&mut self.host, None, Vec::new());
+        let (services, mut shared, mut applied_shards) = (&mut self.services, None, Vec::new());
         for (&shard, slot) in &mut self.replicas {
             let Some(executor) = slot.get_executor_mut() else { continue };
-            executor.poll_consensus(&host.context);
-            if host.context.is_large_step(executor.estimate_applicable_bytes(&host.context)) {
-                host.take_output(shard, &mut executor.output);
-                start_job(shard, slot, ShardExecutor::poll_state, &mut shared, host);
+            executor.poll_consensus(&services.context);
+            if services.context.is_large_step(executor.estimate_applicable_bytes(&services.context))
+            {
+                services.take_output(shard, &mut executor.output);
+                start_job(shard, slot, ShardExecutor::poll_state, &mut shared, services);
             } else {
                 let applied_index = executor.get_applied_index();
-                executor.poll_state(&host.context);
-                host.take_output(shard, &mut executor.output);
+                executor.poll_state(&services.context);
+                services.take_output(shard, &mut executor.output);
                 applied_shards
                     .extend((executor.get_applied_index() > applied_index).then_some(shard));
             }
         }
-        while !self.host.loopback.is_empty() {
-            for message in mem::take(&mut self.host.loopback) {
-                self.receive_routed_message(self.host.context.node, message);
+        while !self.services.loopback.is_empty() {
+            for message in mem::take(&mut self.services.loopback) {
+                self.receive_routed_message(self.services.context.node, message);
             }
         }
-        if mem::take(&mut self.host.should_abandon_replicas) {
+        if mem::take(&mut self.services.should_abandon_replicas) {
             self.broadcast(|| ShardInput::Abandon);
         }
-        for shard in mem::take(&mut self.host.leader_changes) {
+        for shard in mem::take(&mut self.services.leader_changes) {
             self.broadcast(|| ShardInput::LeaderChange(shard));
         }
         self.propose_entries(now, &applied_shards, &mut shared);
@@ -116,28 +117,28 @@ impl Node {
         applied_shards: &[ShardId],
         shared: &mut SharedContext,
     ) {
-        let (host, pacer, mut proposed_bytes) = (&mut self.host, &mut self.pacer, 0);
+        let (services, pacer, mut proposed_bytes) = (&mut self.services, &mut self.pacer, 0);
         let mut has_proposed = self.round_cursor.is_some();
         for (&shard, slot) in self.replicas.range_mut(self.round_cursor.take().unwrap_or(0)..) {
-            if get_next_entry_time(slot, pacer, &host.context).is_none_or(|time| time > now) {
+            if get_next_entry_time(slot, pacer, &services.context).is_none_or(|time| time > now) {
                 continue;
             }
             if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
                 self.round_cursor = Some(shard);
                 return;
             }
-            let is_large = has_large_entry(slot, &host.context);
+            let is_large = has_large_entry(slot, &services.context);
             if is_large && applied_shards.contains(&shard) {
                 continue;
             }
             (slot.last_proposal, has_proposed) = (now, true);
             let executor = slot.get_executor_mut().expect("only an idle executor is due");
             if is_large {
-                start_job(shard, slot, ShardExecutor::propose_entry, shared, host);
+                start_job(shard, slot, ShardExecutor::propose_entry, shared, services);
             } else {
-                executor.propose_entry(&host.context);
+                executor.propose_entry(&services.context);
                 proposed_bytes += executor.get_last_entry_bytes();
-                host.take_output(shard, &mut executor.output);
+                services.take_output(shard, &mut executor.output);
             }
         }
         if has_proposed && now >= pacer.next_round {
@@ -146,7 +147,7 @@ impl Node {
     }
 
     pub(super) fn get_replica_deadlines(&self) -> impl Iterator<Item = Duration> {
-        let context = &self.host.context;
+        let context = &self.services.context;
         let slots = self.replicas.values();
         let deadlines = slots.flat_map(move |slot| {
             let poll_time = slot.get_executor().and_then(|executor| executor.get_deadline(context));
@@ -177,8 +178,8 @@ fn start_job(
     slot: &mut ExecutorSlot,
     step: fn(&mut ShardExecutor, &NodeContext),
     shared: &mut SharedContext,
-    host: &mut Host,
+    services: &mut NodeServices,
 ) {
-    let context = shared.get_or_insert_with(|| Arc::new(host.context.clone())).clone();
-    host.effects.push(Effect::Run(slot.start_job(shard, context, step)));
+    let context = shared.get_or_insert_with(|| Arc::new(services.context.clone())).clone();
+    services.effects.push(Effect::Run(slot.start_job(shard, context, step)));
 }

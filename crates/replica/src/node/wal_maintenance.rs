@@ -21,19 +21,19 @@ pub struct WalMaintenance {
 
 impl Node {
     pub(super) fn tick_wal(&mut self, summaries: &[ExecutorSummary]) {
-        let now = self.host.get_time();
-        let next_expiry = now + self.host.context.options.snapshot_interval;
+        let now = self.services.get_time();
+        let next_expiry = now + self.services.context.options.snapshot_interval;
         if now >= *self.wal_maintenance.next_expiry.get_or_insert(next_expiry) {
             self.wal_maintenance.next_expiry = Some(next_expiry);
-            self.host.wal.expire_records();
-            self.host.update_wal_status();
+            self.services.wal.expire_records();
+            self.services.update_wal_status();
         }
         self.request_checkpoints(summaries);
         self.start_wal_scrub();
     }
 
     fn request_checkpoints(&mut self, summaries: &[ExecutorSummary]) {
-        let context = &self.host.context;
+        let context = &self.services.context;
         let oldest_allowed = context.wal.get_oldest_allowed(context.get_wal_bytes_max());
         let (requested, mut overdue): (Vec<_>, Vec<_>) = (summaries.iter())
             .filter(|summary| summary.snapshot_wal_position < oldest_allowed)
@@ -45,16 +45,16 @@ impl Node {
     }
 
     fn start_wal_scrub(&mut self) {
-        let (start, host) = (self.get_scrub_start(), &mut self.host);
+        let (start, services) = (self.get_scrub_start(), &mut self.services);
         let work = self.wal_maintenance.scrubber.start_job(
-            (start, host.context.wal.position),
-            host.wal.get_layout(),
-            &host.context.store.disk,
-            host.context.options.scrub,
-            host.get_time(),
+            (start, services.context.wal.position),
+            services.wal.get_layout(),
+            &services.context.store.disk,
+            services.context.options.scrub,
+            services.get_time(),
         );
         if let Some(work) = work {
-            host.run_job(JobClass::Background, move || Outcome::WalScrubbed(work()));
+            services.run_job(JobClass::Background, move || Outcome::WalScrubbed(work()));
         }
     }
 
@@ -62,15 +62,15 @@ impl Node {
         let start = self.get_scrub_start();
         if let Some(error) = self.wal_maintenance.scrubber.complete_job(outcome, start) {
             tracing::error!(%error, "the WAL is damaged, so every replica writes a snapshot");
-            self.host.counters.damaged_files_found += 1;
-            self.host.wal.record_damage();
-            self.host.update_wal_status();
+            self.services.counters.damaged_files_found += 1;
+            self.services.wal.record_damage();
+            self.services.update_wal_status();
         }
     }
 
     /// Returns the oldest position that is needed and not known to be damaged.
     fn get_scrub_start(&self) -> u64 {
-        let wal = &self.host.context.wal;
+        let wal = &self.services.context.wal;
         let needed = self.replicas.values().map(ExecutorSlot::get_needed_wal_position);
         needed.fold(wal.position, u64::min).max(wal.damage_end)
     }

@@ -9,13 +9,13 @@ use bursa_protocol::NodeId;
 
 /// Another history of the shard, and a node that has it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct OtherEpoch {
+pub struct OtherRecoveryEpoch {
     pub epoch: u64,
     pub node: NodeId,
 }
 
-pub struct EpochCheck {
-    pub other: OtherEpoch,
+pub struct RecoveryEpochCheck {
+    pub other: OtherRecoveryEpoch,
     /// Drawn after `other` appeared, so every report follows the fences of its recovery.
     pub nonce: u64,
     /// Whether each node that has answered holds this replica's epoch.
@@ -23,7 +23,7 @@ pub struct EpochCheck {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EpochVerdict {
+pub enum RecoveryEpochVerdict {
     /// A majority holds the epoch, and may have confirmed anything since the other began.
     Held,
     /// The voters that may still hold the epoch are no majority.
@@ -31,8 +31,8 @@ pub enum EpochVerdict {
     Undecided,
 }
 
-impl EpochCheck {
-    pub fn new(other: OtherEpoch, nonce: u64, own_node: NodeId) -> Self {
+impl RecoveryEpochCheck {
+    pub fn new(other: OtherRecoveryEpoch, nonce: u64, own_node: NodeId) -> Self {
         Self { other, nonce, reports: BTreeMap::from([(own_node, true)]) }
     }
 
@@ -48,7 +48,7 @@ impl EpochCheck {
         &self,
         voter_sets: &[BTreeSet<NodeId>],
         is_member: impl Fn(NodeId) -> bool,
-    ) -> EpochVerdict {
+    ) -> RecoveryEpochVerdict {
         let has_majority = |is_silent_node_counted: bool| {
             let is_holder = |node: &&NodeId| match self.reports.get(node) {
                 Some(&is_held) => is_held,
@@ -57,23 +57,26 @@ impl EpochCheck {
             voter_sets.iter().any(|nodes| nodes.iter().filter(is_holder).count() > nodes.len() / 2)
         };
         match (has_majority(false), has_majority(true)) {
-            (true, _) => EpochVerdict::Held,
-            (false, true) => EpochVerdict::Undecided,
-            (false, false) => EpochVerdict::Abandoned,
+            (true, _) => RecoveryEpochVerdict::Held,
+            (false, true) => RecoveryEpochVerdict::Undecided,
+            (false, false) => RecoveryEpochVerdict::Abandoned,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::EpochVerdict::*;
+    use super::RecoveryEpochVerdict::*;
     use super::*;
 
     const NONCE: u64 = 7;
     const REMOVED_NODE: NodeId = 9;
 
-    fn get_verdict(voter_sets: &[&[NodeId]], reports: &[(NodeId, u64, bool)]) -> EpochVerdict {
-        let mut check = EpochCheck::new(OtherEpoch { epoch: 5, node: 1 }, NONCE, 0);
+    fn get_verdict(
+        voter_sets: &[&[NodeId]],
+        reports: &[(NodeId, u64, bool)],
+    ) -> RecoveryEpochVerdict {
+        let mut check = RecoveryEpochCheck::new(OtherRecoveryEpoch { epoch: 5, node: 1 }, NONCE, 0);
         for &(node, nonce, is_held) in reports {
             check.record_report(node, nonce, is_held);
         }

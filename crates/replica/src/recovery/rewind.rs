@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bursa_ledger::{PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, is_injected};
 use bursa_protocol::{ClusterMap, HistoryPoint, NodeId, draw_next_epoch};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -38,7 +38,7 @@ impl Rewind {
     pub fn apply(&self, machine: &mut StateMachine) -> Result<HistoryPoint, String> {
         let mut rng = SmallRng::seed_from_u64(self.seed);
         self.committed_entries.iter().try_for_each(|entry| machine.apply(entry))?;
-        let intact_end = match is_planted(PlantedBug::ReportAtLogEnd) {
+        let intact_end = match is_injected(InjectedBug::ReportAtLogEnd) {
             true => self.log_end,
             false => machine.get_end(),
         };

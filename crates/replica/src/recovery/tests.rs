@@ -12,8 +12,8 @@ fn create_machine(validity: ReplicaValidity) -> RecoveryStateMachine {
     RecoveryStateMachine::new(validity, Some(LogPosition::default()), NEW_ID, START)
 }
 
-fn advance_disposal(machine: &mut RecoveryStateMachine, successor: Successor) -> DisposalStep {
-    machine.get_disposal_mut().unwrap().advance(successor, successor.recovery_epoch, START)
+fn advance_cleanup(machine: &mut RecoveryStateMachine, successor: Successor) -> CleanupStep {
+    machine.get_cleanup_mut().unwrap().advance(successor, successor.recovery_epoch, START)
 }
 
 /// Returns whether the replica has diverged.
@@ -24,11 +24,11 @@ fn run_check(
 ) -> bool {
     let tail = EventTail::default();
     let (node, nonce) = (successor.node, successor.recovery_epoch);
-    assert_eq!(advance_disposal(machine, successor), DisposalStep::ReadTail);
-    let step = machine.get_disposal_mut().unwrap().record_tail(nonce, tail, START);
-    assert_eq!(step, DisposalStep::Query { node, nonce, tail });
+    assert_eq!(advance_cleanup(machine, successor), CleanupStep::ReadTail);
+    let step = machine.get_cleanup_mut().unwrap().record_tail(nonce, tail, START);
+    assert_eq!(step, CleanupStep::Query { node, nonce, tail });
     assert!(!machine.record_containment(nonce + 1, Containment::Contained));
-    assert_eq!(advance_disposal(machine, successor), DisposalStep::Wait);
+    assert_eq!(advance_cleanup(machine, successor), CleanupStep::Wait);
     machine.record_containment(nonce, containment)
 }
 
@@ -69,8 +69,8 @@ fn a_lost_replica_never_votes_again_but_applies_its_commits() {
 fn state_is_discarded_only_for_the_epoch_that_contains_it() {
     let mut machine = create_machine(ReplicaValidity::Lost);
     assert!(!run_check(&mut machine, SUCCESSOR, Containment::Contained));
-    assert_eq!(advance_disposal(&mut machine, SUCCESSOR), DisposalStep::Discard);
-    assert_eq!(advance_disposal(&mut machine, RECOVERED_SUCCESSOR), DisposalStep::ReadTail);
+    assert_eq!(advance_cleanup(&mut machine, SUCCESSOR), CleanupStep::Discard);
+    assert_eq!(advance_cleanup(&mut machine, RECOVERED_SUCCESSOR), CleanupStep::ReadTail);
 }
 
 #[test]
@@ -80,15 +80,15 @@ fn state_that_is_not_known_to_be_contained_is_retained_before_it_is_discarded() 
         machine.record_evidence(StateLossEvidence::AbandonedEpoch);
         assert!(!run_check(&mut machine, RECOVERED_SUCCESSOR, containment));
         let (node, nonce) = (RECOVERED_SUCCESSOR.node, RECOVERED_SUCCESSOR.recovery_epoch);
-        let step = advance_disposal(&mut machine, RECOVERED_SUCCESSOR);
-        assert_eq!(step, DisposalStep::LogRetention { node, nonce });
-        let disposal = machine.get_disposal_mut().unwrap();
-        disposal.record_logged_retention(nonce + 1);
-        assert!(!disposal.is_retention_due());
-        disposal.record_logged_retention(nonce);
-        assert!(disposal.is_retention_due());
-        disposal.record_retention();
-        assert_eq!(advance_disposal(&mut machine, SUCCESSOR), DisposalStep::Discard);
+        let step = advance_cleanup(&mut machine, RECOVERED_SUCCESSOR);
+        assert_eq!(step, CleanupStep::LogRetention { node, nonce });
+        let cleanup = machine.get_cleanup_mut().unwrap();
+        cleanup.record_logged_retention(nonce + 1);
+        assert!(!cleanup.is_retention_due());
+        cleanup.record_logged_retention(nonce);
+        assert!(cleanup.is_retention_due());
+        cleanup.record_retention();
+        assert_eq!(advance_cleanup(&mut machine, SUCCESSOR), CleanupStep::Discard);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Whose answers a verification needs.
 
-use bursa_ledger::{PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, is_injected};
 
 use super::ReplicaReport;
 use crate::raft_types::ReplicaId;
@@ -21,7 +21,7 @@ pub fn has_quorum<T: Copy + PartialEq>(
 
 /// Whether an answer may be missing the only copy of a commit, or no majority is left to elect a leader.
 pub fn needs_operator(voter_count: usize, stale_count: usize, missing_count: usize) -> bool {
-    let stale_count = if is_planted(PlantedBug::StaleMajorityTrusted) { 0 } else { stale_count };
+    let stale_count = if is_injected(InjectedBug::StaleMajorityTrusted) { 0 } else { stale_count };
     2 * (stale_count + missing_count) > voter_count || 2 * missing_count >= voter_count
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_admission::{Admission, AdmissionController, IndexMap, Ticket};
+use bursa_admission::{AdmissionController, AdmittedRequest, IndexMap, Ticket};
 use bursa_protocol::{NodeStatus, Operation, Request, RequestError, ShardId, TransferUpdates};
 use parking_lot::Mutex;
 
@@ -63,7 +63,7 @@ impl ShardQueues {
         else {
             return Ok((None, None));
         };
-        let Admission { ticket, indexes, shed } =
+        let AdmittedRequest { ticket, indexes, shed } =
             controller.lock().admit_transfers(flow, transfers, timeout, self.origin.elapsed())?;
         transfers.shrink_to_fit();
         indexes.retain_details(operation);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bursa_admission::{Admission, AdmissionController, IndexMap, Ticket};
+use bursa_admission::{AdmissionController, AdmittedRequest, IndexMap, Ticket};
 use bursa_ledger::RequestId;
 use bursa_protocol::{LedgerOperation, NodeId, Operation, Request, Response, ShardId, Transfer};
 use bursa_replica::Input;
@@ -15,10 +15,10 @@ use super::{Cluster, Event};
 #[derive(Default)]
 pub struct Ingress {
     controllers: BTreeMap<ShardId, AdmissionController<()>>,
-    requests: BTreeMap<RequestId, AdmittedRequest>,
+    requests: BTreeMap<RequestId, TrackedRequest>,
 }
 
-struct AdmittedRequest {
+struct TrackedRequest {
     shard: ShardId,
     /// Absent after the first response.
     ticket: Option<Ticket<()>>,
@@ -103,8 +103,8 @@ impl Ingress {
         let create_controller = || AdmissionController::new(shard.into());
         let controller = self.controllers.entry(shard).or_insert_with(create_controller);
         match controller.admit_transfers((), transfers, timeout, now) {
-            Ok(Admission { ticket, indexes, shed }) => {
-                self.requests.insert(id, AdmittedRequest { shard, ticket: Some(ticket), indexes });
+            Ok(AdmittedRequest { ticket, indexes, shed }) => {
+                self.requests.insert(id, TrackedRequest { shard, ticket: Some(ticket), indexes });
                 (shed.map(Response::Transfers), transfers.len())
             }
             Err(error) => (Some(Response::Failed(error)), 0),

@@ -53,12 +53,12 @@ fn draw_node_options(
 ) -> NodeOptions {
     let defaults = NodeOptions::default();
     let entry_interval = Duration::from_millis(rng.random_range(1..50));
-    let intake_transfers_max = pick(rng, &[8, 64, 1 << 19]);
+    let queued_transfers_max = pick(rng, &[8, 64, 1 << 19]);
     NodeOptions {
         leader: LeaderOptions {
             seal_only: rng.random_ratio(1, 5),
-            intake_transfers_max,
-            entry_transfers_max: intake_transfers_max.min(128) / pick(rng, &[1, 4]),
+            queued_transfers_max,
+            entry_transfers_max: queued_transfers_max.min(128) / pick(rng, &[1, 4]),
             waiting_transfers_max: pick(rng, &[4, 32, 1 << 19]),
             // A few entries must hold a whole quota, or blocks would outlast their interval.
             entry_credits_max: ledger.receipt_quota.div_ceil(pick(rng, &[1, 2, 3])) as usize,

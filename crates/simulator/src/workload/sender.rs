@@ -8,7 +8,7 @@ use bursa_client_core::{
     TicketId, Verdict,
 };
 use bursa_protocol::{BATCH_LENGTH_MAX, RequestError, Response, Transfer, UnknownReason, Wait};
-use bursa_workload::{AdmissionFilter, Batch, Shedder, Source};
+use bursa_workload::{Batch, SendFilter, Shedder, Source};
 
 use crate::client::RESEND_DELAY;
 
@@ -149,7 +149,7 @@ impl Sender {
         let admission = self.core.copy_admission();
         let mut filter =
             admission.map(|mut it| move |payer, is_resend| it.try_admit(payer, is_resend));
-        let filter = filter.as_mut().map(|filter| filter as AdmissionFilter<'_>);
+        let filter = filter.as_mut().map(|filter| filter as SendFilter<'_>);
         self.source.take_filtered_batch(now, BATCH_LENGTH_MAX, filter)
     }
 

@@ -1,4 +1,4 @@
-//! Scripted scenarios, fixed seeds and planted bugs. The checker watches every step of each.
+//! Scripted scenarios, fixed seeds and injected bugs. The checker watches every step of each.
 
 mod archive_moves;
 mod arrival;
@@ -16,12 +16,12 @@ mod forks;
 mod health;
 mod history;
 mod ids;
+mod injected_bugs;
 mod interrupted_recoveries;
 mod membership;
 mod one_map;
 mod overload;
 mod past;
-mod planted_bugs;
 mod recovered_map;
 mod recovery;
 mod resends;

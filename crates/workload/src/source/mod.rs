@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bursa_protocol::{AccountId, ShardId, Transfer, TransferId};
 
-pub use self::sending::AdmissionFilter;
+pub use self::sending::SendFilter;
 use crate::ids::Position;
 use crate::outcome::{Knowledge, Outcome};
 use crate::resends::Resends;

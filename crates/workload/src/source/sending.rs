@@ -16,7 +16,7 @@ const INTERLEAVE_US: u64 = 1000;
 const POSTPONEMENT_US: u64 = 100_000;
 
 /// Says whether the client has room for a transfer of a payer, and whether that is a resend.
-pub type AdmissionFilter<'a> = &'a mut dyn FnMut(AccountId, bool) -> bool;
+pub type SendFilter<'a> = &'a mut dyn FnMut(AccountId, bool) -> bool;
 
 type Output = (Batch, Vec<Transfer>);
 
@@ -39,7 +39,7 @@ impl Source {
         &mut self,
         now: Duration,
         limit: usize,
-        filter: Option<AdmissionFilter<'_>>,
+        filter: Option<SendFilter<'_>>,
     ) -> Option<Output> {
         let now_us = now.as_micros() as u64;
         if self.get_next_due()? > now {

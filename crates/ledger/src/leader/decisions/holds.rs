@@ -9,11 +9,11 @@ use hashbrown::HashMap;
 use super::{Attempt, Decisions, Funds};
 use crate::accounts::PRELOAD_LENGTH;
 use crate::holds::{HoldRecords, OpenHold};
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::balance_overlay::BalanceIndex;
 use crate::leader::entry_ids::IdKey;
 use crate::leader::ids::{PrefetchedId, PrefetchedIds, has_same_fields};
 use crate::leader::requests::Slot;
-use crate::planted_bugs::{PlantedBug, is_planted};
 
 /// Keeps a seal short when many holds are due at once.
 const ENTRY_EXPIRIES_MAX: usize = 1 << 17;
@@ -221,7 +221,7 @@ impl Decisions<'_> {
             let id_use = match id_use {
                 IdUse::OpenHold(hold)
                     if self.holds.is_due(&hold, ledger.get_height())
-                        && !is_planted(PlantedBug::ExpiryIgnored) =>
+                        && !is_injected(InjectedBug::ExpiryIgnored) =>
                 {
                     let state = HoldState::Expired;
                     IdUse::EndedHold { hold: self.end_hold(row, hold, state), state, payment: None }
@@ -301,7 +301,7 @@ impl Decisions<'_> {
             (Capture, IdUse::EndedHold { hold, payment: Some(payment), .. })
                 if get_capture_amount(row, hold.amount) == payment.amount =>
             {
-                if is_planted(PlantedBug::CaptureRepeated) && payment.kind == RecordKind::Local {
+                if is_injected(InjectedBug::CaptureRepeated) && payment.kind == RecordKind::Local {
                     let transfer = Transfer { to: hold.to, amount: payment.amount, ..*row };
                     self.decide_local(&Attempt { transfer, ..*attempt });
                 } else {

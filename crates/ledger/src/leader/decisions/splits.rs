@@ -3,7 +3,7 @@
 use bursa_protocol::*;
 
 use super::{Attempt, Decisions, PrefetchedId, PrefetchedIds};
-use crate::planted_bugs::{PlantedBug, is_planted};
+use crate::injected_bugs::{InjectedBug, is_injected};
 
 /// A leg that has no record yet.
 #[derive(Clone, Copy, Debug)]
@@ -71,7 +71,7 @@ impl Decisions<'_> {
     pub fn save_split(&mut self, attempt: &Attempt, legs: &[UnpaidLeg]) {
         let mut records = std::mem::take(&mut self.paid_legs);
         let mut details = self.details.expect("a split has details");
-        let is_last_skipped = is_planted(PlantedBug::PartialSplit)
+        let is_last_skipped = is_injected(InjectedBug::PartialSplit)
             && legs.len() > 1
             && legs[legs.len() - 1].destination == self.ledger.shard;
         for (position, leg) in legs.iter().enumerate() {

@@ -10,10 +10,10 @@ use std::collections::BTreeMap;
 use bursa_protocol::*;
 
 use super::Sender;
-use crate::leader::admission::AUCTION_COUNT_MAX;
 use crate::leader::auction::BidStatus;
 use crate::leader::decisions::{Attempt, Decisions, UnpaidLeg};
 use crate::leader::fair_share::assign_turns;
+use crate::leader::window_allocator::AUCTION_COUNT_MAX;
 use crate::ledger::Ledger;
 
 /// The most legs, local ones included, of all waiting splits. One entry may save them all.

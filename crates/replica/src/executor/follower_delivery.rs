@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use bursa_ledger::{PairMessage, StandbySender};
+use bursa_ledger::{FollowerSender, PairMessage};
 use bursa_protocol::{NodeId, ShardId};
 
 use super::{RETRY_INTERVAL, ShardExecutor};
@@ -16,16 +16,16 @@ use crate::raft_types::get_first_term;
 
 /// A replica that has had no contact with a working leader for this long delivers receipts itself,
 /// and so does a leader whose next entry is overdue by this much.
-const STANDBY_DELAY: Duration = Duration::from_millis(300);
+const DELIVERY_DELAY: Duration = Duration::from_millis(300);
 
 /// A leader repeats no receipts while its link to a follower has delivered this recently. They would
 /// delay the overdue entry, whose commit retransmits them anyway.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub struct Standby {
+pub struct FollowerDelivery {
     pub next_delivery: Duration,
-    sender: StandbySender,
+    sender: FollowerSender,
     /// The applied index, and the first tick that saw it.
     last_applied: (u64, Duration),
     /// The commit index at the last tick, and the last one that was persisted or needed no sync.
@@ -35,35 +35,36 @@ pub struct Standby {
 }
 
 impl ShardExecutor {
-    pub(super) fn tick_standby(&mut self, context: &NodeContext) {
+    pub(super) fn tick_follower_delivery(&mut self, context: &NodeContext) {
         self.persist_idle_commit();
         let (now, applied_index) = (context.get_time(), self.consensus.raft.get_applied_index());
-        if self.standby.last_applied.0 != applied_index {
-            self.standby.last_applied = (applied_index, now);
-            self.standby.sender.stop_rounds();
+        if self.follower_delivery.last_applied.0 != applied_index {
+            self.follower_delivery.last_applied = (applied_index, now);
+            self.follower_delivery.sender.stop_rounds();
         }
         let last_contact = self.consensus.get_last_quorum_contact();
         let is_isolated =
-            now >= last_contact + STANDBY_DELAY && self.consensus.raft.get_applicable_count() == 0;
+            now >= last_contact + DELIVERY_DELAY && self.consensus.raft.get_applicable_count() == 0;
         // A leader transmits only after a commit, and heartbeats continue without any.
-        let next_seal = self.standby.last_applied.1 + context.map.ledger.get_block_interval();
+        let next_seal =
+            self.follower_delivery.last_applied.1 + context.map.ledger.get_block_interval();
         let is_stalled = self.consensus.raft.is_leader()
-            && now >= next_seal + STANDBY_DELAY
+            && now >= next_seal + DELIVERY_DELAY
             && !self.consensus.is_waiting_for_slow_link(SLOW_LINK_TIMEOUT, context);
         if let Some(machine) = &self.machine
             && self.consensus.has_applied_new_commit()
             && (is_isolated || is_stalled)
-            && now >= self.standby.next_delivery
+            && now >= self.follower_delivery.next_delivery
         {
-            self.standby.next_delivery = now + RETRY_INTERVAL;
-            let messages = self.standby.sender.retransmit(&machine.ledger);
-            self.send_standby_messages(messages);
+            self.follower_delivery.next_delivery = now + RETRY_INTERVAL;
+            let messages = self.follower_delivery.sender.retransmit(&machine.ledger);
+            self.send_follower_messages(messages);
         }
     }
 
-    /// The feedback for `source` goes to its leader, so a standby sender needs a report of its own.
-    pub(super) fn report_arrival(&mut self, source: ShardId, standby_node: Option<NodeId>) {
-        if let Some(node) = standby_node
+    /// The feedback for `source` goes to its leader, so a sending follower needs a report of its own.
+    pub(super) fn report_arrival(&mut self, source: ShardId, follower_node: Option<NodeId>) {
+        if let Some(node) = follower_node
             && let Some(arrived_end) =
                 self.pipeline.as_ref().and_then(|it| it.get_arrived_end(source))
         {
@@ -73,13 +74,16 @@ impl ShardExecutor {
 
     pub(super) fn record_arrival(&mut self, destination: ShardId, arrived_end: u64) {
         if let Some(machine) = &self.machine {
-            let messages =
-                self.standby.sender.record_arrival(&machine.ledger, destination, arrived_end);
-            self.send_standby_messages(messages);
+            let messages = self.follower_delivery.sender.record_arrival(
+                &machine.ledger,
+                destination,
+                arrived_end,
+            );
+            self.send_follower_messages(messages);
         }
     }
 
-    fn send_standby_messages(&mut self, messages: Vec<(ShardId, PairMessage)>) {
+    fn send_follower_messages(&mut self, messages: Vec<(ShardId, PairMessage)>) {
         let term = get_first_term(self.consensus.get_recovery_epoch());
         for (destination, message) in messages {
             self.output.push(Action::SendPairMessage { term, destination, message });
@@ -91,16 +95,17 @@ impl ShardExecutor {
     /// recovery from a leader keeps the last transfers.
     fn persist_idle_commit(&mut self) {
         let commit_index = self.consensus.raft.get_commit_index();
-        let previous = std::mem::replace(&mut self.standby.observed_commit_index, commit_index);
+        let previous =
+            std::mem::replace(&mut self.follower_delivery.observed_commit_index, commit_index);
         if commit_index == previous
             && commit_index == self.consensus.raft.get_applied_index()
-            && commit_index > self.standby.persisted_commit_index
+            && commit_index > self.follower_delivery.persisted_commit_index
             && let Some(machine) = &self.machine
         {
-            self.standby.persisted_commit_index = commit_index;
+            self.follower_delivery.persisted_commit_index = commit_index;
             let event_count = machine.history.get_event_count();
             let has_new_events =
-                std::mem::replace(&mut self.standby.persisted_event_count, event_count)
+                std::mem::replace(&mut self.follower_delivery.persisted_event_count, event_count)
                     < event_count;
             if has_new_events && self.is_leading()
                 || machine.ledger.get_summary().outbox_receipts > 0

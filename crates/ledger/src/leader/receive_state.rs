@@ -14,7 +14,7 @@ use crate::receipt_details::ReceiptDetails;
 
 /// Counters here include the entries in flight. If one is not applied, the leader is dropped.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Inlink {
+pub struct ReceiveState {
     /// The receipts that have arrived and are not credited yet. They end at `arrived`.
     receipts: VecDeque<Receipt>,
     /// How many of them, from the first, are in the replicated backlog.
@@ -62,7 +62,7 @@ pub struct EntryReceipts {
     pub details: IncomingDetails,
 }
 
-impl Inlink {
+impl ReceiveState {
     pub fn new(pair: &Incoming, backlog: Option<&Backlog>) -> Self {
         let mut link = Self { arrived: pair.credited, window: pair.window, ..Self::default() };
         if let Some(Backlog { receipts, arrivals }) = backlog {

@@ -10,7 +10,7 @@ use crate::event_tail::EventTail;
 
 const QUERY_INTERVAL: Duration = Duration::from_millis(100);
 
-pub struct Disposal {
+pub struct ReplicaCleanup {
     /// It was a working member until a leader replaced it, so that leader must hold its commits.
     was_active: bool,
     check: Option<Check>,
@@ -57,9 +57,9 @@ pub enum Containment {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DisposalStep {
+pub enum CleanupStep {
     Wait,
-    /// For [`Disposal::record_tail`].
+    /// For [`ReplicaCleanup::record_tail`].
     ReadTail,
     /// Ask `node` whether its history holds `tail`.
     Query {
@@ -75,7 +75,7 @@ pub enum DisposalStep {
     Discard,
 }
 
-impl Disposal {
+impl ReplicaCleanup {
     pub(super) fn new(was_active: bool) -> Self {
         Self { was_active, check: None }
     }
@@ -86,7 +86,7 @@ impl Disposal {
         successor: Successor,
         unused_nonce: u64,
         now: Duration,
-    ) -> DisposalStep {
+    ) -> CleanupStep {
         // A history of another epoch may lack what the last one contained.
         let is_current = |check: &&mut Check| {
             check.successor.recovery_epoch == successor.recovery_epoch
@@ -95,22 +95,22 @@ impl Disposal {
         let Some(check) = self.check.as_mut().filter(is_current) else {
             let stage = Stage::ReadingTail;
             self.check = Some(Check { nonce: unused_nonce, successor, stage, tail: None });
-            return DisposalStep::ReadTail;
+            return CleanupStep::ReadTail;
         };
         check.successor = successor;
         match check.stage {
-            Stage::Contained | Stage::Retained => DisposalStep::Discard,
+            Stage::Contained | Stage::Retained => CleanupStep::Discard,
             _ => check.take_query(now),
         }
     }
 
-    /// Whether a leader has replaced the replica since this disposal began.
+    /// Whether a leader has replaced the replica since this cleanup began.
     pub fn has_successor(&self) -> bool {
         self.check.is_some()
     }
 
-    pub fn record_tail(&mut self, nonce: u64, tail: EventTail, now: Duration) -> DisposalStep {
-        let Some(check) = self.find_pending_check(nonce) else { return DisposalStep::Wait };
+    pub fn record_tail(&mut self, nonce: u64, tail: EventTail, now: Duration) -> CleanupStep {
+        let Some(check) = self.find_pending_check(nonce) else { return CleanupStep::Wait };
         (check.stage, check.tail) = (Stage::Querying { next_query: now }, Some(tail));
         check.take_query(now)
     }
@@ -160,18 +160,18 @@ impl Disposal {
 }
 
 impl Check {
-    fn take_query(&mut self, now: Duration) -> DisposalStep {
+    fn take_query(&mut self, now: Duration) -> CleanupStep {
         match (&mut self.stage, self.tail) {
             (Stage::Querying { next_query }, Some(tail)) if now >= *next_query => {
                 *next_query = now + QUERY_INTERVAL;
                 let (node, nonce) = (self.successor.node, self.nonce);
-                DisposalStep::Query { node, nonce, tail }
+                CleanupStep::Query { node, nonce, tail }
             }
             (Stage::Logging { next_query }, _) if now >= *next_query => {
                 *next_query = now + QUERY_INTERVAL;
-                DisposalStep::LogRetention { node: self.successor.node, nonce: self.nonce }
+                CleanupStep::LogRetention { node: self.successor.node, nonce: self.nonce }
             }
-            _ => DisposalStep::Wait,
+            _ => CleanupStep::Wait,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use bursa_ledger::{PlantedBug, set_planted_bug};
+use bursa_ledger::{InjectedBug, set_injected_bug};
 use bursa_protocol::{ReplicaStatus, Role, Wait};
 use bursa_replica::create_state;
 use bursa_simulator::DataLossScenario::*;
@@ -20,20 +20,20 @@ const SEED_COUNT: u64 = 200;
 
 /// A hang or a panic does not count as detection: the checker must see the wrong answer.
 #[track_caller]
-fn assert_detected(bug: Option<PlantedBug>, mount_disk: Option<MountDisk>, promises: &[&str]) {
+fn assert_detected(bug: Option<InjectedBug>, mount_disk: Option<MountDisk>, promises: &[&str]) {
     assert_detected_with(bug, SeedOverrides { mount_disk, ..Default::default() }, promises);
 }
 
 #[track_caller]
-fn assert_detected_in(bug: PlantedBug, focus: Focus, shard_count: u32, promises: &[&str]) {
+fn assert_detected_in(bug: InjectedBug, focus: Focus, shard_count: u32, promises: &[&str]) {
     let overrides =
         SeedOverrides { focus: Some(focus), shard_count: Some(shard_count), ..Default::default() };
     assert_detected_with(Some(bug), overrides, promises);
 }
 
 #[track_caller]
-fn assert_detected_with(bug: Option<PlantedBug>, overrides: SeedOverrides, promises: &[&str]) {
-    set_planted_bug(bug);
+fn assert_detected_with(bug: Option<InjectedBug>, overrides: SeedOverrides, promises: &[&str]) {
+    set_injected_bug(bug);
     let mut detections = (0..SEED_COUNT).filter_map(|seed| {
         let violation = run_seed_with(seed, overrides).violation?;
         promises.contains(&violation.promise).then_some((seed, violation))
@@ -45,7 +45,7 @@ fn assert_detected_with(bug: Option<PlantedBug>, overrides: SeedOverrides, promi
         let thread = std::thread::current();
         println!("{:?}: {} of {SEED_COUNT} seeds", thread.name(), 1 + detections.count());
     }
-    set_planted_bug(None);
+    set_injected_bug(None);
     let report =
         run_seed_with(seed, SeedOverrides { mount_disk: None, is_healthy: None, ..overrides });
     assert_eq!(report.violation, None, "the seed also fails without the bug");
@@ -53,38 +53,38 @@ fn assert_detected_with(bug: Option<PlantedBug>, overrides: SeedOverrides, promi
 
 #[test]
 fn a_re_emitted_receipt() {
-    assert_detected(Some(PlantedBug::ReceiptCreditedTwice), None, &["P2"]);
+    assert_detected(Some(InjectedBug::ReceiptCreditedTwice), None, &["P2"]);
 }
 
 #[test]
 fn a_skipped_receipt() {
-    assert_detected(Some(PlantedBug::SkippedReceipt), None, &["P2"]);
+    assert_detected(Some(InjectedBug::SkippedReceipt), None, &["P2"]);
 }
 
 #[test]
 fn a_counter_that_advances_without_its_credit() {
-    assert_detected(Some(PlantedBug::CounterWithoutCredit), None, &["P3"]);
+    assert_detected(Some(InjectedBug::CounterWithoutCredit), None, &["P3"]);
 }
 
 #[test]
 fn a_source_that_keeps_paying_a_closed_account() {
-    assert_detected(Some(PlantedBug::ClosureIgnoredBySource), None, &["closure"]);
+    assert_detected(Some(InjectedBug::ClosureIgnoredBySource), None, &["closure"]);
 }
 
 #[test]
 fn a_delayed_copy_of_a_freeze_or_an_unfreeze_that_takes_effect() {
-    assert_detected(Some(PlantedBug::FreezeVersionIgnored), None, &["freezes"]);
+    assert_detected(Some(InjectedBug::FreezeVersionIgnored), None, &["freezes"]);
 }
 
 #[test]
 fn refunds_that_total_more_than_their_original() {
-    assert_detected(Some(PlantedBug::RefundsNotSummed), None, &["refunds"]);
+    assert_detected(Some(InjectedBug::RefundsNotSummed), None, &["refunds"]);
 }
 
 /// Floods shard 1 with low bids. In each block another payer sends a batch of high bids 20 times,
 /// which together exceed the window. Returns the promise that the checker finds broken.
-fn run_flood_with_resends(bug: Option<PlantedBug>) -> Option<&'static str> {
-    set_planted_bug(bug);
+fn run_flood_with_resends(bug: Option<InjectedBug>) -> Option<&'static str> {
+    set_injected_bug(bug);
     let mut scenario = Scenario::new(2, 3);
     let result = (0..200).try_for_each(|round| {
         let mut send_bids = |from, count, max_fee, copy_count| {
@@ -99,7 +99,7 @@ fn run_flood_with_resends(bug: Option<PlantedBug>) -> Option<&'static str> {
         }
         scenario.run_for(BLOCK_INTERVAL / 10)
     });
-    set_planted_bug(None);
+    set_injected_bug(None);
     let events = scenario.checker.model.get_events(0);
     assert!(events.iter().any(|event| event.record.fee > 0), "no auction charged a fee");
     result.err().map(|violation| violation.promise)
@@ -108,39 +108,39 @@ fn run_flood_with_resends(bug: Option<PlantedBug>) -> Option<&'static str> {
 /// The random load holds under one priced auction per seed, so this one is scripted.
 #[test]
 fn a_resend_that_sets_the_price() {
-    assert_eq!(run_flood_with_resends(Some(PlantedBug::ResendSetsPrice)), Some("fees"));
+    assert_eq!(run_flood_with_resends(Some(InjectedBug::ResendSetsPrice)), Some("fees"));
     assert_eq!(run_flood_with_resends(None), None);
 }
 
 #[test]
 fn a_payroll_batch_that_pays_a_payee_twice() {
-    assert_detected(Some(PlantedBug::PayeeClaimIgnored), None, &["payroll"]);
+    assert_detected(Some(InjectedBug::PayeeClaimIgnored), None, &["payroll"]);
 }
 
 #[test]
 fn a_payroll_run_that_completes_another_file() {
-    assert_detected(Some(PlantedBug::CompletionOfAnyFile), None, &["payroll"]);
+    assert_detected(Some(InjectedBug::CompletionOfAnyFile), None, &["payroll"]);
 }
 
 #[test]
 fn a_payroll_row_that_is_paid_without_a_release() {
-    assert_detected_in(PlantedBug::ReleaseNotRequired, DataLoss(LoseTwoNodes), 2, &["payroll"]);
+    assert_detected_in(InjectedBug::ReleaseNotRequired, DataLoss(LoseTwoNodes), 2, &["payroll"]);
 }
 
 #[test]
 fn a_partial_split() {
-    assert_detected(Some(PlantedBug::PartialSplit), None, &["splits"]);
+    assert_detected(Some(InjectedBug::PartialSplit), None, &["splits"]);
 }
 
 #[test]
 fn an_accepted_duplicate_id() {
-    assert_detected(Some(PlantedBug::DuplicateIdAccepted), None, &["P1"]);
+    assert_detected(Some(InjectedBug::DuplicateIdAccepted), None, &["P1"]);
 }
 
 #[test]
 fn a_repair_that_needs_a_whole_intact_file() {
     assert_detected_in(
-        PlantedBug::RepairByFile,
+        InjectedBug::RepairByFile,
         Faults(&["faults/damage on all replicas"]),
         2,
         &["liveness"],
@@ -150,7 +150,7 @@ fn a_repair_that_needs_a_whole_intact_file() {
 #[test]
 fn a_damaged_wal_that_is_deleted() {
     assert_detected_in(
-        PlantedBug::DeleteDamagedWal,
+        InjectedBug::DeleteDamagedWal,
         Faults(&["faults/WAL damage on every node"]),
         2,
         &["last copy"],
@@ -160,7 +160,7 @@ fn a_damaged_wal_that_is_deleted() {
 #[test]
 fn a_losing_history_that_is_not_retained() {
     assert_detected_in(
-        PlantedBug::HistoryNotRetained,
+        InjectedBug::HistoryNotRetained,
         DataLoss(PresumeTwoNodesLost),
         2,
         &["last copy"],
@@ -169,28 +169,28 @@ fn a_losing_history_that_is_not_retained() {
 
 #[test]
 fn an_overdraft() {
-    assert_detected(Some(PlantedBug::Overdraft), None, &["P3"]);
+    assert_detected(Some(InjectedBug::Overdraft), None, &["P3"]);
 }
 
 #[test]
 fn an_expired_hold_that_is_captured() {
-    assert_detected(Some(PlantedBug::ExpiryIgnored), None, &["holds"]);
+    assert_detected(Some(InjectedBug::ExpiryIgnored), None, &["holds"]);
 }
 
 #[test]
 fn a_resent_capture_that_pays_again() {
-    assert_detected(Some(PlantedBug::CaptureRepeated), None, &["P1"]);
+    assert_detected(Some(InjectedBug::CaptureRepeated), None, &["P1"]);
 }
 
 #[test]
 fn a_fee_above_the_bid() {
-    assert_detected(Some(PlantedBug::FeeAboveMax), None, &["P5"]);
+    assert_detected(Some(InjectedBug::FeeAboveMax), None, &["P5"]);
 }
 
 #[test]
 fn a_recovered_shard_that_serves_without_reconciling() {
     assert_detected_in(
-        PlantedBug::RecoveryWithoutReconciliation,
+        InjectedBug::RecoveryWithoutReconciliation,
         DataLoss(LoseTwoNodes),
         3,
         &["P1"],
@@ -199,13 +199,13 @@ fn a_recovered_shard_that_serves_without_reconciling() {
 
 #[test]
 fn a_resume_that_reports_unpaid_receipts_as_credited() {
-    assert_detected_in(PlantedBug::ResumeWithoutComparison, DataLoss(RollBackDisks), 2, &["P1"]);
+    assert_detected_in(InjectedBug::ResumeWithoutComparison, DataLoss(RollBackDisks), 2, &["P1"]);
 }
 
 #[test]
 fn an_account_id_that_a_recovery_issues_again() {
     assert_detected_in(
-        PlantedBug::AccountIdReissued,
+        InjectedBug::AccountIdReissued,
         DataLoss(LoseRecoveredHistory),
         2,
         &["accounts"],
@@ -215,7 +215,7 @@ fn an_account_id_that_a_recovery_issues_again() {
 #[test]
 fn restored_files_that_recover_without_an_operator() {
     assert_detected_in(
-        PlantedBug::StaleMajorityTrusted,
+        InjectedBug::StaleMajorityTrusted,
         DataLoss(RestoreFormerMembers),
         1,
         LOST_COMMIT,
@@ -225,7 +225,7 @@ fn restored_files_that_recover_without_an_operator() {
 #[test]
 fn a_recovery_command_that_overlooks_a_follower_of_a_working_leader() {
     assert_detected_in(
-        PlantedBug::FollowerHidesLeader,
+        InjectedBug::FollowerHidesLeader,
         DataLoss(RecoverBesideMajority),
         1,
         LOST_COMMIT,
@@ -234,13 +234,18 @@ fn a_recovery_command_that_overlooks_a_follower_of_a_working_leader() {
 
 #[test]
 fn a_report_that_counts_uncommitted_entries_as_intact() {
-    assert_detected_in(PlantedBug::ReportAtLogEnd, DataLoss(LoseTwoNodes), 3, &["recovery report"]);
+    assert_detected_in(
+        InjectedBug::ReportAtLogEnd,
+        DataLoss(LoseTwoNodes),
+        3,
+        &["recovery report"],
+    );
 }
 
 #[test]
 fn a_report_that_ignores_a_missed_recovery() {
     assert_detected_in(
-        PlantedBug::MissedRecoveryIgnored,
+        InjectedBug::MissedRecoveryIgnored,
         DataLoss(LoseRecoveredHistory),
         2,
         &["recovery report"],
@@ -250,7 +255,7 @@ fn a_report_that_ignores_a_missed_recovery() {
 #[test]
 fn a_retained_history_without_its_segments() {
     assert_detected_in(
-        PlantedBug::SegmentsNotRetained,
+        InjectedBug::SegmentsNotRetained,
         DataLoss(PresumeTwoNodesLost),
         2,
         &["last copy"],
@@ -259,7 +264,7 @@ fn a_retained_history_without_its_segments() {
 
 #[test]
 fn an_ignored_window() {
-    assert_detected(Some(PlantedBug::WindowIgnored), None, &["P4"]);
+    assert_detected(Some(InjectedBug::WindowIgnored), None, &["P4"]);
 }
 
 /// The wiped voter recreates its state and trusts it, which a verification would otherwise prevent.
@@ -298,25 +303,25 @@ fn a_reply_before_fsync() {
 #[test]
 fn a_rebooted_disk_that_is_trusted() {
     let focus = Faults(&["faults/rollback beside a stopped voter"]);
-    assert_detected_in(PlantedBug::RebootedDiskTrusted, focus, 1, LOST_COMMIT);
+    assert_detected_in(InjectedBug::RebootedDiskTrusted, focus, 1, LOST_COMMIT);
 }
 
 #[test]
 fn a_verification_without_a_vote_floor() {
     let focus = Faults(&["faults/rollback before a voter fails"]);
-    assert_detected_in(PlantedBug::VoteFloorIgnored, focus, 1, LOST_COMMIT);
+    assert_detected_in(InjectedBug::VoteFloorIgnored, focus, 1, LOST_COMMIT);
 }
 
 #[test]
 fn a_verification_without_a_spent_vote() {
     let focus = Faults(&["faults/rollback of an election"]);
-    assert_detected_in(PlantedBug::VoteNotSpent, focus, 1, &["replica equality"]);
+    assert_detected_in(InjectedBug::VoteNotSpent, focus, 1, &["replica equality"]);
 }
 
 #[test]
 fn a_verification_without_fencing() {
     let focus = Faults(&["faults/duplicated node"]);
-    assert_detected_in(PlantedBug::EarlierIncarnationAdmitted, focus, 1, LOST_COMMIT);
+    assert_detected_in(InjectedBug::EarlierIncarnationAdmitted, focus, 1, LOST_COMMIT);
 }
 
 /// Each node reports voters with leaders, although a promotion may be half done.

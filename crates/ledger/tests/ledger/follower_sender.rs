@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bursa_ledger::{Ledger, PairMessage, StandbySender};
+use bursa_ledger::{FollowerSender, Ledger, PairMessage};
 use bursa_protocol::*;
 
 use crate::harness::*;
@@ -36,7 +36,7 @@ fn deliver_message(cluster: &mut Cluster, message: PairMessage) -> u64 {
 fn run_round(
     cluster: &mut Cluster,
     source: &Ledger,
-    sender: &mut StandbySender,
+    sender: &mut FollowerSender,
     queue_length: usize,
 ) -> (u64, u64) {
     let (mut queue, mut arrived, mut sent_count) = (VecDeque::new(), 0, 0);
@@ -53,7 +53,7 @@ fn run_round(
 
 #[test]
 fn each_receipt_is_sent_once_and_again_only_to_a_new_leader() {
-    let ((mut cluster, source), mut sender) = (create_full_outbox(), StandbySender::default());
+    let ((mut cluster, source), mut sender) = (create_full_outbox(), FollowerSender::default());
     for _ in 0..2 {
         for expected_count in [RECEIPT_COUNT, 0] {
             let result = run_round(&mut cluster, &source, &mut sender, usize::MAX);
@@ -65,14 +65,14 @@ fn each_receipt_is_sent_once_and_again_only_to_a_new_leader() {
 
 #[test]
 fn the_rounds_resume_where_a_full_link_has_dropped_receipts() {
-    let ((mut cluster, source), mut sender) = (create_full_outbox(), StandbySender::default());
+    let ((mut cluster, source), mut sender) = (create_full_outbox(), FollowerSender::default());
     let reports = [(); 5].map(|()| run_round(&mut cluster, &source, &mut sender, 8).0);
     assert_eq!(reports[4], RECEIPT_COUNT, "{reports:?}");
 }
 
 #[test]
 fn every_receipt_arrives_although_no_report_returns() {
-    let ((mut cluster, source), mut sender) = (create_full_outbox(), StandbySender::default());
+    let ((mut cluster, source), mut sender) = (create_full_outbox(), FollowerSender::default());
     let messages = (0..5).flat_map(|_| sender.retransmit(&source));
     let arrived = messages.map(|(_, message)| deliver_message(&mut cluster, message)).max();
     assert_eq!(arrived, Some(RECEIPT_COUNT));

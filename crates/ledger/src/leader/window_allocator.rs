@@ -4,9 +4,9 @@ use bursa_protocol::*;
 
 use super::auction::{BidStatus, Reservations};
 use super::decisions::{Attempt, Decisions, Funds};
-use super::outlink::{Outlink, WaitingAttempt};
+use super::send_state::{SendState, WaitingAttempt};
 use crate::ledger::Ledger;
-use crate::policy::{AdmissionMode, CongestionPolicy};
+use crate::policy::{AllocationMode, CongestionPolicy};
 
 /// How many auctions an attempt enters before it is refused.
 pub const AUCTION_COUNT_MAX: u64 = 2;
@@ -22,27 +22,27 @@ const ALLOCATION_DIVISOR: usize = 8;
 const RESOLVE_LENGTH: usize = 1024;
 
 /// The admission rules, applied to one link during one entry.
-pub struct AdmissionControl<'a> {
-    link: &'a mut Outlink,
+pub struct WindowAllocator<'a> {
+    link: &'a mut SendState,
     peer: ShardId,
-    rule: AdmissionRule,
+    rule: AllocationRule,
     ledger: &'a Ledger,
     height: u64,
 }
 
 /// A policy with its mode, which the per-transfer path reads without a dynamic call.
 #[derive(Clone, Copy, Debug)]
-pub struct AdmissionRule {
+pub struct AllocationRule {
     pub policy: &'static dyn CongestionPolicy,
-    pub mode: AdmissionMode,
+    pub mode: AllocationMode,
 }
 
-impl<'a> AdmissionControl<'a> {
+impl<'a> WindowAllocator<'a> {
     #[inline]
     pub fn new(
-        link: &'a mut Outlink,
+        link: &'a mut SendState,
         peer: ShardId,
-        rule: AdmissionRule,
+        rule: AllocationRule,
         ledger: &'a Ledger,
     ) -> Self {
         Self { link, peer, rule, ledger, height: ledger.get_height() }
@@ -104,7 +104,7 @@ impl<'a> AdmissionControl<'a> {
                 .count_offer(self.height, arrival_height - u64::from(refund_wait_blocks));
         }
         let bid = self.get_bid(attempt, funds);
-        if self.rule.mode == AdmissionMode::Windowless {
+        if self.rule.mode == AllocationMode::Windowless {
             return self.offer_without_window(decisions, attempt, bid, funds);
         }
 
@@ -140,8 +140,8 @@ impl<'a> AdmissionControl<'a> {
     fn get_bid(&self, attempt: &Attempt, funds: Funds) -> Amount {
         let fee_max = attempt.transfer.max_fee.min(self.ledger.config.fee_ceiling);
         match self.rule.mode {
-            AdmissionMode::WindowOnly => 0,
-            AdmissionMode::Auction | AdmissionMode::Windowless => {
+            AllocationMode::WindowOnly => 0,
+            AllocationMode::Auction | AllocationMode::Windowless => {
                 fee_max.min(funds.remaining_balance)
             }
         }
@@ -245,7 +245,7 @@ impl<'a> AdmissionControl<'a> {
 
     /// Rejects a payee only on an account count that was read after the attempt arrived.
     fn verify_payees(&mut self, decisions: &mut Decisions) {
-        let Outlink { queue, retransmitter, .. } = self.link;
+        let SendState { queue, retransmitter, .. } = self.link;
         let answered = queue.take_verifiable(|number| retransmitter.is_confirmed(number));
         self.resolve(decisions, &answered, |control, decisions, waiting| {
             if control.is_known_payee(waiting.attempt.transfer.to) {

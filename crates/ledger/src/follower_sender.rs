@@ -13,12 +13,12 @@ const WINDOW_MIN: u64 = 1 << 16;
 const WINDOW_MAX: u64 = 1 << 20;
 
 #[derive(Debug, Default)]
-pub struct StandbySender {
-    links: BTreeMap<ShardId, StandbyLink>,
+pub struct FollowerSender {
+    links: BTreeMap<ShardId, FollowerLink>,
 }
 
 #[derive(Debug, Default)]
-struct StandbyLink {
+struct FollowerLink {
     /// The latest report. A new leader of the destination can report less.
     arrived: u64,
     sent_end: u64,
@@ -27,7 +27,7 @@ struct StandbyLink {
     unreported_end: Option<u64>,
 }
 
-impl StandbySender {
+impl FollowerSender {
     /// Starts a round, which presumes that everything after the latest reports was lost.
     pub fn retransmit(&mut self, ledger: &Ledger) -> Vec<(ShardId, PairMessage)> {
         let mut messages = Vec::new();

@@ -1,15 +1,15 @@
 //! The leader's volatile state for one destination: the window, and what feedback has said.
 
-mod admission_queue;
 mod demand_estimator;
 mod retransmitter;
+mod window_queue;
 
 use bursa_protocol::{AccountId, Amount, ISSUER_ACCOUNT, ShardId, get_fee_account, split_account};
 
-use self::admission_queue::AdmissionQueue;
-pub use self::admission_queue::WaitingAttempt;
 use self::demand_estimator::DemandEstimator;
 use self::retransmitter::Retransmitter;
+pub use self::window_queue::WaitingAttempt;
+use self::window_queue::WindowQueue;
 use super::Output;
 use crate::entry::PairUpdate;
 use crate::ledger::Ledger;
@@ -23,7 +23,7 @@ const FEE_LIFETIME_BLOCKS: u64 = 3;
 
 /// Counters here include the entries in flight. If one is not applied, the leader is dropped.
 #[derive(Clone, Debug, Default)]
-pub struct Outlink {
+pub struct SendState {
     pub next_send: u64,
     pub acknowledged: u64,
     pub window: Window,
@@ -41,14 +41,14 @@ pub struct Outlink {
 
     pub retransmitter: Retransmitter,
     pub demand: DemandEstimator,
-    pub queue: AdmissionQueue,
+    pub queue: WindowQueue,
     /// The legs of waiting splits, which are not in `queue`.
     pub waiting_leg_count: u64,
     /// See [`PairLoad::state`].
     pub policy_state: u64,
 }
 
-impl Outlink {
+impl SendState {
     pub fn new(pair: &Outgoing) -> Self {
         let mut link = Self::default();
         link.load_pair(pair);

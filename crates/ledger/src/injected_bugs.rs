@@ -1,8 +1,8 @@
-//! Deliberate bugs that the simulator's checker must detect. Without the `planted-bugs` feature,
+//! Deliberate bugs that the simulator's checker must detect. Without the `injected-bugs` feature,
 //! every hook compiles to nothing.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PlantedBug {
+pub enum InjectedBug {
     /// A receipt is credited a second time, as if it had been re-emitted.
     ReceiptCreditedTwice,
     /// `next_expected` passes a receipt that leaves no credit and no record.
@@ -65,8 +65,8 @@ pub enum PlantedBug {
     EarlierIncarnationAdmitted,
 }
 
-#[cfg(feature = "planted-bugs")]
-impl PlantedBug {
+#[cfg(feature = "injected-bugs")]
+impl InjectedBug {
     pub const ALL: [Self; 7] = [
         Self::ReceiptCreditedTwice,
         Self::SkippedReceipt,
@@ -85,23 +85,23 @@ impl PlantedBug {
     ];
 }
 
-#[cfg(feature = "planted-bugs")]
+#[cfg(feature = "injected-bugs")]
 thread_local! {
-    static PLANTED_BUG: std::cell::Cell<Option<PlantedBug>> = const { std::cell::Cell::new(None) };
+    static INJECTED_BUG: std::cell::Cell<Option<InjectedBug>> = const { std::cell::Cell::new(None) };
 }
 
 /// Selects the bug for every ledger on the calling thread.
-#[cfg(feature = "planted-bugs")]
-pub fn set_planted_bug(bug: Option<PlantedBug>) {
-    PLANTED_BUG.set(bug);
+#[cfg(feature = "injected-bugs")]
+pub fn set_injected_bug(bug: Option<InjectedBug>) {
+    INJECTED_BUG.set(bug);
 }
 
-#[cfg(feature = "planted-bugs")]
-pub fn is_planted(bug: PlantedBug) -> bool {
-    PLANTED_BUG.get() == Some(bug)
+#[cfg(feature = "injected-bugs")]
+pub fn is_injected(bug: InjectedBug) -> bool {
+    INJECTED_BUG.get() == Some(bug)
 }
 
-#[cfg(not(feature = "planted-bugs"))]
-pub const fn is_planted(_: PlantedBug) -> bool {
+#[cfg(not(feature = "injected-bugs"))]
+pub const fn is_injected(_: InjectedBug) -> bool {
     false
 }

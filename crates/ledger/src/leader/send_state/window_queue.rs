@@ -18,7 +18,7 @@ use crate::message::LosingBids;
 const OVERLOAD_RATIO: usize = 4;
 
 #[derive(Clone, Debug, Default)]
-pub struct AdmissionQueue {
+pub struct WindowQueue {
     /// Funded attempts that wait for window, by bid. No bucket is empty.
     buckets: BTreeMap<Amount, Bucket>,
     waiting_count: usize,
@@ -70,7 +70,7 @@ struct Bucket {
     is_ordered: bool,
 }
 
-impl AdmissionQueue {
+impl WindowQueue {
     #[inline]
     pub fn get_length(&self) -> usize {
         self.waiting_count + self.unverified.len()
@@ -246,8 +246,8 @@ mod tests {
 
     use super::*;
 
-    fn create_queue(bids: &[(AccountId, Amount)]) -> AdmissionQueue {
-        let mut queue = AdmissionQueue::default();
+    fn create_queue(bids: &[(AccountId, Amount)]) -> WindowQueue {
+        let mut queue = WindowQueue::default();
         for &(from, max_fee) in bids {
             let transfer = Transfer { id: Default::default(), from, to: 0, amount: 1, max_fee };
             let attempt = Attempt { transfer, slot: Default::default() };

@@ -13,7 +13,7 @@ use super::claims::BatchTag;
 use super::ids::PrefetchedIds;
 
 #[derive(Clone, Debug, Default)]
-pub struct Intake {
+pub struct RequestQueue {
     pub batches: VecDeque<TransferRequest>,
     pub transfer_count: usize,
     pub operations: Vec<(RequestId, LedgerOperation, PrefetchedIds)>,
@@ -26,7 +26,7 @@ pub struct TransferRequest {
     pub transfers: Vec<Transfer>,
     /// Empty, or one per transfer.
     pub details: Vec<TransferDetails>,
-    /// Its part of `Intake::transfer_count`, in which each leg of a split counts.
+    /// Its part of `RequestQueue::transfer_count`, in which each leg of a split counts.
     weight: usize,
     pub wait: Wait,
     pub prefetched: PrefetchedIds,
@@ -37,12 +37,12 @@ pub struct TransferRequest {
 
 /// A request beyond its limit fails with `Overloaded`, unless it is the only one of its kind.
 #[derive(Clone, Copy)]
-pub struct IntakeLimits {
+pub struct RequestQueueLimits {
     pub transfer_count: usize,
     pub operation_weight: usize,
 }
 
-impl Intake {
+impl RequestQueue {
     pub fn is_empty(&self) -> bool {
         self.transfer_count + self.operation_weight == 0
     }
@@ -53,7 +53,7 @@ impl Intake {
         operation: LedgerOperation,
         prefetched: PrefetchedIds,
         weight: usize,
-        limits: IntakeLimits,
+        limits: RequestQueueLimits,
     ) -> Result<(), RequestError> {
         let reserve = |used: &mut usize, limit| {
             if *used > 0 && *used + weight > limit {

@@ -20,7 +20,7 @@ use crate::output::{Action, ReplicaOutput};
 use crate::wal_queue::WalQueue;
 use crate::{Effect, Job, JobClass, Lane};
 
-pub struct Host {
+pub struct NodeServices {
     pub context: NodeContext,
     /// After changing it, call [`Self::update_wal_status`].
     pub wal: WalQueue,
@@ -41,7 +41,7 @@ pub struct Host {
     pub retained_ids: BTreeSet<RetainedId>,
 }
 
-impl Host {
+impl NodeServices {
     pub fn get_time(&self) -> Duration {
         self.context.get_time()
     }

@@ -1,6 +1,6 @@
-//! Carries out the steps of a [`crate::recovery::Disposal`], on the replica and on its successor.
+//! Carries out the steps of a [`crate::recovery::ReplicaCleanup`], on the replica and on its successor.
 
-use bursa_ledger::{Ledger, PlantedBug, is_planted};
+use bursa_ledger::{InjectedBug, Ledger, is_injected};
 use bursa_protocol::wire::encode_value;
 use bursa_protocol::{Event, NodeId, RecordBatch, RetainedId, Stamp};
 use bursa_storage::{HistoryView, StorageError};
@@ -14,11 +14,11 @@ use crate::history_maintainer::read_view;
 use crate::message::ShardMessage;
 use crate::output::Action;
 use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
-use crate::recovery::{Containment, DisposalStep, StateLossEvidence, Successor};
+use crate::recovery::{CleanupStep, Containment, StateLossEvidence, Successor};
 use crate::retained::write_retained_history;
 use crate::state_machine::StateMachine;
 
-pub enum DisposalOutcome {
+pub enum CleanupOutcome {
     Tail {
         nonce: u64,
         result: Result<EventTail, StorageError>,
@@ -34,7 +34,7 @@ pub enum DisposalOutcome {
 impl ShardExecutor {
     /// Follows proof that the leader of `term`, on `node`, has replaced this replica. Returns whether
     /// the state may be discarded. If not yet, the leader's next message continues the check.
-    pub(super) fn advance_disposal(
+    pub(super) fn advance_cleanup(
         &mut self,
         node: NodeId,
         term: u64,
@@ -49,22 +49,22 @@ impl ShardExecutor {
         }
         self.record_evidence(StateLossEvidence::Replaced, context);
         let successor = Successor { node, recovery_epoch: get_recovery_epoch(term), is_same_epoch };
-        let Some(disposal) = self.consensus.state.get_disposal_mut() else {
+        let Some(cleanup) = self.consensus.state.get_cleanup_mut() else {
             // A state with a broken invariant cannot be compared, so only Raft vouches for it.
             return is_same_epoch && self.consensus.state.is_stopped();
         };
         let nonce = self.rng.random();
-        let step = disposal.advance(successor, nonce, context.get_time());
-        if step == DisposalStep::ReadTail {
+        let step = cleanup.advance(successor, nonce, context.get_time());
+        if step == CleanupStep::ReadTail {
             self.start_tail_read(nonce, is_same_epoch, context);
         }
-        self.send_disposal_message(step);
-        step == DisposalStep::Discard
+        self.send_cleanup_message(step);
+        step == CleanupStep::Discard
     }
 
     /// Whether the shard's files on this node only await their deletion or replacement.
     pub fn has_released_state(&self) -> bool {
-        self.is_empty() || self.consensus.state.is_disposable()
+        self.is_empty() || self.consensus.state.can_discard_state()
     }
 
     /// Within one epoch, Raft guarantees that the successor has every entry that was committed.
@@ -85,19 +85,19 @@ impl ShardExecutor {
             read_tail(view, ledger.clone(), &entries)
         });
         self.output.run_history_job(JobClass::Read, None, read, move |result| {
-            ShardOutcome::Disposal(DisposalOutcome::Tail { nonce, result })
+            ShardOutcome::Cleanup(CleanupOutcome::Tail { nonce, result })
         });
     }
 
-    fn send_disposal_message(&mut self, step: DisposalStep) {
+    fn send_cleanup_message(&mut self, step: CleanupStep) {
         match step {
-            DisposalStep::Query { node, nonce, tail } => {
+            CleanupStep::Query { node, nonce, tail } => {
                 self.output.send(node, ShardMessage::ContainmentQuery { nonce, tail })
             }
-            DisposalStep::LogRetention { node, nonce } => {
+            CleanupStep::LogRetention { node, nonce } => {
                 self.output.send(node, ShardMessage::Retention { nonce: Some(nonce) })
             }
-            DisposalStep::Wait | DisposalStep::ReadTail | DisposalStep::Discard => {}
+            CleanupStep::Wait | CleanupStep::ReadTail | CleanupStep::Discard => {}
         }
     }
 
@@ -120,33 +120,29 @@ impl ShardExecutor {
         self.output.run_history_job(JobClass::Read, None, read, move |result| {
             let containment = match result {
                 Ok(tail) if tail == expected => Containment::Contained,
-                Ok(_) if is_planted(PlantedBug::HistoryNotRetained) => Containment::Contained,
+                Ok(_) if is_injected(InjectedBug::HistoryNotRetained) => Containment::Contained,
                 Ok(_) => Containment::Missing,
                 Err(_) => Containment::Unknown,
             };
-            ShardOutcome::Disposal(DisposalOutcome::Comparison { peer, nonce, containment })
+            ShardOutcome::Cleanup(CleanupOutcome::Comparison { peer, nonce, containment })
         });
     }
 
-    pub(super) fn complete_disposal_job(
-        &mut self,
-        outcome: DisposalOutcome,
-        context: &NodeContext,
-    ) {
+    pub(super) fn complete_cleanup_job(&mut self, outcome: CleanupOutcome, context: &NodeContext) {
         match outcome {
-            DisposalOutcome::Comparison { peer, nonce, containment } => {
+            CleanupOutcome::Comparison { peer, nonce, containment } => {
                 self.output.send(peer, ShardMessage::ContainmentReply { nonce, containment })
             }
-            DisposalOutcome::Tail { nonce, result: Ok(EventTail { event_count: 0, .. }) } => {
+            CleanupOutcome::Tail { nonce, result: Ok(EventTail { event_count: 0, .. }) } => {
                 self.receive_containment(nonce, Containment::Contained, context)
             }
-            DisposalOutcome::Tail { nonce, result: Ok(tail) } => {
-                if let Some(disposal) = self.consensus.state.get_disposal_mut() {
-                    let step = disposal.record_tail(nonce, tail, context.get_time());
-                    self.send_disposal_message(step);
+            CleanupOutcome::Tail { nonce, result: Ok(tail) } => {
+                if let Some(cleanup) = self.consensus.state.get_cleanup_mut() {
+                    let step = cleanup.record_tail(nonce, tail, context.get_time());
+                    self.send_cleanup_message(step);
                 }
             }
-            DisposalOutcome::Tail { nonce, result: Err(_) } => {
+            CleanupOutcome::Tail { nonce, result: Err(_) } => {
                 self.receive_containment(nonce, Containment::Unknown, context)
             }
         }
@@ -164,17 +160,16 @@ impl ShardExecutor {
     }
 
     pub(super) fn receive_retention_logged(&mut self, nonce: u64) {
-        if let Some(disposal) = self.consensus.state.get_disposal_mut() {
-            disposal.record_logged_retention(nonce);
+        if let Some(cleanup) = self.consensus.state.get_cleanup_mut() {
+            cleanup.record_logged_retention(nonce);
         }
     }
 
     /// Returns whether a job was started.
     pub(super) fn start_retention(&mut self, context: &NodeContext) -> bool {
         // A recovery from this replica leaves out what lies beyond a gap or its last known commit.
-        let is_due =
-            self.consensus.state.get_disposal_mut().is_some_and(|it| it.is_retention_due())
-                || self.files.recovery_request.as_ref().is_some_and(|it| it.is_retention_due);
+        let is_due = self.consensus.state.get_cleanup_mut().is_some_and(|it| it.is_retention_due())
+            || self.files.recovery_request.as_ref().is_some_and(|it| it.is_retention_due);
         if !is_due {
             return false;
         }
@@ -215,8 +210,8 @@ impl ShardExecutor {
             Some(pending) => pending.is_retention_due = false,
             None => self.consensus.discard_fragments(),
         }
-        if let Some(disposal) = self.consensus.state.get_disposal_mut() {
-            disposal.record_retention();
+        if let Some(cleanup) = self.consensus.state.get_cleanup_mut() {
+            cleanup.record_retention();
         }
     }
 }
