@@ -318,6 +318,7 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
     let backup = BackupRequest { backup: uuid::Uuid::nil(), audit_epoch: 0, step: BackupStep::Arm };
     let mut cases = vec![
         (Request::Forwarded { shard: 0, caller, operation: Operation::GetShardStatus }, NO_TOKEN),
+        (Request::Reads(Default::default()), NO_TOKEN),
         (Request::GetNodeStatus, METRICS),
         (Request::GetClusterMap, ANY_TOKEN),
         (Request::VerifyWithoutNodes { shard: 9, lost_nodes: Vec::new() }, NO_TOKEN),

@@ -117,7 +117,7 @@ impl TokenInfo {
         match request {
             Request::Shard { operation, .. } => self.authorize_operation(operation),
             // Only nodes may speak for another caller.
-            Request::Forwarded { .. } => Err(RequestError::Unauthorized),
+            Request::Forwarded { .. } | Request::Reads(_) => Err(RequestError::Unauthorized),
             Request::GetClusterMap => Ok(()),
             Request::ConfirmRevocation { .. }
             | Request::Delegate(Query::ShardRevocation { .. } | Query::NodeRevocation { .. }) => {

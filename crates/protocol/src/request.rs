@@ -35,6 +35,8 @@ pub enum Request {
     Backup { shard: ShardId, request: Box<BackupRequest> },
     /// The first step of a recovery. Needs a key. Answered with `ShardFenced` once that is durable.
     FenceShard { shard: ShardId, fence: Fence },
+    /// Only nodes may send it. Answered with one or more `Reads`.
+    Reads(ReadBatch),
 }
 
 /// A read that a node can run for a client: one of a set for every node or every shard, or one that
@@ -112,6 +114,7 @@ pub enum Response {
     AnchoredStatement(Box<AnchoredStatement>),
     BurnFound(bool),
     ShardFenced,
+    Reads(ReadResults),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination
@@ -215,11 +218,23 @@ impl LedgerOperation {
 impl Response {
     /// Whether this response ends its request.
     pub const fn is_last(&self) -> bool {
-        !matches!(self, Self::Transfers(TransferUpdates { is_last: false, .. }))
+        !matches!(
+            self,
+            Self::Transfers(TransferUpdates { is_last: false, .. })
+                | Self::Reads(ReadResults { is_last: false, .. })
+        )
     }
 }
 
 impl Request {
+    /// Whether it holds only reads that need no log entry.
+    pub const fn is_replica_read(&self) -> bool {
+        match self.get_shard_operation() {
+            Some((_, operation)) => operation.is_replica_read(),
+            None => matches!(self, Self::Reads(_)),
+        }
+    }
+
     pub const fn get_shard_operation(&self) -> Option<(ShardId, &Operation)> {
         match self {
             Self::Shard { shard, operation } | Self::Forwarded { shard, operation, .. } => {

@@ -186,6 +186,9 @@ impl Node {
                 self.check_revocation(&digest)?;
                 self.services.respond(id, Response::RevocationConfirmed)
             }
+            Request::Reads(_) => {
+                return Err(RequestError::Invalid("the node serves no batch of reads".into()));
+            }
             Request::Delegate(_) => {
                 return Err(RequestError::Invalid("only the server runs delegated queries".into()));
             }

@@ -1,6 +1,6 @@
 //! Estimates of what a request takes, known before it runs.
 
-use crate::{BATCH_LENGTH_MAX, PAGE_LENGTH_MAX, Request};
+use crate::{BATCH_LENGTH_MAX, BatchedRead, PAGE_LENGTH_MAX, ReadBatch, Request, Response};
 
 /// The memory of a transfer until its result is sent, and until its credit is reported.
 pub const UNDECIDED_TRANSFER_BYTES: usize = 76;
@@ -11,6 +11,9 @@ pub const EXTERNAL_ID_BYTES: usize = 160;
 pub const ACCOUNT_BYTES: usize = 192;
 
 pub const TRANSFER_STATUS_BYTES: usize = 256;
+
+/// The part of a small read's work that is for its request, which a batch has only once.
+const BATCHED_WORK_SAVING: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestCost {
@@ -26,8 +29,22 @@ pub struct RequestCost {
 
 impl RequestCost {
     pub fn estimate(request: &Request) -> Self {
-        let operation = request.get_shard_operation();
-        operation.map_or(Self::for_status(), |(_, operation)| operation.estimate_cost())
+        match (request, request.get_shard_operation()) {
+            (Request::Reads(batch), _) => Self::for_batch(batch),
+            (_, Some((_, operation))) => operation.estimate_cost(),
+            (_, None) => Self::for_status(),
+        }
+    }
+
+    fn for_batch(batch: &ReadBatch) -> Self {
+        let mut total = Self::for_list(0, 0, 0);
+        for read in &batch.reads {
+            let cost = read.operation.estimate_cost();
+            total.work += 1 + cost.work.saturating_sub(BATCHED_WORK_SAVING);
+            total.request_bytes += size_of::<BatchedRead>() + cost.request_bytes;
+            total.page_bytes += size_of::<(u32, Response)>() + cost.page_bytes;
+        }
+        total
     }
 
     /// For `length` items, each with this much memory in the request and in the response.

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bursa_api::TokenLease;
 use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass, Reservation};
@@ -297,7 +297,8 @@ impl Session {
             return self.refuse_request(tag, error).await;
         };
         let responder = self.create_responder(tag, flow, reservation).await;
-        let mut responder = Responder { transfer_permit, ..responder };
+        let read_deadline = request.is_replica_read().then(|| Instant::now() + timeout);
+        let mut responder = Responder { transfer_permit, read_deadline, ..responder };
         if let Some(updates) = shed {
             responder.send_shed_updates(updates);
         }
@@ -394,7 +395,7 @@ impl Session {
     async fn create_responder(&self, tag: u64, flow: Flow, reservation: Reservation) -> Responder {
         let _slot = Arc::clone(&self.request_slots).acquire_owned().await.ok();
         let (permit, replies) = (RequestPermit { reservation, _slot }, self.replies.clone());
-        Responder { tag, flow, replies, permit, transfer_permit: None }
+        Responder { tag, flow, replies, permit, transfer_permit: None, read_deadline: None }
     }
 }
 

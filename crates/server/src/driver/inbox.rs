@@ -165,11 +165,24 @@ impl Queues {
             self.pace_reads_until = now + READ_PACING_DURATION;
         }
         for queue in self.reads.iter_mut().filter(|queue| now >= queue.next_read) {
-            let work = batch.take_requests(BATCH_READ_WORK_MAX, || queue.requests.pop_item());
-            queue.work -= work;
+            let work = batch.take_requests(BATCH_READ_WORK_MAX, || queue.pop_request(now));
             if now < self.pace_reads_until {
                 queue.next_read = now + READ_PACE * work;
             }
+        }
+    }
+}
+
+impl ReadQueue {
+    /// Refuses the abandoned reads that precede the result.
+    fn pop_request(&mut self, now: Instant) -> Option<QueuedRequest> {
+        loop {
+            let request = self.requests.pop_item()?;
+            self.work -= request.cost.work;
+            if !request.responder.is_abandoned(now) {
+                return Some(request);
+            }
+            request.responder.send_last(OVERLOADED);
         }
     }
 }
@@ -209,7 +222,8 @@ mod tests {
     ) -> QueuedRequest {
         let reservation = MemoryBudget::new(0).add_connection().force_reserve(0);
         let (flow, permit) = (Flow::default(), RequestPermit { reservation, _slot: None });
-        let responder = Responder { tag: 0, flow, replies, permit, transfer_permit: None };
+        let responder =
+            Responder { tag: 0, flow, replies, permit, transfer_permit: None, read_deadline: None };
         let cost = RequestCost { has_write_priority, work, request_bytes: 0, page_bytes: 0 };
         QueuedRequest { request, cost, responder }
     }
@@ -251,6 +265,24 @@ mod tests {
         let refusal = replies.try_recv().unwrap().frame.response;
         assert_eq!(refusal, Response::Failed(RequestError::Overloaded));
         assert!(replies.try_recv().is_err());
+    }
+
+    #[test]
+    fn an_abandoned_read_is_refused_and_takes_no_part_of_the_batch() {
+        let (inbox, now) = (Inbox::new(), Instant::now());
+        let (replies, mut receiver) = mpsc::unbounded_channel();
+        let (closed_replies, _) = mpsc::unbounded_channel();
+        let later = now + Duration::from_secs(1);
+        for (deadline, replies) in [(now, &replies), (later, &closed_replies), (later, &replies)] {
+            let mut request =
+                create_request(Request::GetNodeStatus, false, BATCH_READ_WORK_MAX, replies.clone());
+            request.responder.read_deadline = Some(deadline);
+            inbox.push_request(request);
+        }
+        assert_eq!(count_batch(&inbox, now), (0, 0, 1));
+        assert_eq!(count_batch(&inbox, now), (0, 0, 0));
+        assert_eq!(receiver.try_recv().unwrap().frame.response, OVERLOADED);
+        assert!(receiver.try_recv().is_err());
     }
 
     #[test]

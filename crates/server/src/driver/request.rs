@@ -1,5 +1,7 @@
 //! A client request on its way through the core thread.
 
+use std::time::Instant;
+
 use bursa_budget::Reservation;
 use bursa_protocol::ops::{
     ACCOUNT_BYTES, RequestCost, TRANSFER_STATUS_BYTES, UNCREDITED_TRANSFER_BYTES,
@@ -39,6 +41,8 @@ pub struct Responder {
     pub replies: mpsc::UnboundedSender<Reply>,
     pub permit: RequestPermit,
     pub transfer_permit: Option<TransferPermit>,
+    /// Present for a read, which is dropped once its sender has stopped waiting.
+    pub read_deadline: Option<Instant>,
 }
 
 /// A request's share of the node's memory, and of its connection's open requests.
@@ -54,6 +58,11 @@ pub struct Reply {
 }
 
 impl Responder {
+    /// Whether the request is a read whose answer nobody would take.
+    pub fn is_abandoned(&self, now: Instant) -> bool {
+        self.read_deadline.is_some_and(|deadline| now >= deadline || self.replies.is_closed())
+    }
+
     /// The reservation must include the memory of `updates`.
     pub fn send_shed_updates(&mut self, updates: TransferUpdates) {
         let size_bytes = updates.results.len() * SHED_TRANSFER_BYTES;
@@ -68,6 +77,9 @@ impl Responder {
     /// Returns the memory that the request no longer needs once `response` is sent. A few transfers
     /// to a congested shard keep it open for long, and must not hold that of the others.
     fn record_response(&mut self, response: &mut Response) -> usize {
+        if let Response::Reads(_) = response {
+            return measure_page(response);
+        }
         let (Response::Transfers(updates), Some(permit)) = (response, &mut self.transfer_permit)
         else {
             return 0;
@@ -104,6 +116,10 @@ impl Responder {
 /// Returns the memory of the response to a read, or 0 if that does not depend on the data.
 pub fn measure_page(response: &Response) -> usize {
     match response {
+        Response::Reads(reads) => {
+            let page_bytes = reads.results.iter().map(|(_, response)| measure_page(response));
+            size_of_val(&reads.results[..]) + page_bytes.sum::<usize>()
+        }
         Response::Events(events) => events.capacity().max(1) * size_of::<Event>(),
         Response::Statement(Some(page)) => page.events.capacity().max(1) * size_of::<Event>(),
         Response::AnchoredStatement(statement) => {
