@@ -3,13 +3,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, RecordBatch};
+use bursa_protocol::AccountId;
 
 use super::chain::RunPrefix;
 use super::group::{Group, SegmentList};
-use super::row::split_rows;
+use super::row::{EVENT_BYTES_ESTIMATE, split_rows};
 use super::run::{Run, RunSpan, RunWriter};
-use super::table::{RowList, RowTable};
+use super::table::{BlockBuffers, RowList, RowTable};
 use super::{Limits, RUN_COUNT_MAX};
 use crate::StorageError;
 use crate::history::segment::visit_blocks;
@@ -88,14 +88,16 @@ impl BuildPlan {
 /// Returns the newest rows of each account. Bit `n` of a mask stands for the segment that is `n`
 /// before the last.
 fn read_segments(view: &HistoryView, numbers: Range<u64>) -> Result<RowTable, StorageError> {
-    let (mut table, mut records) = <(RowTable, RecordBatch)>::default();
+    let event_count = (numbers.end - numbers.start) as usize * view.layout.segment_length;
+    let mut table = RowTable::with_row_capacity(event_count * EVENT_BYTES_ESTIMATE);
+    let mut buffers = BlockBuffers::default();
     let row_count_max = Limits::new(view.layout).row_count_max as u32;
     for (age, number) in numbers.rev().enumerate() {
         let segment = view.get_segment(number)?;
         let reader = view.open_segment(&segment)?;
         let blocks = (0..view.layout.get_block_count()).rev().map(|block| (&reader, block));
         visit_blocks(&Vec::from_iter(blocks), |block| {
-            table.add_older_block(view.shard, block, &mut records, row_count_max, 1 << age);
+            table.add_older_block(view.shard, block, &mut buffers, row_count_max, 1 << age);
         })?;
     }
     Ok(table)

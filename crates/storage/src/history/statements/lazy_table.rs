@@ -3,20 +3,18 @@
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::sync::{Arc, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use bursa_protocol::{RecordBatch, ShardId};
+use bursa_protocol::ShardId;
 
-use super::table::RowTable;
+use super::row::EVENT_BYTES_ESTIMATE;
+use super::table::{BlockBuffers, RowTable};
 use crate::history::HistoryCache;
 use crate::history::block::SealedBlock;
 use crate::history::cache::TableReservation;
 
 /// One query adds at most this many blocks, which takes about as long as a scan of a whole segment.
 const ADDED_BLOCK_COUNT_MAX: usize = 32;
-
-/// Reserved for each event of a block before it is added.
-const EVENT_BYTES_ESTIMATE: usize = 80;
 
 /// Shared by the views of one history. Only jobs lock it, so it never delays a shard's thread.
 pub struct LazyTable {
@@ -56,15 +54,15 @@ impl LazyTable {
         self.is_used.store(true, Relaxed);
         let mut contents = self.contents.write().expect("no holder of the lock panics");
         let TableContents { table, block_count, reservation } = &mut *contents;
-        let mut records = RecordBatch::default();
+        let mut buffers = BlockBuffers::default();
         for block in blocks.iter().skip(*block_count).take(ADDED_BLOCK_COUNT_MAX) {
             if !reservation.grow_to(table.get_bytes() + block.length * EVENT_BYTES_ESTIMATE) {
                 break;
             }
             block.prefetch();
-            table.add_block(shard, &block.parse(), &mut records);
+            table.add_block(shard, &block.parse(), &mut buffers);
             *block_count += 1;
         }
-        std::sync::RwLockWriteGuard::downgrade(contents)
+        RwLockWriteGuard::downgrade(contents)
     }
 }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::build::{Build, BuildPlan, BuildProgress};
 use super::chain::{get_rebuild_start, is_ahead, select_chain};
 use super::job::{Product, StatementIndexJob, StatementIndexOutcome, Task};
+use super::row::EVENT_BYTES_ESTIMATE;
 use super::run::{Run, get_run_name};
 use super::{IndexView, LazyTable, Limits};
 use crate::StorageError;
@@ -14,9 +15,6 @@ use crate::history::{History, HistoryCache, HistoryView};
 
 /// More than a busy shard writes during a large merge.
 const RETAINED_COUNT_MAX: usize = 4;
-
-/// Above the size of the rows of most events, for the check of the free space.
-const EVENT_BYTES_ESTIMATE: u64 = 80;
 
 #[derive(Default)]
 pub struct StatementIndex {
@@ -175,7 +173,7 @@ impl StatementIndex {
         if chain.last().is_some_and(|last| last.end_segment != start) {
             chain.clear();
         }
-        let new_bytes = (end - start) * view.layout.segment_length as u64 * EVENT_BYTES_ESTIMATE;
+        let new_bytes = (end - start) * (view.layout.segment_length * EVENT_BYTES_ESTIMATE) as u64;
         let old_bytes: u64 = chain.iter().map(|prefix| prefix.run.get_bytes()).sum();
         self.is_blocked = start < end && new_bytes + old_bytes > spare_bytes;
         if start == end || self.is_blocked {

@@ -14,6 +14,9 @@
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::{AccountId, Details, Event, Record, RecordKind, Stamp, TransferId};
 
+/// Covers the rows of most events: two of about 36 bytes.
+pub const EVENT_BYTES_ESTIMATE: usize = 80;
+
 const HEADER_BYTES: usize = 22;
 const VALUE_COUNT: usize = 8;
 

@@ -16,7 +16,24 @@ pub struct RowTable {
     rows: Vec<u8>,
     /// Offsets in `rows`. An account's list is contiguous, and moves to the end when it is full.
     offsets: Vec<u32>,
-    lists: HashMap<AccountId, RowList, FixedState>,
+    lists: Vec<RowList>,
+    /// Indexes in `lists`.
+    list_indexes: HashMap<AccountId, u32, FixedState>,
+}
+
+/// What adding a block overwrites.
+#[derive(Default)]
+pub struct BlockBuffers {
+    records: RecordBatch,
+    changes: Vec<Change>,
+}
+
+/// A row to add.
+#[derive(Clone, Copy, Default)]
+struct Change {
+    account: AccountId,
+    event_offset: u32,
+    list_index: u32,
 }
 
 /// An account's rows, in the order of their insertion.
@@ -29,60 +46,69 @@ pub struct RowList {
 }
 
 impl RowTable {
-    /// Adds every row of `block`, oldest first. Overwrites `records`.
-    pub fn add_block(&mut self, shard: ShardId, block: &EncodedBlock, records: &mut RecordBatch) {
-        block.decode_records(records);
-        self.add_events(shard, block, records, 0..records.get_length(), u32::MAX, 0);
+    pub fn with_row_capacity(row_bytes: usize) -> Self {
+        Self { rows: Vec::with_capacity(row_bytes), ..Self::default() }
+    }
+
+    /// Adds every row of `block`, oldest first.
+    pub fn add_block(&mut self, shard: ShardId, block: &EncodedBlock, buffers: &mut BlockBuffers) {
+        buffers.load_block(shard, block);
+        self.add_changes(block, buffers, u32::MAX, 0);
     }
 
     /// Adds the rows of `block`, newest first, up to `row_count_max` per account. An account with
-    /// further events gets `mask`. Overwrites `records`.
+    /// further events gets `mask`.
     pub fn add_older_block(
         &mut self,
         shard: ShardId,
         block: &EncodedBlock,
-        records: &mut RecordBatch,
+        buffers: &mut BlockBuffers,
         row_count_max: u32,
         mask: u32,
     ) {
-        block.decode_records(records);
-        let offsets = (0..records.get_length()).rev();
-        self.add_events(shard, block, records, offsets, row_count_max, mask);
+        buffers.load_block(shard, block);
+        buffers.changes.reverse();
+        self.add_changes(block, buffers, row_count_max, mask);
     }
 
-    fn add_events(
+    /// Each loop has one cache miss per change, and is short enough for them to overlap.
+    fn add_changes(
         &mut self,
-        shard: ShardId,
         block: &EncodedBlock,
-        records: &RecordBatch,
-        event_offsets: impl Iterator<Item = usize>,
+        BlockBuffers { records, changes }: &mut BlockBuffers,
         row_count_max: u32,
         mask: u32,
     ) {
-        for offset in event_offsets {
-            let record = records.get_record(offset);
-            let changes = get_changed_accounts(&record, shard);
-            for (position, &(account, is_changed)) in changes.iter().enumerate() {
-                // An event that changes an account twice is one row.
-                if !is_changed || changes[..position].contains(&(account, true)) {
-                    continue;
-                }
-                let list = self.lists.entry(account).or_default();
-                if list.length == row_count_max {
-                    list.omitted_mask |= mask;
-                    continue;
-                }
-                let row_offset = self.rows.len().try_into().expect("a table is below 4 GiB");
-                list.push(row_offset, &mut self.offsets);
-                let details = records.details.get(offset);
-                encode_row(account, block.get_position(offset), &record, details, &mut self.rows);
+        for change in changes.iter_mut() {
+            change.list_index = self.list_indexes.get(&change.account).map_or(u32::MAX, |it| *it);
+            prefetch_index(&self.lists, change.list_index as usize);
+        }
+        for change in changes.iter() {
+            if let Some(list) = self.lists.get(change.list_index as usize) {
+                prefetch_index(&self.offsets, (list.start + list.length - 1) as usize);
             }
+        }
+        for &Change { account, event_offset, mut list_index } in changes.iter() {
+            if list_index == u32::MAX {
+                list_index = *self.list_indexes.entry(account).or_insert(self.lists.len() as u32);
+                self.lists.resize(self.list_indexes.len(), RowList::default());
+            }
+            let list = &mut self.lists[list_index as usize];
+            if list.length == row_count_max {
+                list.omitted_mask |= mask;
+                continue;
+            }
+            let row_offset = self.rows.len().try_into().expect("a table is below 4 GiB");
+            list.push(row_offset, &mut self.offsets);
+            let offset = event_offset as usize;
+            let (record, details) = (records.get_record(offset), records.details.get(offset));
+            encode_row(account, block.get_position(offset), &record, details, &mut self.rows);
         }
     }
 
     pub fn get_bytes(&self) -> usize {
-        let list_bytes = self.lists.capacity() * size_of::<(AccountId, RowList)>();
-        self.rows.len() + size_of_val(&self.offsets[..]) + list_bytes
+        let map_bytes = self.list_indexes.capacity() * size_of::<(AccountId, u32)>();
+        self.rows.len() + size_of_val(&self.offsets[..]) + size_of_val(&self.lists[..]) + map_bytes
     }
 
     pub fn get_row_bytes(&self) -> usize {
@@ -90,12 +116,16 @@ impl RowTable {
     }
 
     pub fn find_list(&self, account: AccountId) -> Option<RowList> {
-        self.lists.get(&account).copied()
+        self.list_indexes.get(&account).map(|&index| self.lists[index as usize])
     }
 
     /// Returns the list of every account, sorted by account.
     pub fn sort_lists(&self) -> Vec<(AccountId, RowList)> {
-        let mut lists = Vec::from_iter(self.lists.iter().map(|(&account, &list)| (account, list)));
+        let mut lists = Vec::from_iter(
+            self.list_indexes
+                .iter()
+                .map(|(&account, &index)| (account, self.lists[index as usize])),
+        );
         lists.sort_unstable_by_key(|&(account, _)| account);
         lists
     }
@@ -114,6 +144,26 @@ impl RowTable {
             prefetch_index(&self.rows, offset as usize);
             prefetch_index(&self.rows, offset as usize + 32);
         }
+    }
+}
+
+impl BlockBuffers {
+    /// Kinds are unpredictable, so it writes every candidate and advances only past those to keep.
+    fn load_block(&mut self, shard: ShardId, block: &EncodedBlock) {
+        block.decode_records(&mut self.records);
+        self.changes.resize(3 * self.records.get_length(), Change::default());
+        let (changes, mut length) = (&mut self.changes[..], 0);
+        for (event_offset, record) in (0..).zip(self.records.iter()) {
+            let [from, mut to, mut fee] = get_changed_accounts(&record, shard);
+            // An event that changes an account twice is one row.
+            to.1 &= !(from.1 & (from.0 == to.0));
+            fee.1 &= !(from.1 & (from.0 == fee.0) | to.1 & (to.0 == fee.0));
+            for (account, is_changed) in [from, to, fee] {
+                changes[length] = Change { account, event_offset, list_index: 0 };
+                length += usize::from(is_changed);
+            }
+        }
+        self.changes.truncate(length);
     }
 }
 
