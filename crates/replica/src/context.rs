@@ -26,6 +26,9 @@ const STATE_FETCHES_MAX: usize = 6;
 /// Leaves a background thread to the segments of the replicas that are up to date.
 const DOWNLOAD_WRITES_MAX: usize = 2;
 
+/// Leaves a background thread to segments and snapshots. Each build holds about 100 MB of rows.
+const STATEMENT_BUILDS_MAX: usize = 2;
+
 /// Further reads fail at once, so that a slow archive holds little of the node's memory.
 const ARCHIVE_READS_MAX: usize = 32;
 /// Each seal repeats the reads of waiting refunds, which must leave threads to the other reads.
@@ -85,6 +88,7 @@ pub struct SharedLimits {
     pub state_fetches: Permits,
     /// Fetched segments that are being written.
     pub download_writes: Permits,
+    pub statement_builds: Permits,
     pub repairs: Permits,
     pub disk_scrubs: Permits,
     pub archive_reads: Permits,
@@ -106,6 +110,7 @@ impl Default for SharedLimits {
             segment_fetches: Permits::new(SEGMENT_FETCHES_MAX),
             state_fetches: Permits::new(STATE_FETCHES_MAX),
             download_writes: Permits::new(DOWNLOAD_WRITES_MAX),
+            statement_builds: Permits::new(STATEMENT_BUILDS_MAX),
             repairs: Permits::new(REPAIRS_MAX),
             disk_scrubs: Permits::new(1),
             archive_reads: Permits::new(ARCHIVE_READS_MAX),

@@ -1,5 +1,5 @@
-//! Keeps one replica's history durable, intact and indexed: sealing, the id index, the archive,
-//! scrubbing, repair and backups.
+//! Keeps one replica's history durable, intact and indexed: sealing, the id and statement indexes,
+//! the archive, scrubbing, repair and backups.
 //!
 //! It knows nothing of Raft or of the executor. Each call reads a [`ReplicaView`], and leaves
 //! [`MaintenanceAction`]s for the caller to take. This file routes results and read errors between
@@ -16,6 +16,7 @@ mod read_through;
 mod repairer;
 mod replica_view;
 mod scrubber;
+mod statement_indexer;
 #[cfg(test)]
 mod tests;
 
@@ -23,7 +24,8 @@ use std::time::Duration;
 
 use bursa_protocol::{BackupProgress, BackupRequest, NodeId, RequestError, ShardId};
 use bursa_storage::{
-    History, RepairReport, Segment, StorageError, parse_id_index_name, split_segment_name,
+    History, RepairReport, Segment, StorageError, parse_id_index_name, parse_statement_index_name,
+    split_segment_name,
 };
 use bytes::Bytes;
 use rand::Rng;
@@ -42,6 +44,7 @@ use self::repairer::{CopySource, Repairer};
 pub use self::replica_view::{LeaderPhase, ReplicaView};
 pub use self::scrubber::ScrubTarget;
 use self::scrubber::{DiskScrubber, ScrubOutcome};
+use self::statement_indexer::StatementIndexer;
 use crate::JobClass;
 use crate::bulk::Priority;
 use crate::context::NodeContext;
@@ -53,6 +56,7 @@ pub struct HistoryMaintainer {
     repairer: Repairer,
     backups: Backups,
     id_indexer: IdIndexer,
+    statement_indexer: StatementIndexer,
     output: MaintenanceOutput,
 }
 
@@ -65,13 +69,15 @@ impl HistoryMaintainer {
             repairer: Repairer::default(),
             backups: Backups::default(),
             id_indexer: IdIndexer::default(),
+            statement_indexer: StatementIndexer::default(),
             output: MaintenanceOutput::default(),
         }
     }
 
-    /// A replica shares the id index's files with the one that it replaces.
+    /// A replica shares the indexes' files with the one that it replaces.
     pub fn inherit_id_indexer(&mut self, replaced: &Self) {
         self.id_indexer = replaced.id_indexer;
+        self.statement_indexer = replaced.statement_indexer.create_successor();
     }
 
     /// Takes over a history that was just opened, with the segments that it knows to be damaged.
@@ -144,8 +150,9 @@ impl HistoryMaintainer {
         self.id_indexer.poll_history(history, now)
     }
 
-    pub fn start_id_index_job(&mut self, replica: &mut ReplicaView, context: &NodeContext) {
+    pub fn start_index_jobs(&mut self, replica: &mut ReplicaView, context: &NodeContext) {
         self.id_indexer.start_job(replica, context, &mut self.output);
+        self.statement_indexer.start_job(replica, context, &mut self.output);
     }
 
     /// Asks the next source for a copy of a damaged segment, if one is due. `peers` may repeat.
@@ -259,6 +266,10 @@ impl HistoryMaintainer {
             MaintenanceOutcome::IdIndex(outcome) => {
                 Vec::from_iter(self.id_indexer.complete_job(outcome, replica))
             }
+            MaintenanceOutcome::StatementIndex { outcome, permit } => {
+                let now = context.get_time();
+                Vec::from_iter(self.statement_indexer.complete_job(outcome, permit, replica, now))
+            }
         };
         for error in &errors {
             self.record_read_error(error, replica, context);
@@ -276,6 +287,9 @@ impl HistoryMaintainer {
         match error {
             StorageError::Damaged { file, .. } if parse_id_index_name(file).is_some() => {
                 tracing::warn!(shard, %error, "rebuilding a part of the id index");
+            }
+            StorageError::Damaged { file, .. } if parse_statement_index_name(file).is_some() => {
+                tracing::warn!(shard, %error, "rebuilding the statement index");
             }
             StorageError::Damaged { file, .. } => {
                 let name = split_segment_name(file).filter(|&(owner, _)| owner == shard);
@@ -354,8 +368,8 @@ impl HistoryMaintainer {
         self.repairer.has_unasked_source()
     }
 
-    pub fn is_id_index_job_running(&self) -> bool {
-        self.id_indexer.is_job_running()
+    pub fn is_index_job_running(&self) -> bool {
+        self.id_indexer.is_job_running() || self.statement_indexer.is_job_running()
     }
 
     /// Forgets damage to files that the history no longer reads.

@@ -2,7 +2,8 @@
 
 use bursa_protocol::{RetainedId, ShardId};
 use bursa_storage::{
-    Disk, StorageError, parse_id_index_name, parse_segment_name, remove_file_if_present,
+    Disk, StorageError, parse_id_index_name, parse_segment_name, parse_statement_index_name,
+    remove_file_if_present,
 };
 use bytes::Bytes;
 
@@ -100,7 +101,7 @@ impl ShardExecutor {
             return;
         }
         if self.consensus.state.is_removed() {
-            if self.maintainer.is_id_index_job_running() || !self.fence_requests.is_empty() {
+            if self.maintainer.is_index_job_running() || !self.fence_requests.is_empty() {
                 return;
             }
             let (disk, shard) = (context.store.disk.clone(), self.shard);
@@ -240,7 +241,11 @@ impl ShardExecutor {
 /// Removes the snapshot first, so that a crash leaves only files that nothing refers to.
 fn delete_shard_files(disk: &dyn Disk, shard: ShardId) -> Result<(), StorageError> {
     let (snapshot, files) = (get_snapshot_name(shard), disk.list_files()?);
-    let get_shard = |file: &str| parse_segment_name(file).or_else(|| parse_id_index_name(file));
+    let get_shard = |file: &str| {
+        parse_segment_name(file)
+            .or_else(|| parse_id_index_name(file))
+            .or_else(|| parse_statement_index_name(file))
+    };
     let others = files.iter().filter(|file| get_shard(file) == Some(shard));
     remove_file_if_present(disk, &snapshot)?;
     disk.sync_directory()?;

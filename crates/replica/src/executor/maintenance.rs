@@ -63,7 +63,7 @@ impl ShardExecutor {
             machine.history.trim_memory_index(now, first_pinned);
         }
         self.run_maintainer(context, |maintainer, replica| {
-            maintainer.start_id_index_job(replica, context)
+            maintainer.start_index_jobs(replica, context)
         });
     }
 

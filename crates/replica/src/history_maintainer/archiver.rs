@@ -485,13 +485,15 @@ fn estimate_segment_bytes(context: &NodeContext) -> usize {
     32 * context.options.history.segment_length
 }
 
-/// The id index reads a segment first, so that new ids do not come to depend on the archive.
+/// The indexes read a segment first, so that new ids and recent statements do not come to depend on
+/// the archive.
 fn get_evictable_end(history: &History) -> u64 {
     let manifest = history.get_manifest();
     manifest
         .get_archived_count()
         .min(manifest.get_segment_count())
         .min(history.get_first_unindexed())
+        .min(history.get_first_statement_input())
 }
 
 /// Returns the orphans on `disk`, and then local segments below `end` of at least `size_bytes`.

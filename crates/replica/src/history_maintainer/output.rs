@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 
 use bursa_protocol::{NodeCounters, NodeId};
-use bursa_storage::{IdIndexOutcome, ManifestUpdate};
+use bursa_storage::{IdIndexOutcome, ManifestUpdate, StatementIndexOutcome};
 use bytes::Bytes;
 
 use super::archiver::TaskOutcome;
 use super::backups::BackupResult;
 use super::scrubber::ScrubOutcome;
 use crate::JobClass;
+use crate::permits::Permit;
 use crate::state_machine::BackupKey;
 
 #[derive(Default)]
@@ -50,6 +51,10 @@ pub enum MaintenanceOutcome {
         result: BackupResult,
     },
     IdIndex(IdIndexOutcome),
+    StatementIndex {
+        outcome: StatementIndexOutcome,
+        permit: Option<Permit>,
+    },
 }
 
 impl MaintenanceOutput {

@@ -129,7 +129,7 @@ impl TestReplica {
                 it.tick(view, context);
                 it.poll_repairs(vec![PEER], view.rng, context);
                 it.poll_id_index(view.get_history_mut().unwrap(), context.get_time());
-                it.start_id_index_job(view, context);
+                it.start_index_jobs(view, context);
             });
             if let Some(job) = self.maintainer.take_urgent_file_job(Some(&self.machine.history)) {
                 self.run_file_job(job);

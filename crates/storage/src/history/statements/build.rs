@@ -13,7 +13,7 @@ use super::table::{BlockBuffers, RowList, RowTable};
 use super::{Limits, RUN_COUNT_MAX};
 use crate::StorageError;
 use crate::history::segment::visit_blocks;
-use crate::history::{HistoryCache, HistoryView};
+use crate::history::{HistoryCache, HistoryView, Layout};
 
 /// A history that restarts from its snapshot is behind its index, by default by up to 250 segments.
 const DIGEST_COUNT_MAX: usize = 1024;
@@ -85,11 +85,14 @@ impl BuildPlan {
     }
 }
 
+pub fn estimate_row_bytes(layout: Layout, segments: &Range<u64>) -> usize {
+    (segments.end - segments.start) as usize * layout.segment_length * EVENT_BYTES_ESTIMATE
+}
+
 /// Returns the newest rows of each account. Bit `n` of a mask stands for the segment that is `n`
 /// before the last.
 fn read_segments(view: &HistoryView, numbers: Range<u64>) -> Result<RowTable, StorageError> {
-    let event_count = (numbers.end - numbers.start) as usize * view.layout.segment_length;
-    let mut table = RowTable::with_row_capacity(event_count * EVENT_BYTES_ESTIMATE);
+    let mut table = RowTable::with_row_capacity(estimate_row_bytes(view.layout, &numbers));
     let mut buffers = BlockBuffers::default();
     let row_count_max = Limits::new(view.layout).row_count_max as u32;
     for (age, number) in numbers.rev().enumerate() {

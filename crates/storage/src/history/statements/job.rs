@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::build::{Build, BuildPlan, BuildProgress};
+use super::build::{Build, BuildPlan, BuildProgress, estimate_row_bytes};
 use super::run::{Run, split_run_name};
 use crate::history::{HistoryCache, HistoryView};
 use crate::{StorageError, remove_file_if_present};
@@ -46,6 +46,12 @@ pub struct LoadedFiles {
 }
 
 impl StatementIndexJob {
+    /// Returns about how many bytes the job reads of segments and writes of their rows.
+    pub fn estimate_new_bytes(&self) -> usize {
+        let Task::StartBuild(BuildPlan { new_segments, .. }) = &self.task else { return 0 };
+        estimate_row_bytes(self.view.layout, new_segments)
+    }
+
     pub fn run(self) -> StatementIndexOutcome {
         let view = &self.view;
         let product = match self.task {

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::build::{Build, BuildPlan, BuildProgress};
+use super::build::{Build, BuildPlan, BuildProgress, estimate_row_bytes};
 use super::chain::{get_rebuild_start, is_ahead, select_chain};
 use super::job::{Product, StatementIndexJob, StatementIndexOutcome, Task};
-use super::row::EVENT_BYTES_ESTIMATE;
 use super::run::{Run, get_run_name};
 use super::{IndexView, LazyTable, Limits};
 use crate::StorageError;
@@ -173,7 +172,7 @@ impl StatementIndex {
         if chain.last().is_some_and(|last| last.end_segment != start) {
             chain.clear();
         }
-        let new_bytes = (end - start) * (view.layout.segment_length * EVENT_BYTES_ESTIMATE) as u64;
+        let new_bytes = estimate_row_bytes(view.layout, &(start..end)) as u64;
         let old_bytes: u64 = chain.iter().map(|prefix| prefix.run.get_bytes()).sum();
         self.is_blocked = start < end && new_bytes + old_bytes > spare_bytes;
         if start == end || self.is_blocked {

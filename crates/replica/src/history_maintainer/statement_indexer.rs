@@ -1,0 +1,144 @@
+//! Schedules the jobs that load and build the statement index. A build that nothing waits for
+//! yields to a flood of writes (journal/statement-index.md).
+
+use std::time::Duration;
+
+use bursa_storage::{StatementBacklog, StatementIndexOutcome, StorageError};
+
+use super::output::{MaintenanceOutcome, MaintenanceOutput};
+use super::replica_view::ReplicaView;
+use crate::JobClass;
+use crate::bulk::Priority;
+use crate::context::NodeContext;
+use crate::permits::Permit;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A failed build may have read many segments, so the delay doubles with each failure.
+const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
+const RETRY_DELAY_MAX: Duration = Duration::from_secs(32);
+
+/// A node that writes more segments than this in one window, about 260,000 events/s, is flooded.
+const WINDOW_SEGMENT_COUNT_MAX: u64 = 4;
+const WINDOW: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct StatementIndexer {
+    is_job_running: bool,
+    next_poll: Duration,
+    retry_delay: Duration,
+    /// Held from the first job of a build to its last, since it bounds their memory too.
+    permit: Option<Permit>,
+    flood: FloodDetector,
+}
+
+#[derive(Default)]
+struct FloodDetector {
+    /// The start of the current window, and the node's count of written segments then.
+    window_start: Option<(Duration, u64)>,
+    was_last_window_calm: bool,
+}
+
+impl StatementIndexer {
+    /// Returns the indexer of a replica that replaces this one's, and so must wait for its job.
+    pub fn create_successor(&self) -> Self {
+        Self { is_job_running: self.is_job_running, ..Self::default() }
+    }
+
+    pub fn is_job_running(&self) -> bool {
+        self.is_job_running
+    }
+
+    pub fn start_job(
+        &mut self,
+        replica: &mut ReplicaView,
+        context: &NodeContext,
+        output: &mut MaintenanceOutput,
+    ) {
+        let now = context.get_time();
+        if self.is_job_running || now < self.next_poll {
+            return;
+        }
+        self.next_poll = now + POLL_INTERVAL;
+        let (held_permit, is_removed) = (self.permit.take(), replica.is_removed);
+        let Some(history) = replica.get_history_mut().filter(|_| !is_removed) else { return };
+        let is_flooded = self.flood.update(context.store.cache.get_written_segment_count(), now);
+        let (backlog, budget) = (history.get_statement_backlog(), &context.limits.bulk_budget);
+        let should_build = match backlog {
+            StatementBacklog::Empty => false,
+            StatementBacklog::Deferrable => !is_flooded && budget.is_available(Priority::Normal),
+            StatementBacklog::Urgent => true,
+        };
+        let permit = match history.is_building_statement_index() {
+            true => held_permit,
+            false => context.limits.statement_builds.try_acquire().filter(|_| should_build),
+        };
+        // Other replicas of the node may be building too.
+        let spare_bytes = (context.disk_free_bytes.filter(|_| permit.is_some()))
+            .map(|free_bytes| free_bytes.saturating_sub(context.options.disk_reserve_bytes) / 2);
+        let Some(job) = history.take_statement_index_job(spare_bytes) else { return };
+        if backlog == StatementBacklog::Deferrable {
+            budget.charge_bytes(job.estimate_new_bytes());
+        }
+        self.is_job_running = true;
+        output.run_job(JobClass::Background, move || MaintenanceOutcome::StatementIndex {
+            outcome: job.run(),
+            permit,
+        });
+    }
+
+    /// Returns the job's error, after which the next job waits for a retry.
+    pub fn complete_job(
+        &mut self,
+        outcome: StatementIndexOutcome,
+        permit: Option<Permit>,
+        replica: &mut ReplicaView,
+        now: Duration,
+    ) -> Option<StorageError> {
+        (self.is_job_running, self.next_poll) = (false, now);
+        let history = replica.get_history_mut()?;
+        let error = history.complete_statement_index_job(outcome).err();
+        self.permit = permit.filter(|_| history.is_building_statement_index());
+        if error.is_some() {
+            self.retry_delay = (2 * self.retry_delay).clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX);
+            self.next_poll += self.retry_delay;
+        } else if history.get_statement_backlog() == StatementBacklog::Empty {
+            self.retry_delay = Duration::ZERO;
+        }
+        error
+    }
+}
+
+impl FloodDetector {
+    /// Returns whether the node is flooded in this window or was in the last, or has just started.
+    fn update(&mut self, segment_count: u64, now: Duration) -> bool {
+        let (start, start_count) = *self.window_start.get_or_insert((now, segment_count));
+        let is_calm = segment_count - start_count <= WINDOW_SEGMENT_COUNT_MAX;
+        if now >= start + WINDOW {
+            (self.window_start, self.was_last_window_calm) = (Some((now, segment_count)), is_calm);
+        }
+        !(is_calm && self.was_last_window_calm)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flood_is_detected_at_once_and_ends_after_a_calm_window() {
+        let mut detector = FloodDetector::default();
+        let samples = [
+            (0, 100, true),
+            (2, 104, false),
+            (3, 109, true),
+            (4, 140, true),
+            (5, 141, true),
+            (6, 142, false),
+        ];
+        for (seconds, segment_count, expected) in samples {
+            let is_flooded = detector.update(segment_count, Duration::from_secs(seconds));
+            assert_eq!(is_flooded, expected, "at {seconds} s");
+        }
+    }
+}
