@@ -29,6 +29,7 @@ mod recovery;
 mod resend;
 mod restores;
 mod rewinds;
+mod scopes;
 mod statements;
 mod support;
 mod tokens;

@@ -1,16 +1,14 @@
 //! Every request of both protocols against the scope table, on a real node. A request or a route
 //! that has no row here fails its test.
 
-mod support;
-
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 
+use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 use bursa_client::{Client, ClientConfig, ClientError, create_transfer_id};
 use bursa_protocol::*;
 use serde::de::value::{Error as DecodeError, StrDeserializer};
 use serde_json::{Value, json};
-use support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 
 const OWN: AccountId = 1;
 const OTHER: AccountId = 2;
