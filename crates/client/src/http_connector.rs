@@ -2,18 +2,22 @@
 
 use std::io;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::wire::{RequestFrame, UPGRADE_PATH, UPGRADE_PROTOCOL};
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, RequestError, Response};
 use futures::StreamExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
+use http::header::{AUTHORIZATION, CONNECTION, HOST, UPGRADE};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
 use rand::seq::SliceRandom;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -24,9 +28,6 @@ use crate::{ClientConfig, ClientError, Connection, Connector, create_crypto_prov
 
 /// How long an endpoint may stay silent before the next one is tried as well.
 const ENDPOINT_STAGGER: Duration = Duration::from_millis(100);
-
-const RESPONSE_HEAD_BYTES_MAX: usize = 8192;
-const RESPONSE_HEADER_COUNT_MAX: usize = 64;
 
 pub struct HttpConnector {
     dialer: Dialer,
@@ -174,26 +175,45 @@ impl Dialer {
 
     async fn upgrade_stream(
         &self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         address: &Address,
     ) -> io::Result<Connection> {
-        let request = format!(
-            "GET {UPGRADE_PATH} HTTP/1.1\r\nHost: {address}\r\nConnection: upgrade\r\n\
-             Upgrade: {UPGRADE_PROTOCOL}\r\nAuthorization: Bearer {}\r\n\r\n",
-            self.token
-        );
-        stream.write_all(request.as_bytes()).await?;
-        stream.flush().await?;
-        match read_status_code(&mut stream).await? {
-            101 => Ok(Connection::from_stream(stream)),
-            401 => Err(io::Error::other(RequestError::Unauthorized)),
-            503 => Err(io::Error::other(
-                "the node does not know the token, and cannot reach shard 0 to verify it",
-            )),
-            code => Err(io::Error::other(format!(
-                "the upgrade to {UPGRADE_PROTOCOL} was refused with HTTP status {code}"
-            ))),
+        let request = http::Request::get(UPGRADE_PATH)
+            .header(HOST, address.to_string())
+            .header(CONNECTION, "upgrade")
+            .header(UPGRADE, UPGRADE_PROTOCOL)
+            .header(AUTHORIZATION, format!("Bearer {}", self.token))
+            .body(String::new())
+            .map_err(io::Error::other)?;
+        let (sender, connection) =
+            http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        // `connection` does the I/O. It ends with the upgrade, and is dropped after a refusal.
+        match select(pin!(request_upgrade(sender, request)), connection.with_upgrades()).await {
+            Either::Left((result, _)) => result,
+            Either::Right((_, upgrade)) => upgrade.await,
         }
+    }
+}
+
+async fn request_upgrade(
+    mut sender: http1::SendRequest<String>,
+    request: http::Request<String>,
+) -> io::Result<Connection> {
+    let response = sender.send_request(request).await.map_err(|error| {
+        io::Error::other(format!("no HTTP response; check the endpoint's scheme and port: {error}"))
+    })?;
+    match response.status().as_u16() {
+        101 => {
+            let upgraded = hyper::upgrade::on(response).await.map_err(io::Error::other)?;
+            Ok(Connection::from_stream(TokioIo::new(upgraded)))
+        }
+        401 => Err(io::Error::other(RequestError::Unauthorized)),
+        503 => Err(io::Error::other(
+            "the node does not know the token, and cannot reach shard 0 to verify it",
+        )),
+        code => Err(io::Error::other(format!(
+            "the upgrade to {UPGRADE_PROTOCOL} was refused with HTTP status {code}"
+        ))),
     }
 }
 
@@ -207,21 +227,6 @@ fn refuse_removed_node(
         }
         None => Ok(()),
     }
-}
-
-/// Reads the response head. No frame can follow it, since no request has been sent.
-async fn read_status_code(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<u16> {
-    let mut head = Vec::with_capacity(RESPONSE_HEAD_BYTES_MAX);
-    while head.len() < RESPONSE_HEAD_BYTES_MAX && stream.read_buf(&mut head).await? > 0 {
-        let mut headers = [httparse::EMPTY_HEADER; RESPONSE_HEADER_COUNT_MAX];
-        let mut response = httparse::Response::new(&mut headers);
-        match (response.parse(&head), response.code) {
-            (Ok(httparse::Status::Partial), _) => {}
-            (Ok(_), Some(code)) => return Ok(code),
-            _ => break,
-        }
-    }
-    Err(io::Error::other("no HTTP response; check the endpoint's scheme and port"))
 }
 
 fn create_tls_connector(ca_file: &Path) -> Result<TlsConnector, Box<dyn std::error::Error>> {
