@@ -12,7 +12,6 @@ mod membership;
 mod progress;
 mod readiness;
 mod replication;
-mod stall_backoff;
 #[cfg(test)]
 mod tests;
 
@@ -31,15 +30,15 @@ use self::progress::Progress;
 use self::readiness::Readiness;
 pub use self::replication::CommitNotice;
 use self::replication::Replication;
-pub use self::stall_backoff::StallBackoff;
 use crate::context::NodeContext;
 use crate::output::ReplicaOutput;
 use crate::raft_group::{OutgoingMessage, RaftGroup};
 use crate::raft_types::{
-    EntryKind, LogPosition, ReplicaId, draw_replica_id, get_node, get_recovery_epoch,
+    EntryKind, IncarnationTable, LogPosition, ReplicaId, draw_replica_id, get_node,
+    get_recovery_epoch,
 };
 use crate::recovery::RecoveryStateMachine;
-use crate::verification::{IncarnationTable, VerificationRecord};
+use crate::verification::VerificationRecord;
 use crate::wal_record::ReplicaValidity;
 use crate::wal_writer::{RecordSequence, WalWriter};
 

@@ -3,19 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{ClusterMap, NodeId, ShardId, Time};
+use bursa_protocol::{Caller, ClusterMap, NodeId, RequestError, ShardId, Time, TokenInfo};
 use bursa_storage::{Archive, Continuity};
 
 use crate::NodeOptions;
+use crate::archive_handovers::ArchiveHandovers;
 use crate::bulk::BulkBudget;
-use crate::consensus_replica::StallBackoff;
-use crate::node::archive_peers::ArchiveHandovers;
 use crate::node_map::NodeMap;
 use crate::peers::Peers;
 use crate::permits::Permits;
 use crate::router::Router;
-use crate::state_machine::StateStore;
-use crate::wal_queue::WalStatus;
+use crate::stall_backoff::StallBackoff;
+use crate::state_machine::{StateMachine, StateStore};
+use crate::wal_status::WalStatus;
 
 const READ_JOBS_MAX: usize = 4096;
 
@@ -137,6 +137,50 @@ impl NodeContext {
     /// Whether building or applying `entry_bytes` is worth a job.
     pub fn is_large_step(&self, entry_bytes: usize) -> bool {
         self.options.large_step_bytes.is_some_and(|bytes_min| entry_bytes >= bytes_min)
+    }
+
+    /// Whether the leader of `shard` may replace the live voter on `node` with one on `successor`.
+    pub fn is_archive_successor(&self, shard: ShardId, node: NodeId, successor: NodeId) -> bool {
+        let successors = self.archive_handovers.successors.get(&(shard, node));
+        self.map.archive.is_none() || successors.is_some_and(|nodes| nodes.contains(&successor))
+    }
+
+    /// Whether a node that keeps `shard` reads the store to which this node uploads its files.
+    pub fn is_archive_handed_over(&self, shard: ShardId) -> bool {
+        let ArchiveHandovers { readers, leaving_shards, .. } = &self.archive_handovers;
+        leaving_shards.contains(&shard)
+            && self.map.get_replica_nodes(shard).iter().any(|node| readers.contains(node))
+    }
+
+    pub fn get_committed_map<'a>(&'a self, machine: &'a StateMachine) -> &'a Arc<ClusterMap> {
+        machine.map.as_ref().unwrap_or(&self.initial_map)
+    }
+
+    /// Judges `caller` by the newer of the committed map and the node's verified one, and by the
+    /// revocations of both.
+    pub fn authenticate_caller<'a>(
+        &'a self,
+        machine: &'a StateMachine,
+        caller: &Caller,
+    ) -> Result<&'a TokenInfo, RequestError> {
+        let committed = self.get_committed_map(machine);
+        let verified = self.node_map.get_verified().unwrap_or(committed);
+        let (newer, older) = match verified.version > committed.version {
+            true => (verified, committed),
+            false => (committed, verified),
+        };
+        if older.is_revoked(&caller.token_digest) {
+            return Err(RequestError::Unauthorized);
+        }
+        newer.authenticate_caller(caller)
+    }
+
+    /// Returns the map that a recovery of the map's shard continues from. The node's map can be newer
+    /// than the committed one, or belong to a history that the operator has not chosen.
+    pub fn choose_recovery_map(&self, machine: &StateMachine) -> Arc<ClusterMap> {
+        let (committed, own) = (self.get_committed_map(machine), self.node_map.get_own());
+        let is_same_history = own.recovered_version == committed.recovered_version;
+        if is_same_history { own.clone() } else { committed.clone() }
     }
 
     pub fn is_disk_full(&self) -> bool {

@@ -33,11 +33,9 @@ use bursa_protocol::{
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use self::catch_up::SegmentRead;
-use self::cleanup::CleanupOutcome;
-use self::divergence::{EventRead, LeaderCheck};
+use self::divergence::LeaderCheck;
 use self::fence::FenceRequest;
-use self::files::{FileOutcome, Files};
+use self::files::Files;
 use self::follower_delivery::FollowerDelivery;
 use self::peer_check::PeerCheck;
 pub use self::summary::ExecutorSummary;
@@ -46,24 +44,20 @@ pub use self::verification::get_placement;
 use crate::consensus_replica::{ConsensusReplica, LogRepair};
 use crate::context::NodeContext;
 use crate::file_scheduler::FileScheduler;
-use crate::history_maintainer::{ArchiveRead, HistoryMaintainer, MaintenanceOutcome, ScrubTarget};
+use crate::history_maintainer::{HistoryMaintainer, ScrubTarget};
 use crate::message::{Report, ShardMessage};
 use crate::node_map::MapSource;
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_group::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogPosition, ReplicaId};
 use crate::recovery::{RecoveryEpochCheck, StateLossEvidence};
-use crate::shard_pipeline::{PipelineOutcome, ShardPipeline};
+use crate::shard_outcome::ShardOutcome;
+use crate::shard_pipeline::ShardPipeline;
 use crate::snapshot::{SnapshotHeader, SnapshotReceiver, SnapshotSender};
 use crate::state_machine::StateMachine;
+use crate::timing::RETRY_INTERVAL;
 use crate::verification::VerificationRecord;
 use crate::wal_record::{DurableState, ReplicaValidity};
-
-/// The node ticks all its replicas together, so that their heartbeats share packets.
-pub const TICK_INTERVAL: Duration = Duration::from_millis(100);
-
-/// The period of membership queries, follower deliveries and repeated snapshot offers.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct ShardExecutor {
     shard: ShardId,
@@ -171,17 +165,6 @@ pub enum ShardInput {
     PlanPlacement,
 }
 
-/// The result of one of the executor's jobs.
-pub enum ShardOutcome {
-    File(FileOutcome),
-    Pipeline(PipelineOutcome),
-    SegmentRead(SegmentRead),
-    ArchiveNeeded(ArchiveRead<Self>),
-    Maintenance(MaintenanceOutcome),
-    EventRead(EventRead),
-    Cleanup(CleanupOutcome),
-}
-
 impl ShardInput {
     /// Returns the request that waits for this input to be handled.
     pub fn get_request(&self) -> Option<RequestId> {
@@ -194,27 +177,6 @@ impl ShardInput {
             Self::Completion(outcome) => outcome.get_request(),
             _ => None,
         }
-    }
-}
-
-impl ShardOutcome {
-    fn get_request(&self) -> Option<RequestId> {
-        match self {
-            Self::Pipeline(PipelineOutcome::HistoryRead { request, .. }) => Some(*request),
-            Self::ArchiveNeeded(read) => read.request,
-            Self::File(_)
-            | Self::Pipeline(_)
-            | Self::SegmentRead(_)
-            | Self::Maintenance(_)
-            | Self::EventRead(_)
-            | Self::Cleanup(_) => None,
-        }
-    }
-}
-
-impl From<PipelineOutcome> for ShardOutcome {
-    fn from(outcome: PipelineOutcome) -> Self {
-        Self::Pipeline(outcome)
     }
 }
 

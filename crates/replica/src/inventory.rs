@@ -11,7 +11,8 @@ use crate::node::check_continuity;
 use crate::node_file::NodeFile;
 use crate::raft_types::{EntryKind, GENESIS, LogEntry, LogPosition};
 use crate::retained::{list_retained_histories, read_retained_parts};
-use crate::snapshot::{get_snapshot_name, read_snapshot_header};
+use crate::snapshot::read_snapshot_header;
+use crate::snapshot_name::get_snapshot_name;
 use crate::wal_replay::replay_shards;
 
 /// What one disk holds of one shard.

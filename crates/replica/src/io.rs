@@ -7,9 +7,10 @@ use bursa_ledger::RequestId;
 use bursa_protocol::{ClusterMap, NodeId, Request, Response, RetainedId, ShardId};
 use bursa_storage::{StorageError, Wal, WalRecord};
 
-use crate::Packet;
-use crate::executor::{ShardExecutor, ShardOutcome};
+use crate::executor::ShardExecutor;
+use crate::shard_outcome::ShardOutcome;
 use crate::wal_scrubber::WalScrubOutcome;
+use crate::{JobClass, Lane, Packet};
 
 #[derive(Debug)]
 pub enum Input {
@@ -54,38 +55,6 @@ pub enum Effect {
     },
     Run(Job),
     MapChanged(Arc<ClusterMap>),
-}
-
-/// Each lane has its own connection, so that entries cannot delay heartbeats, and neither a hot
-/// shard nor a replica that catches up can delay the entries of others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Lane {
-    Control,
-    Data,
-    /// The appends of a shard that proposes large entries.
-    Large,
-    /// Committed entries for a follower that lags.
-    Backlog,
-    /// Segments and snapshots. Their order does not matter, so the lane may use several connections.
-    Bulk,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum JobClass {
-    /// On the commit path. At most one is outstanding.
-    Wal,
-    /// A large step of one shard, which blocks on nothing. At most one per shard is outstanding.
-    Shard,
-    Background,
-    Read,
-    /// A read of a segment for a peer.
-    Bulk,
-    /// A search for the ids of transfers, which wait for it.
-    Prefetch,
-    /// A read of many records for this request. It must not delay the other reads.
-    Scan(RequestId),
-    /// Can block for as long as the object store's timeouts.
-    Archive,
 }
 
 /// Blocking work. Jobs may run in any order, and each result must be fed back to the node.
@@ -139,7 +108,7 @@ pub(crate) enum Outcome {
     ArchiveProbed(ArchiveProbeOutcome),
     ArchiveQueried {
         peer: bursa_protocol::NodeId,
-        reply: Option<crate::node::archive_peers::ArchiveMessage>,
+        reply: Option<crate::message::ArchiveMessage>,
     },
     FreeSpaceMeasured(std::io::Result<u64>),
     Shard {

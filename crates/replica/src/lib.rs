@@ -4,6 +4,7 @@
 //! A driver feeds [`Input`]s to a [`Node`] and carries out the [`Effect`]s that it returns. The
 //! server and the simulator are two such drivers.
 
+mod archive_handovers;
 mod bulk;
 mod checkpoint;
 mod consensus_replica;
@@ -14,8 +15,11 @@ mod executor;
 mod file_scheduler;
 mod follower_flow;
 mod history_maintainer;
+mod id_prefetch;
 mod inventory;
 mod io;
+mod job_class;
+mod lane;
 mod log_fragments;
 mod longest_stall;
 mod message;
@@ -37,24 +41,31 @@ mod recovery;
 mod retained;
 mod router;
 mod scrub_pacer;
+mod shard_outcome;
 mod shard_pipeline;
 mod slot;
 mod snapshot;
+mod snapshot_name;
+mod stall_backoff;
 mod state_machine;
 mod stored_map;
 #[cfg(test)]
 mod test_fixtures;
+mod timing;
 mod verification;
 mod wal_queue;
 mod wal_record;
 mod wal_replay;
 mod wal_scrubber;
+mod wal_status;
 mod wal_writer;
 mod write_failures;
 
 pub use checkpoint::Checkpoint;
 pub use inventory::{LogInventory, read_inventories};
-pub use io::{Completion, Effect, Input, Job, JobClass, Lane};
+pub use io::{Completion, Effect, Input, Job};
+pub use job_class::JobClass;
+pub use lane::Lane;
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
 pub use node::{Node, create_state};
 pub use options::{NodeConfig, NodeOptions, OpenStore, Routing, ScrubOptions};

@@ -1,6 +1,6 @@
 //! Everything that nodes send to each other.
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,12 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::Lane;
 use crate::event_tail::EventTail;
 use crate::log_fragments::{LinkedEntry, LogGap};
-use crate::node::archive_peers::ArchiveMessage;
 use crate::node_map::MapSummary;
 use crate::raft_group::LogPromise;
-use crate::raft_types::{LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId};
+use crate::raft_types::{
+    LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId, SnapshotOffer,
+};
 use crate::recovery::Containment;
-use crate::router::Direction;
 use crate::verification::{IncarnationNotice, VerificationReply, VerificationRequest};
 
 /// Changes whenever the encoding of [`Packet`] does.
@@ -236,19 +236,6 @@ pub struct GapReply {
     pub entries: Vec<LinkedEntry>,
 }
 
-/// Tells a follower what to fetch in order to install the leader's snapshot.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SnapshotOffer {
-    pub from: ReplicaId,
-    pub to: ReplicaId,
-    pub term: u64,
-    pub last_entry: LogPosition,
-    pub membership: Membership,
-    pub state_length: u64,
-    /// The segments that are not archived.
-    pub segments: Range<u64>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Part {
     /// The descriptions of the leader's segments from `first` on, which include their digests.
@@ -261,6 +248,32 @@ pub enum Part {
     State { leader: ReplicaId, index: u64, offset: u64 },
     /// Answered with an offer that replaces that one.
     NewerOffer { leader: ReplicaId, index: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveMessage {
+    /// Asks whether the peer's store at `url` has the probe `nonce`, which the sender has written.
+    ProbeQuery {
+        url: String,
+        nonce: u128,
+    },
+    ProbeReply {
+        nonce: u128,
+        is_found: bool,
+    },
+    /// To the leader of `shard`: the nodes that may replace the sender's replica.
+    Successors {
+        shard: ShardId,
+        nodes: BTreeSet<NodeId>,
+    },
+    /// Asks for an object that the sender's store lacks.
+    ObjectQuery {
+        name: String,
+    },
+    Object {
+        name: String,
+        contents: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -334,6 +347,12 @@ pub struct ShardReport {
     pub event_count: u64,
     /// The voters equal the placement and are caught up.
     pub is_converged: bool,
+}
+
+#[derive(Clone, Copy)]
+pub enum Direction {
+    Request,
+    Reply,
 }
 
 impl RoutedMessage {

@@ -1,6 +1,6 @@
 //! One node: its replicas and everything that they share.
 
-pub(crate) mod archive_peers;
+mod archive_peers;
 mod archive_probe;
 mod file_writer;
 mod history;
@@ -9,6 +9,7 @@ mod maintenance;
 mod map_gossip;
 mod messages;
 mod open;
+mod restore;
 mod retained;
 mod scheduler;
 mod wal_maintenance;
@@ -28,7 +29,7 @@ use bursa_storage::{HistoryView, StorageError};
 use self::file_writer::NodeFileWriter;
 use self::history::HistoryState;
 use self::map_gossip::MapGossip;
-pub use self::open::{check_continuity, create_state, write_first_snapshot};
+pub use self::open::{check_continuity, create_state};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::{ExecutorSummary, ShardInput};
 use crate::io::Outcome;

@@ -10,11 +10,11 @@ use bursa_protocol::{
 };
 use bursa_storage::StorageError;
 
-use crate::executor::ShardOutcome;
 use crate::history_maintainer::{HistoryRead, read_local_first};
 use crate::message::{LeaderHint, ShardMessage};
 use crate::node_map::MapSource;
 use crate::raft_types::LogPosition;
+use crate::shard_outcome::ShardOutcome;
 use crate::wal_writer::WalWriter;
 use crate::{JobClass, Lane};
 
@@ -61,7 +61,7 @@ pub enum Action {
         work: Box<dyn FnOnce() -> ShardOutcome + Send>,
     },
     AdoptMap(Arc<ClusterMap>, MapSource),
-    /// Gives every replica of the node [`crate::executor::ShardInput::Abandon`].
+    /// Gives every replica of the node `ShardInput::Abandon`.
     AbandonReplicas,
     /// Precedes the answers of a leader's entry, so that a killed process forgets no confirmed commit.
     StoreCommit(LogPosition),

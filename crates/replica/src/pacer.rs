@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use crate::executor::TICK_INTERVAL;
+use crate::timing::TICK_INTERVAL;
 
 /// A round costs packets to and from every peer.
 const INTERVAL_PER_PEER: Duration = Duration::from_micros(400);

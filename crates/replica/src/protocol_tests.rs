@@ -9,13 +9,11 @@ use bursa_storage::MemoryDisk;
 
 use crate::message::{MembershipQuery, MembershipReply, Message, ShardMessage};
 use crate::raft_types::{
-    EntryKind, FIRST_INCARNATION, GENESIS, LogPosition, Membership, RaftMessage, RaftMessageKind,
-    ReplicaId, create_replica_id,
+    EntryKind, FIRST_INCARNATION, GENESIS, Incarnation, IncarnationTable, LogPosition, Membership,
+    RaftMessage, RaftMessageKind, ReplicaId, create_replica_id,
 };
 use crate::test_fixtures::create_map;
-use crate::verification::{
-    Incarnation, IncarnationTable, Placement, ReplicaReport, VerificationRequest,
-};
+use crate::verification::{Placement, ReplicaReport, VerificationRequest};
 use crate::{Effect, Input, Node, NodeConfig, NodeOptions, Packet, create_state};
 
 const STEP: Duration = Duration::from_millis(10);

@@ -24,10 +24,9 @@ pub use self::log::{Log, StoredEntry};
 pub use self::persistence::OutgoingMessage;
 use self::persistence::PendingReady;
 pub use self::promise::LogPromise;
-use crate::message::SnapshotOffer;
 use crate::raft_types::{
     EntryKind, FIRST_INCARNATION, LogEntry, LogPosition, Membership, MembershipChange, RaftMessage,
-    RaftMessageKind, ReplicaId, create_replica_id,
+    RaftMessageKind, ReplicaId, SnapshotOffer, create_replica_id,
 };
 use crate::wal_record::DurableState;
 use crate::wal_writer::RecordSequence;

@@ -1,6 +1,10 @@
 //! Bursa's encodings of Raft entries, messages and memberships. They replace protobuf on the wire
 //! and on disk, so the protobuf parser never reads outside input.
 
+use std::ops::Range;
+
+mod incarnation;
+
 pub use bursa_protocol::{
     LogPosition, get_first_term, get_recovery_epoch, get_replica_node as get_node,
 };
@@ -9,7 +13,7 @@ use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::verification::IncarnationTable;
+pub use self::incarnation::{Incarnation, IncarnationTable};
 
 /// A Raft id: a random number in the high bits and the node in the low bits. A replica that lost
 /// state takes a new id, so it can never go back on a vote or an acknowledgement.
@@ -145,4 +149,17 @@ impl RaftMessage {
     pub fn is_vote_request(&self) -> bool {
         matches!(self.kind, RaftMessageKind::PreVote | RaftMessageKind::Vote)
     }
+}
+
+/// Tells a follower what to fetch in order to install the leader's snapshot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotOffer {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: u64,
+    pub last_entry: LogPosition,
+    pub membership: Membership,
+    pub state_length: u64,
+    /// The segments that are not archived.
+    pub segments: Range<u64>,
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bursa_protocol::{ClusterMap, DIRECT_NODE_COUNT_MAX, NodeId, ShardId};
 
-pub use self::paths::Direction;
 use self::paths::Paths;
 use crate::Routing;
 use crate::message::LeaderHint;

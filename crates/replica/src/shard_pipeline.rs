@@ -6,7 +6,6 @@
 mod cluster_map;
 mod entries;
 mod feed_waits;
-mod id_prefetch;
 mod ids;
 mod reads;
 mod refund_reads;
@@ -19,22 +18,20 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use bursa_ledger::{Leader, Ledger, Output, PairMessage, RequestId, StreamPage, StreamRead};
+use bursa_ledger::{Leader, Ledger, Output, PairMessage, RequestId};
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, LedgerOperation, Operation, RequestError, Response, ShardId,
 };
-use bursa_storage::StorageError;
 
 use self::entries::EntryInFlight;
 pub use self::entries::RECORD_BYTES;
 use self::feed_waits::FeedWait;
-use self::id_prefetch::{IdPrefetch, PrefetchOutcome};
-use self::reads::HistoryAnswer;
 pub use self::reads::Read;
-use self::refund_reads::{RefundReadOutcome, RunningSums};
+use self::refund_reads::RunningSums;
 use self::tokens::TokenState;
 use crate::context::NodeContext;
 use crate::controller::Controller;
+use crate::id_prefetch::IdPrefetch;
 use crate::node_map::MapSummary;
 use crate::output::{Action, ReplicaOutput, TransferSample};
 use crate::raft_group::RaftGroup;
@@ -81,14 +78,6 @@ pub struct PipelineContext<'a> {
     pub raft: &'a mut RaftGroup,
     pub machine: &'a mut StateMachine,
     pub output: &'a mut ReplicaOutput,
-}
-
-/// The result of one of the pipeline's jobs, which may outlast its term.
-pub enum PipelineOutcome {
-    Prefetch(PrefetchOutcome),
-    RefundRead(RefundReadOutcome),
-    HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
-    StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
 }
 
 impl ShardPipeline {

@@ -6,14 +6,13 @@ use std::sync::Arc;
 use bursa_ledger::{IdIndex, Ledger};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
-    Caller, ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, NodeId, RecordBatch,
-    RequestError, ShardId, TokenInfo, Transfer,
+    ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, NodeId, RecordBatch, ShardId, Transfer,
 };
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::checkpoint::Checkpoint;
-use crate::context::NodeContext;
 use crate::raft_types::{EntryKind, LogEntry};
+use crate::snapshot_name::create_damage_error;
 use crate::stored_map::{StoredMap, decode_map};
 
 /// Starts an encoded state that has `retaining_nodes`. Any other starts with its [`StoredMap`], of
@@ -93,7 +92,7 @@ impl StateMachine {
                 cuts: BTreeMap::new(),
             });
         }
-        let to_damage = |error: DecodeError| crate::snapshot::create_damage_error(shard, &error);
+        let to_damage = |error: DecodeError| create_damage_error(shard, &error);
         let mut retaining_nodes = BTreeSet::new();
         if encoded[0] == RETAINING_NODES_TAG {
             (_, retaining_nodes) = take_value::<(u8, _)>(&mut encoded).map_err(to_damage)?;
@@ -154,37 +153,6 @@ impl StateMachine {
                 *cut = Cut::take(&self.ledger, &self.history);
             }
         }
-    }
-
-    pub fn get_committed_map<'a>(&'a self, context: &'a NodeContext) -> &'a Arc<ClusterMap> {
-        self.map.as_ref().unwrap_or(&context.initial_map)
-    }
-
-    /// Judges `caller` by the newer of the committed map and the node's verified one, and by the
-    /// revocations of both.
-    pub fn authenticate_caller<'a>(
-        &'a self,
-        caller: &Caller,
-        context: &'a NodeContext,
-    ) -> Result<&'a TokenInfo, RequestError> {
-        let committed = self.get_committed_map(context);
-        let verified = context.node_map.get_verified().unwrap_or(committed);
-        let (newer, older) = match verified.version > committed.version {
-            true => (verified, committed),
-            false => (committed, verified),
-        };
-        if older.is_revoked(&caller.token_digest) {
-            return Err(RequestError::Unauthorized);
-        }
-        newer.authenticate_caller(caller)
-    }
-
-    /// Returns the map that a recovery of the map's shard continues from. The node's map can be newer
-    /// than the committed one, or belong to a history that the operator has not chosen.
-    pub fn choose_recovery_map(&self, context: &NodeContext) -> Arc<ClusterMap> {
-        let (committed, own) = (self.get_committed_map(context), context.node_map.get_own());
-        let is_same_history = own.recovered_version == committed.recovered_version;
-        if is_same_history { own.clone() } else { committed.clone() }
     }
 
     /// Gives the newer of `node_map` and the committed map the first version of a recovery.

@@ -5,7 +5,6 @@
 //! process has acknowledged or voted for. See journal/verification.md.
 
 mod comparison;
-mod incarnation;
 mod quorum;
 #[cfg(test)]
 mod tests;
@@ -14,9 +13,8 @@ use bursa_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 pub use self::comparison::{Comparison, ComparisonInput, Conclusion, Verdict};
-pub use self::incarnation::{Incarnation, IncarnationTable};
 pub use self::quorum::has_quorum;
-use crate::raft_types::{LogPosition, Membership, ReplicaId};
+use crate::raft_types::{Incarnation, IncarnationTable, LogPosition, Membership, ReplicaId};
 
 /// The body of a state record. Formats 1, 2 and 6 have none, which stands for the default.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

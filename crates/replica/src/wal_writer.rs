@@ -12,8 +12,8 @@ use bytes::Bytes;
 
 use crate::raft_types::LogEntry;
 use crate::verification::VerificationRecord;
-use crate::wal_queue::{AppendSequence, WalStatus};
 use crate::wal_record::{DurableState, encode_entry, encode_state};
+use crate::wal_status::{AppendSequence, WalStatus};
 
 /// Counts the records of one shard, from 1.
 pub type RecordSequence = u64;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::ConsensusReplica;
 use super::progress::STALL_TICKS;
 use crate::context::NodeContext;
-use crate::executor::TICK_INTERVAL;
+use crate::timing::TICK_INTERVAL;
 
 /// A commit is on time if it follows the previous one within a block interval and this much.
 const COMMIT_DELAY_MAX: Duration = Duration::from_secs(1);

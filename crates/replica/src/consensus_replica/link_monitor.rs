@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use super::ConsensusReplica;
 use crate::context::NodeContext;
-use crate::executor::TICK_INTERVAL;
 use crate::raft_types::{ReplicaId, get_node};
+use crate::timing::TICK_INTERVAL;
 
 #[derive(Default)]
 pub struct LinkMonitor {

@@ -10,7 +10,7 @@ use crate::context::NodeContext;
 use crate::message::LeaderHint;
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_types::{MembershipChange, ReplicaId, get_node};
-use crate::wal_queue::STALL_TIMEOUT;
+use crate::wal_status::STALL_TIMEOUT;
 
 /// A member that has not answered for this long is not live.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);

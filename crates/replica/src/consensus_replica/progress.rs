@@ -3,9 +3,9 @@
 
 use super::ConsensusReplica;
 use crate::context::NodeContext;
-use crate::executor::TICK_INTERVAL;
 use crate::output::{Action, ReplicaOutput};
 use crate::raft_types::{ReplicaId, get_node};
+use crate::timing::TICK_INTERVAL;
 
 /// Five seconds, which no single entry takes under overload. Ticks leave out a pause of the process.
 pub(super) const STALL_TICKS: u32 = 50;

@@ -8,31 +8,18 @@ use bursa_storage::{
 };
 use bytes::Bytes;
 
-use super::{FileOutcome, ShardExecutor, ShardOutcome};
+use super::ShardExecutor;
 use crate::JobClass;
 use crate::context::NodeContext;
-use crate::message::{Part, ShardMessage, SnapshotOffer};
-use crate::raft_types::{LogPosition, get_node};
+use crate::message::{Part, ShardMessage};
+use crate::raft_types::{LogPosition, SnapshotOffer, get_node};
+use crate::shard_outcome::{DownloadOutcome, FileOutcome, SegmentRead, ShardOutcome};
 use crate::snapshot::{
     LIST_LENGTH_MAX, ReceiverJob, SegmentList, SnapshotHeader, SnapshotReceiver, SnapshotSender,
     Sources, write_snapshot,
 };
 use crate::state_machine::StateMachine;
 use crate::wal_record::ReplicaValidity;
-
-pub struct SegmentRead {
-    peer: NodeId,
-    part: Part,
-    result: std::io::Result<Bytes>,
-    /// Why this replica's own file fails verification.
-    damage: Option<StorageError>,
-}
-
-pub struct DownloadOutcome {
-    segment: Segment,
-    /// Absent if the copy was not written.
-    result: Result<Option<RepairReport>, StorageError>,
-}
 
 impl ShardExecutor {
     /// Starts encoding a snapshot if a follower needs one. Returns whether a job was started.

@@ -6,7 +6,7 @@ use bursa_protocol::{Event, NodeId, RecordBatch, RetainedId, Stamp};
 use bursa_storage::{HistoryView, StorageError};
 use rand::Rng;
 
-use super::{FileOutcome, ShardExecutor, ShardOutcome};
+use super::ShardExecutor;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::event_tail::EventTail;
@@ -16,20 +16,8 @@ use crate::output::Action;
 use crate::raft_types::{EntryKind, LogEntry, get_recovery_epoch};
 use crate::recovery::{CleanupStep, Containment, StateLossEvidence, Successor};
 use crate::retained::write_retained_history;
+use crate::shard_outcome::{CleanupOutcome, FileOutcome, ShardOutcome};
 use crate::state_machine::StateMachine;
-
-pub enum CleanupOutcome {
-    Tail {
-        nonce: u64,
-        result: Result<EventTail, StorageError>,
-    },
-    /// On the successor, for `peer`.
-    Comparison {
-        peer: NodeId,
-        nonce: u64,
-        containment: Containment,
-    },
-}
 
 impl ShardExecutor {
     /// Follows proof that the leader of `term`, on `node`, has replaced this replica. Returns whether

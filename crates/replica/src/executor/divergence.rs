@@ -9,10 +9,9 @@
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
-use bursa_storage::StorageError;
 use rand::Rng;
 
-use super::{ShardExecutor, ShardOutcome};
+use super::ShardExecutor;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::event_tail::EventTail;
@@ -20,6 +19,7 @@ use crate::history_maintainer::read_view;
 use crate::message::{CommitProbe, CommitVerdict, ShardMessage};
 use crate::raft_types::{LogPosition, ReplicaId, get_node};
 use crate::recovery::StateLossEvidence;
+use crate::shard_outcome::{EventRead, ShardOutcome};
 
 /// After this much silence, a leader with the same id and term may be one that was rolled back and
 /// elected again.
@@ -43,14 +43,6 @@ struct PendingCheck {
     nonce: u64,
     next_probe: Duration,
     held_messages: Vec<ShardMessage>,
-}
-
-/// The events before index `probe.event_count`, as the leader or the follower has read them.
-pub struct EventRead {
-    probe: CommitProbe,
-    /// Present if the follower has read them.
-    leader_tail: Option<EventTail>,
-    result: Result<EventTail, StorageError>,
 }
 
 impl ShardExecutor {

@@ -1,21 +1,20 @@
 //! A replica's background writes: segments, snapshots, repairs and deletion.
 
-use bursa_protocol::{RetainedId, ShardId};
+use bursa_protocol::ShardId;
 use bursa_storage::{
     Disk, StorageError, parse_id_index_name, parse_segment_name, parse_statement_index_name,
     remove_file_if_present,
 };
-use bytes::Bytes;
 
-use super::catch_up::DownloadOutcome;
+use super::ShardExecutor;
 use super::recovery::PendingRecovery;
-use super::{ShardExecutor, ShardOutcome};
 use crate::JobClass;
 use crate::context::NodeContext;
-use crate::history_maintainer::{HistoryFileJob, HistoryFileOutcome, get_damaged_objects_name};
+use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
 use crate::raft_types::{LogPosition, Membership};
-use crate::snapshot::{SnapshotHeader, get_snapshot_name, write_snapshot};
-use crate::state_machine::StateMachine;
+use crate::shard_outcome::{FileOutcome, ShardOutcome};
+use crate::snapshot::{SnapshotHeader, write_snapshot};
+use crate::snapshot_name::get_snapshot_name;
 
 pub struct Files {
     /// The last entry in the snapshot file.
@@ -28,17 +27,6 @@ pub struct Files {
     pub is_snapshot_damaged: bool,
     pub recovery_request: Option<PendingRecovery>,
     is_deleted: bool,
-}
-
-pub enum FileOutcome {
-    History(HistoryFileOutcome),
-    Checkpoint(Result<SnapshotHeader, StorageError>),
-    Download(DownloadOutcome),
-    Export { last_entry: LogPosition, state: Bytes },
-    Install(Result<(SnapshotHeader, Box<StateMachine>), StorageError>),
-    Recovery(Result<SnapshotHeader, StorageError>),
-    Retention(Result<RetainedId, StorageError>),
-    Deletion(Result<(), StorageError>),
 }
 
 impl Files {

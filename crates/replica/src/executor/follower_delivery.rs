@@ -9,10 +9,11 @@ use std::time::Duration;
 use bursa_ledger::{FollowerSender, PairMessage};
 use bursa_protocol::{NodeId, ShardId};
 
-use super::{RETRY_INTERVAL, ShardExecutor};
+use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::output::Action;
 use crate::raft_types::get_first_term;
+use crate::timing::RETRY_INTERVAL;
 
 /// A replica that has had no contact with a working leader for this long delivers receipts itself,
 /// and so does a leader whose next entry is overdue by this much.

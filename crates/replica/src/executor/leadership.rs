@@ -7,7 +7,8 @@ use bursa_ledger::{Leader, RequestId};
 use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::raft_types::EntryKind;
-use crate::shard_pipeline::{PipelineContext, PipelineOutcome, RECORD_BYTES, Read, ShardPipeline};
+use crate::shard_outcome::PipelineOutcome;
+use crate::shard_pipeline::{PipelineContext, RECORD_BYTES, Read, ShardPipeline};
 
 impl ShardExecutor {
     /// Follows Raft's role. Must run after anything that can change it.

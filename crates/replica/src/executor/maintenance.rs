@@ -3,7 +3,7 @@
 use bursa_protocol::wire::encode_value;
 use bursa_storage::{ManifestUpdate, StorageError};
 
-use super::{ShardExecutor, ShardOutcome};
+use super::ShardExecutor;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::history_maintainer::{
@@ -11,6 +11,7 @@ use crate::history_maintainer::{
 };
 use crate::message::{Part, ShardMessage};
 use crate::raft_types::get_node;
+use crate::shard_outcome::ShardOutcome;
 
 impl ShardExecutor {
     /// Calls the maintainer, and carries out its actions.

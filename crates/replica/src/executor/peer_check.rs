@@ -46,7 +46,7 @@ impl ShardExecutor {
             && self
                 .machine
                 .as_ref()
-                .is_some_and(|it| it.authenticate_caller(caller, context).is_err())
+                .is_some_and(|it| context.authenticate_caller(it, caller).is_err())
         {
             return Some(input);
         }

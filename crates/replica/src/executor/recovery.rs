@@ -12,13 +12,14 @@ use bursa_storage::StorageError;
 use rand::Rng;
 
 use super::fence::{create_write_error, is_wal_failing};
-use super::{FileOutcome, ShardExecutor, StoredReplica};
+use super::{ShardExecutor, StoredReplica};
 use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
 use crate::raft_types::{
     EntryKind, LogEntry, LogPosition, Membership, get_first_term, get_recovery_epoch,
 };
 use crate::recovery::Rewind;
+use crate::shard_outcome::FileOutcome;
 use crate::snapshot::{SnapshotHeader, write_snapshot};
 use crate::state_machine::StateMachine;
 use crate::verification::VerificationRecord;
@@ -75,7 +76,7 @@ impl ShardExecutor {
             is_lossless: plan.is_lossless,
             is_forked,
             node_map: (self.machine.as_ref().filter(|_| self.shard == CLUSTER_MAP_SHARD))
-                .map(|machine| machine.choose_recovery_map(context)),
+                .map(|machine| context.choose_recovery_map(machine)),
             epoch: plan.epoch,
             retaining_node: is_retention_due.then_some(context.node),
             seed: self.rng.random(),

@@ -11,11 +11,13 @@ use rand::Rng;
 use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::message::ShardMessage;
-use crate::raft_types::{GENESIS, LogPosition, ReplicaId, get_first_term, get_node};
+use crate::raft_types::{
+    GENESIS, Incarnation, IncarnationTable, LogPosition, ReplicaId, get_first_term, get_node,
+};
 use crate::recovery::StateLossEvidence;
 use crate::verification::{
-    Comparison, ComparisonInput, Conclusion, Incarnation, IncarnationNotice, IncarnationTable,
-    Placement, ReplicaReport, Verdict, VerificationReply, VerificationRequest, has_quorum,
+    Comparison, ComparisonInput, Conclusion, IncarnationNotice, Placement, ReplicaReport, Verdict,
+    VerificationReply, VerificationRequest, has_quorum,
 };
 use crate::wal_record::ReplicaValidity;
 use crate::wal_writer::RecordSequence;

@@ -11,7 +11,7 @@ use super::output::{MaintenanceOutcome, MaintenanceOutput};
 use super::replica_view::ReplicaView;
 use crate::JobClass;
 use crate::context::NodeContext;
-use crate::snapshot::get_snapshot_name;
+use crate::snapshot_name::get_snapshot_name;
 
 /// A job ends after the segment that reaches either limit.
 const JOB_BYTES_MAX: usize = 1 << 20;

@@ -12,7 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::*;
-use crate::snapshot::get_snapshot_name;
+use crate::snapshot_name::get_snapshot_name;
 use crate::state_machine::StateMachine;
 use crate::test_fixtures::{SEGMENT_LENGTH, create_context};
 

@@ -4,77 +4,23 @@
 //! peers to read it. No upload or eviction depends on their replies. They decide only which node may
 //! take over a replica, and what the status reports.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, ShardId};
+use bursa_protocol::NodeId;
 use bursa_storage::{Archive, StorageError, get_object, put_object};
-use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use serde::{Deserialize, Serialize};
 
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
-use crate::message::Message;
+use crate::message::{ArchiveMessage, Message};
 use crate::node_services::NodeServices;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ArchiveMessage {
-    /// Asks whether the peer's store at `url` has the probe `nonce`, which the sender has written.
-    ProbeQuery {
-        url: String,
-        nonce: u128,
-    },
-    ProbeReply {
-        nonce: u128,
-        is_found: bool,
-    },
-    /// To the leader of `shard`: the nodes that may replace the sender's replica.
-    Successors {
-        shard: ShardId,
-        nodes: BTreeSet<NodeId>,
-    },
-    /// Asks for an object that the sender's store lacks.
-    ObjectQuery {
-        name: String,
-    },
-    Object {
-        name: String,
-        contents: Bytes,
-    },
-}
-
-/// What the replicas need to know of the comparison.
-#[derive(Clone, Default)]
-pub struct ArchiveHandovers {
-    /// The peers that have read this node's probe.
-    readers: BTreeSet<NodeId>,
-    /// This node's replicas that were outside the placement before that probe was written.
-    leaving_shards: BTreeSet<ShardId>,
-    /// By shard and leaving node, its last [`ArchiveMessage::Successors`].
-    successors: BTreeMap<(ShardId, NodeId), BTreeSet<NodeId>>,
-}
-
-impl NodeContext {
-    /// Whether the leader of `shard` may replace the live voter on `node` with one on `successor`.
-    pub fn is_archive_successor(&self, shard: ShardId, node: NodeId, successor: NodeId) -> bool {
-        let successors = self.archive_handovers.successors.get(&(shard, node));
-        self.map.archive.is_none() || successors.is_some_and(|nodes| nodes.contains(&successor))
-    }
-
-    /// Whether a node that keeps `shard` reads the store to which this node uploads its files.
-    pub fn is_archive_handed_over(&self, shard: ShardId) -> bool {
-        let ArchiveHandovers { readers, leaving_shards, .. } = &self.archive_handovers;
-        leaving_shards.contains(&shard)
-            && self.map.get_replica_nodes(shard).iter().any(|node| readers.contains(node))
-    }
-}
 
 #[derive(Default)]
 pub struct ArchivePeers {

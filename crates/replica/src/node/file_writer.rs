@@ -9,7 +9,7 @@ use crate::io::Outcome;
 use crate::node_file::NodeFile;
 use crate::node_services::NodeServices;
 use crate::raft_types::get_recovery_epoch;
-use crate::wal_queue::AppendSequence;
+use crate::wal_status::AppendSequence;
 use crate::write_failures::WriteFailures;
 
 /// The file follows the WAL's end with this delay, and a failed write is repeated after it.

@@ -8,10 +8,11 @@ use rand::seq::IteratorRandom;
 
 use super::Node;
 use crate::JobClass;
-use crate::executor::{ExecutorSummary, ShardInput, TICK_INTERVAL};
+use crate::executor::{ExecutorSummary, ShardInput};
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
 use crate::node_services::NodeServices;
+use crate::timing::TICK_INTERVAL;
 
 const TICKS_PER_REPORT: u64 = 10;
 const TICKS_PER_DISK_CHECK: u64 = 2;

@@ -33,7 +33,8 @@ use crate::raft_types::{FIRST_INCARNATION, GENESIS, Membership, create_replica_i
 use crate::recovery::StateLossEvidence;
 use crate::retained::list_retained_histories;
 use crate::router::Router;
-use crate::snapshot::{SnapshotHeader, parse_snapshot_name, write_snapshot};
+use crate::snapshot::{SnapshotHeader, write_snapshot};
+use crate::snapshot_name::parse_snapshot_name;
 use crate::state_machine::StateStore;
 use crate::stored_map::{MapFile, decode_map_file, encode_map_file};
 use crate::wal_queue::WalQueue;

@@ -4,8 +4,8 @@ use raft::eraftpb::{self, MessageType};
 
 use super::{LogPromise, RaftGroup, StoredEntry};
 use crate::raft_types::{LogEntry, LogPosition, RaftMessage, ReplicaId};
-use crate::wal_queue::WalStatus;
 use crate::wal_record::{DurableState, ReplicaValidity};
+use crate::wal_status::WalStatus;
 use crate::wal_writer::{RecordSequence, WalWriter};
 
 /// A `Ready` whose messages may leave only once `sequence` is durable.

@@ -1,8 +1,8 @@
 //! Pins the effect of each write to the library's internals.
 
 use super::*;
-use crate::wal_queue::WalStatus;
 use crate::wal_record::ReplicaValidity;
+use crate::wal_status::WalStatus;
 use crate::wal_writer::WalWriter;
 
 const BASE: LogPosition = LogPosition { term: 1, index: 1 };

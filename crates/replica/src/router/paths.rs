@@ -10,6 +10,7 @@ use bursa_protocol::{Grid, NodeId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use crate::message::Direction;
 use crate::peers::Peers;
 
 /// The shards that one node leads time out separately, but share its probes.
@@ -37,12 +38,6 @@ pub struct Paths {
     /// Indexed by node.
     targets: Vec<Target>,
     next_new_bypass: Duration,
-}
-
-#[derive(Clone, Copy)]
-pub enum Direction {
-    Request,
-    Reply,
 }
 
 /// In order of preference.

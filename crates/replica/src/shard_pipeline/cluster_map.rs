@@ -17,7 +17,7 @@ use crate::stored_map::encode_map;
 
 impl PipelineContext<'_> {
     pub(super) fn get_map(&self) -> &Arc<ClusterMap> {
-        self.machine.get_committed_map(self.node)
+        self.node.get_committed_map(self.machine)
     }
 
     /// Returns the entry's index. A leader that is handing over proposes nothing.

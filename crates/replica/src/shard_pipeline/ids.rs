@@ -6,9 +6,10 @@ use bursa_ledger::{PrefetchedIds, RequestId, get_transfer_ids};
 use bursa_protocol::{LedgerOperation, RequestError, Response};
 use bursa_storage::StorageError;
 
-use super::id_prefetch::{FinishedRequest, Lane, PrefetchOutcome};
-use super::{PipelineContext, PipelineOutcome, ShardPipeline};
+use super::{PipelineContext, ShardPipeline};
 use crate::JobClass;
+use crate::id_prefetch::{FinishedRequest, Lane, PrefetchOutcome};
+use crate::shard_outcome::PipelineOutcome;
 
 impl ShardPipeline {
     /// Passes `operation` to the serving leader, after a prefetch if memory cannot decide its ids.

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use bursa_ledger::{Ledger, RequestId, StreamPage, StreamRead};
+use bursa_ledger::{RequestId, StreamPage, StreamRead};
 use bursa_protocol::{
     ACCOUNT_PAGE_LENGTH_MAX, BATCH_LENGTH_MAX, ClusterMap, Event, FEED_HEAD_WAIT_MS_MAX, FeedHead,
     HistoryQuery, LedgerConfig, MemberStatus, PAGE_LENGTH_MAX, RequestError, Response, ShardId,
@@ -12,9 +12,10 @@ use bursa_protocol::{
 use bursa_storage::{HistoryView, IdLookup, StorageError};
 
 use super::statements::{AccountReader, ShardClock, read_anchored_statement};
-use super::{PipelineContext, PipelineOutcome, ShardPipeline};
+use super::{PipelineContext, ShardPipeline};
 use crate::JobClass;
 use crate::history_maintainer::{HistoryRead, read_view};
+use crate::shard_outcome::{HistoryAnswer, PipelineOutcome};
 use crate::state_machine::StateMachine;
 
 pub enum Read {
@@ -23,15 +24,6 @@ pub enum Read {
     ClusterMap,
     /// Waits like a read, so that its version is compared with the latest map.
     MapUpdate(Arc<ClusterMap>),
-}
-
-pub enum HistoryAnswer {
-    Complete(Response),
-    /// The transfer's current result still has to come from the ledger and the id's events.
-    Transfer(Vec<Event>),
-    Transfers(Vec<Vec<Event>>),
-    Legs(Vec<Event>),
-    EndedHold(Vec<Event>),
 }
 
 impl ShardPipeline {
@@ -115,29 +107,6 @@ impl ShardPipeline {
         self.run_leader(context, |leader, ledger, output| {
             leader.complete_stream_read(ledger, read, page, output);
         });
-    }
-}
-
-impl HistoryAnswer {
-    /// `ledger` is absent unless the replica leads, in which case it has only advanced since the
-    /// read was confirmed.
-    pub fn into_response(self, ledger: Option<&Ledger>) -> Response {
-        match (self, ledger) {
-            (Self::Complete(response), _) => response,
-            (Self::Transfer(events), Some(ledger)) => {
-                Response::TransferStatus(ledger.get_transfer_status(&events))
-            }
-            (Self::Transfers(events), Some(ledger)) => Response::TransferStatuses(
-                events.iter().map(|events| ledger.get_transfer_status(events)).collect(),
-            ),
-            (Self::Legs(events), Some(ledger)) => {
-                Response::TransferStatuses(ledger.get_leg_statuses(&events))
-            }
-            (Self::EndedHold(events), Some(ledger)) => {
-                Response::HoldStatus(ledger.get_ended_hold(&events))
-            }
-            (_, None) => Response::Failed(RequestError::NotLeader { leader: None }),
-        }
     }
 }
 

@@ -6,22 +6,12 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
-use bursa_ledger::{Original, RefundRead, RefundTotals};
+use bursa_ledger::{Original, RefundRead};
 use bursa_storage::{IdRole, StorageError};
 
-use super::{PipelineContext, PipelineOutcome, ShardPipeline};
+use super::{PipelineContext, ShardPipeline};
 use crate::JobClass;
-
-pub struct RefundReadOutcome {
-    totals: RefundTotals,
-    /// The part of the read that is left for the archive.
-    archive_read: Option<RefundRead>,
-    errors: Vec<StorageError>,
-    _running: RunningSum,
-}
-
-/// The originals whose refunds a job sums. The job and then its outcome hold the only reference.
-type RunningSum = Option<Arc<BTreeSet<Original>>>;
+use crate::shard_outcome::{PipelineOutcome, RefundReadOutcome, RunningSum};
 
 /// The leader repeats its reads at each seal, and a sum of many refunds can take several blocks.
 #[derive(Default)]

@@ -84,7 +84,7 @@ impl ShardPipeline {
         context: &PipelineContext,
     ) -> Result<(), RequestError> {
         let (token, map) =
-            (context.machine.authenticate_caller(caller, context.node)?, context.get_map());
+            (context.node.authenticate_caller(context.machine, caller)?, context.get_map());
         token.authorize_operation(operation)?;
         // An update for a later version could otherwise follow, and undo, its sender's revocation.
         if let Operation::UpdateClusterMap(update) = operation

@@ -1,14 +1,13 @@
 //! The snapshot file: a header, followed by the encoded state machine.
 
 use bursa_protocol::ShardId;
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{encode_value, take_value};
 use bursa_storage::{Disk, StorageError, read_file_with_correction, write_file_with_digest};
 use serde::{Deserialize, Serialize};
 
 use crate::raft_types::{LogPosition, Membership, ReplicaId, get_first_term, get_recovery_epoch};
+use crate::snapshot_name::{create_damage_error, get_snapshot_name};
 use crate::state_machine::{StateMachine, StateStore};
-
-const FILE_PREFIX: &str = "snapshot-";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SnapshotHeader {
@@ -25,14 +24,6 @@ impl SnapshotHeader {
         let term = self.last_entry.term;
         term == get_first_term(get_recovery_epoch(term)) && self.membership.voters == [self.replica]
     }
-}
-
-pub fn get_snapshot_name(shard: ShardId) -> String {
-    format!("{FILE_PREFIX}{shard}")
-}
-
-pub fn parse_snapshot_name(file: &str) -> Option<ShardId> {
-    file.strip_prefix(FILE_PREFIX)?.parse().ok()
 }
 
 pub fn write_snapshot(
@@ -63,8 +54,4 @@ pub fn read_snapshot_header(
 ) -> Result<SnapshotHeader, StorageError> {
     let payload = read_file_with_correction(disk, &get_snapshot_name(shard))?;
     take_value(&mut &payload[..]).map_err(|error| create_damage_error(shard, &error))
-}
-
-pub fn create_damage_error(shard: ShardId, error: &DecodeError) -> StorageError {
-    StorageError::Damaged { file: get_snapshot_name(shard), detail: error.to_string() }
 }

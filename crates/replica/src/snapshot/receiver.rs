@@ -13,9 +13,9 @@ use bytes::Bytes;
 use super::segment_download::{SegmentDownload, Sources, WINDOW_LENGTH};
 use super::state_download::StateDownload;
 use crate::context::SharedLimits;
-use crate::message::{Part, SnapshotOffer};
+use crate::message::Part;
 use crate::peers::Peers;
-use crate::raft_types::{get_node, get_recovery_epoch};
+use crate::raft_types::{SnapshotOffer, get_node, get_recovery_epoch};
 
 /// An offer is stale once it is this old, and the shard has grown by more than these segments.
 const STALE_AGE: Duration = Duration::from_secs(2);

@@ -5,8 +5,7 @@ use std::time::Duration;
 use bursa_storage::Segment;
 use bytes::Bytes;
 
-use crate::message::SnapshotOffer;
-use crate::raft_types::{LogPosition, Membership, ReplicaId};
+use crate::raft_types::{LogPosition, Membership, ReplicaId, SnapshotOffer};
 
 pub const STATE_CHUNK_BYTES: usize = 2 << 20;
 

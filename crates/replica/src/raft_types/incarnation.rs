@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::raft_types::ReplicaId;
+use super::ReplicaId;
 
 /// Former members are forgotten beyond this number. Some must be kept, since a replica that lags
 /// cannot tell a former member from a future one.

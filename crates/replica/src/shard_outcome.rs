@@ -1,0 +1,94 @@
+//! The results of a replica's jobs, which the node returns to it as inputs.
+
+mod pipeline;
+
+use bursa_ledger::RequestId;
+use bursa_protocol::{NodeId, RetainedId};
+use bursa_storage::{RepairReport, Segment, StorageError};
+use bytes::Bytes;
+
+pub use self::pipeline::{HistoryAnswer, PipelineOutcome, RefundReadOutcome, RunningSum};
+use crate::event_tail::EventTail;
+use crate::history_maintainer::{ArchiveRead, HistoryFileOutcome, MaintenanceOutcome};
+use crate::message::{CommitProbe, Part};
+use crate::raft_types::LogPosition;
+use crate::recovery::Containment;
+use crate::snapshot::SnapshotHeader;
+use crate::state_machine::StateMachine;
+
+pub enum ShardOutcome {
+    File(FileOutcome),
+    Pipeline(PipelineOutcome),
+    SegmentRead(SegmentRead),
+    ArchiveNeeded(ArchiveRead<Self>),
+    Maintenance(MaintenanceOutcome),
+    EventRead(EventRead),
+    Cleanup(CleanupOutcome),
+}
+
+pub enum FileOutcome {
+    History(HistoryFileOutcome),
+    Checkpoint(Result<SnapshotHeader, StorageError>),
+    Download(DownloadOutcome),
+    Export { last_entry: LogPosition, state: Bytes },
+    Install(Result<(SnapshotHeader, Box<StateMachine>), StorageError>),
+    Recovery(Result<SnapshotHeader, StorageError>),
+    Retention(Result<RetainedId, StorageError>),
+    Deletion(Result<(), StorageError>),
+}
+
+pub struct SegmentRead {
+    pub peer: NodeId,
+    pub part: Part,
+    pub result: std::io::Result<Bytes>,
+    /// Why this replica's own file fails verification.
+    pub damage: Option<StorageError>,
+}
+
+pub struct DownloadOutcome {
+    pub segment: Segment,
+    /// Absent if the copy was not written.
+    pub result: Result<Option<RepairReport>, StorageError>,
+}
+
+/// The events before index `probe.event_count`, as the leader or the follower has read them.
+pub struct EventRead {
+    pub probe: CommitProbe,
+    /// Present if the follower has read them.
+    pub leader_tail: Option<EventTail>,
+    pub result: Result<EventTail, StorageError>,
+}
+
+pub enum CleanupOutcome {
+    Tail {
+        nonce: u64,
+        result: Result<EventTail, StorageError>,
+    },
+    /// On the successor, for `peer`.
+    Comparison {
+        peer: NodeId,
+        nonce: u64,
+        containment: Containment,
+    },
+}
+
+impl ShardOutcome {
+    pub fn get_request(&self) -> Option<RequestId> {
+        match self {
+            Self::Pipeline(PipelineOutcome::HistoryRead { request, .. }) => Some(*request),
+            Self::ArchiveNeeded(read) => read.request,
+            Self::File(_)
+            | Self::Pipeline(_)
+            | Self::SegmentRead(_)
+            | Self::Maintenance(_)
+            | Self::EventRead(_)
+            | Self::Cleanup(_) => None,
+        }
+    }
+}
+
+impl From<PipelineOutcome> for ShardOutcome {
+    fn from(outcome: PipelineOutcome) -> Self {
+        Self::Pipeline(outcome)
+    }
+}
