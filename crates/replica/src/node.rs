@@ -31,12 +31,13 @@ use self::history::HistoryState;
 use self::map_gossip::MapGossip;
 pub use self::open::{check_continuity, create_state};
 use self::wal_maintenance::WalMaintenance;
-use crate::executor::{ExecutorSummary, ShardInput};
+use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
 use crate::message::Message;
 use crate::node_map::MapState;
 use crate::node_services::NodeServices;
 use crate::pacer::Pacer;
+use crate::shard_input::ShardInput;
 
 use crate::slot::ExecutorSlot;
 use crate::{Effect, Input};
@@ -346,17 +347,17 @@ impl Node {
     /// Whether the files of `shard` only await their deletion or replacement.
     pub fn has_released_state(&self, shard: ShardId) -> bool {
         let executor = self.replicas.get(&shard).and_then(ExecutorSlot::get_executor);
-        executor.is_some_and(|executor| executor.has_released_state())
+        executor.is_some_and(|executor| executor.replica.has_released_state())
     }
 
     /// Returns the local replica's applied state, which may be stale.
     pub fn get_ledger(&self, shard: ShardId) -> Option<&Ledger> {
-        Some(&self.replicas.get(&shard)?.get_executor()?.get_machine()?.ledger)
+        Some(&self.replicas.get(&shard)?.get_executor()?.replica.get_machine()?.ledger)
     }
 
     /// Returns the local replica's applied history, which may be stale.
     pub fn get_history(&self, shard: ShardId) -> Option<HistoryView> {
-        Some(self.replicas.get(&shard)?.get_executor()?.get_machine()?.history.get_view())
+        Some(self.replicas.get(&shard)?.get_executor()?.replica.get_machine()?.history.get_view())
     }
 
     /// Starts handing the leaderships over. That is done when [`Self::is_leading`] is false.

@@ -10,9 +10,10 @@ use std::time::Duration;
 use bursa_protocol::ShardId;
 
 use crate::context::NodeContext;
-use crate::executor::{ExecutorSummary, ShardExecutor, ShardInput};
+use crate::executor::{ExecutorSummary, ShardExecutor};
 use crate::io::Outcome;
 use crate::message::LeaderHint;
+use crate::shard_input::ShardInput;
 use crate::{Job, JobClass};
 
 pub struct ExecutorSlot {
@@ -99,14 +100,14 @@ impl ExecutorSlot {
 
     pub fn is_leading(&self) -> bool {
         match &self.state {
-            State::Idle(executor) => executor.is_leading(),
+            State::Idle(executor) => executor.replica.is_leading(),
             State::Running { summary, .. } => summary.report.is_some(),
         }
     }
 
     pub fn get_followed_leader(&self) -> Option<LeaderHint> {
         match &self.state {
-            State::Idle(executor) => executor.get_followed_leader(),
+            State::Idle(executor) => executor.replica.get_followed_leader(),
             State::Running { summary, .. } => {
                 Some(LeaderHint { node: summary.status.leader?, term: summary.status.term })
             }
@@ -115,14 +116,14 @@ impl ExecutorSlot {
 
     pub fn is_ready(&self) -> bool {
         match &self.state {
-            State::Idle(executor) => executor.is_ready(),
+            State::Idle(executor) => executor.replica.is_ready(),
             State::Running { summary, .. } => summary.is_ready,
         }
     }
 
     pub fn get_needed_wal_position(&self) -> u64 {
         match &self.state {
-            State::Idle(executor) => executor.get_needed_wal_position(),
+            State::Idle(executor) => executor.replica.get_needed_wal_position(),
             State::Running { summary, .. } => summary.needed_wal_position,
         }
     }

@@ -42,7 +42,8 @@ pub struct HistorySummary {
 
 impl ShardExecutor {
     pub fn summarize(&self, context: &NodeContext) -> ExecutorSummary {
-        let history = self.machine.as_ref().map(|machine| HistorySummary {
+        let replica = &self.replica;
+        let history = replica.machine.as_ref().map(|machine| HistorySummary {
             unwritten_event_count: machine.history.get_unwritten_count(),
             local_bytes: machine.history.get_local_bytes() as u64,
             segment_count: machine.history.get_manifest().get_segment_count(),
@@ -52,24 +53,27 @@ impl ShardExecutor {
         ExecutorSummary {
             status: self.get_status(context),
             report: self.get_report(context),
-            peer_nodes: self.get_peer_nodes(context).collect(),
-            is_verified: !self.consensus.state.is_verifying(),
-            is_ready: self.is_ready(),
-            is_catching_up: self.is_catching_up(),
-            is_receiving_snapshot: self.snapshot_receiver.is_some(),
-            is_missing_appends: self.consensus.is_missing_appends(),
-            can_hand_over: self.can_hand_over(),
-            log_bytes: self.get_log_bytes(),
-            needed_wal_position: self.get_needed_wal_position(),
-            snapshot_wal_position: self.files.wal_position,
-            is_checkpoint_requested: self.is_checkpoint_requested(),
-            are_writes_failing: self.file_scheduler.is_failing(),
+            peer_nodes: replica.get_peer_nodes(context).collect(),
+            is_verified: !replica.consensus.state.is_verifying(),
+            is_ready: replica.is_ready(),
+            is_catching_up: replica.is_catching_up(),
+            is_receiving_snapshot: replica.catch_up.receiver.is_some(),
+            is_missing_appends: replica.consensus.is_missing_appends(),
+            can_hand_over: replica.can_hand_over(),
+            log_bytes: replica.get_log_bytes(),
+            needed_wal_position: replica.get_needed_wal_position(),
+            snapshot_wal_position: replica.files.wal_position,
+            is_checkpoint_requested: replica.is_checkpoint_requested(),
+            are_writes_failing: replica.file_scheduler.is_failing(),
             history: history.unwrap_or_default(),
-            eviction_priority: (self.machine.as_ref().filter(|_| self.consensus.state.is_active()))
-                .and_then(|machine| {
-                    self.maintainer.get_eviction_priority(&machine.history, context.get_time())
-                }),
-            archive_error: self.maintainer.get_archive_error(context).cloned(),
+            eviction_priority: (replica
+                .machine
+                .as_ref()
+                .filter(|_| replica.consensus.state.is_active()))
+            .and_then(|machine| {
+                replica.maintainer.get_eviction_priority(&machine.history, context.get_time())
+            }),
+            archive_error: replica.maintainer.get_archive_error(context).cloned(),
         }
     }
 }

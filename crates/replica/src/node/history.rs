@@ -16,10 +16,11 @@ use uuid::Uuid;
 use super::Node;
 use super::archive_probe::ArchiveProbe;
 use crate::JobClass;
-use crate::executor::{ExecutorSummary, ShardInput};
+use crate::executor::ExecutorSummary;
 use crate::history_maintainer::{ArchiveCopy, ScrubTarget, open_archive};
 use crate::io::Outcome;
 use crate::scrub_pacer::ScrubPacer;
+use crate::shard_input::ShardInput;
 
 /// In a segment with its indexes, for random ids. Version 7 ids take 26.
 const BYTES_PER_EVENT: f64 = 32.0;

@@ -9,7 +9,7 @@ use bursa_storage::{StorageError, WalRecovery, parse_segment_name};
 
 use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
-use crate::executor::StoredReplica;
+use crate::local_replica::StoredReplica;
 use crate::node_services::NodeServices;
 use crate::raft_group::LogPromise;
 use crate::raft_types::{GENESIS, LogPosition, draw_replica_id, get_node, get_recovery_epoch};

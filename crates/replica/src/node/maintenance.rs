@@ -8,10 +8,11 @@ use rand::seq::IteratorRandom;
 
 use super::Node;
 use crate::JobClass;
-use crate::executor::{ExecutorSummary, ShardInput};
+use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
 use crate::node_services::NodeServices;
+use crate::shard_input::ShardInput;
 use crate::timing::TICK_INTERVAL;
 
 const TICKS_PER_REPORT: u64 = 10;

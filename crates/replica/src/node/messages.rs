@@ -4,12 +4,13 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
 
 use super::Node;
 use crate::context::NodeContext;
-use crate::executor::{ShardInput, get_placement};
 use crate::message::{
     Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage, ShardMessage,
 };
 use crate::raft_types::{get_first_term, get_recovery_epoch};
+use crate::shard_input::ShardInput;
 use crate::slot::ExecutorSlot;
+use crate::verifier::get_placement;
 use crate::{Lane, Packet};
 
 impl Node {

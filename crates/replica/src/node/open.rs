@@ -22,7 +22,7 @@ use super::load::load_replicas;
 use super::map_gossip::MapGossip;
 use crate::bulk::BulkPacer;
 use crate::context::{NodeContext, SharedLimits};
-use crate::executor::StoredReplica;
+use crate::local_replica::StoredReplica;
 use crate::node_file::NodeFile;
 use crate::node_map::{MapState, NodeMap};
 use crate::node_services::NodeServices;

@@ -10,11 +10,12 @@ use uuid::Uuid;
 
 use super::Node;
 use crate::JobClass;
-use crate::executor::{ExecutorSummary, ShardInput};
+use crate::executor::ExecutorSummary;
 use crate::history_maintainer::ArchiveCopy;
 use crate::io::Outcome;
 use crate::message::{Message, ShardMessage};
 use crate::retained::{RetainedHistory, delete_retained_history, list_retained_histories};
+use crate::shard_input::ShardInput;
 
 impl Node {
     /// A shard's log lacks a history that an earlier release has retained, or whose entry a later

@@ -11,11 +11,13 @@ use rand::Rng;
 use super::Node;
 use crate::Effect;
 use crate::context::NodeContext;
-use crate::executor::{ShardExecutor, ShardInput, StoredReplica};
+use crate::executor::ShardExecutor;
+use crate::local_replica::StoredReplica;
 use crate::message::{Message, ShardMessage};
 use crate::node_services::NodeServices;
 use crate::pacer::Pacer;
 use crate::raft_types::draw_replica_id;
+use crate::shard_input::ShardInput;
 use crate::slot::ExecutorSlot;
 
 /// Bounds the time of one poll, and so the delay of heartbeats, under overload.
@@ -32,7 +34,7 @@ impl Node {
             StoredReplica::create_empty(draw_replica_id(context.node, rng), context)
         });
         let mut executor = ShardExecutor::new(shard, stored, rng.random(), context);
-        self.services.take_output(shard, &mut executor.output);
+        self.services.take_output(shard, &mut executor.replica.output);
         self.replicas.insert(shard, ExecutorSlot::new(executor));
     }
 
@@ -43,8 +45,8 @@ impl Node {
             return self.refuse_input(shard, input);
         };
         if let Some(executor) = slot.handle(input, &self.services.context) {
-            self.services.take_output(shard, &mut executor.output);
-            if executor.is_deleted() {
+            self.services.take_output(shard, &mut executor.replica.output);
+            if executor.replica.is_deleted() {
                 self.replicas.remove(&shard);
             }
         }
@@ -69,7 +71,7 @@ impl Node {
     }
 
     pub(super) fn complete_step(&mut self, shard: ShardId, mut executor: Box<ShardExecutor>) {
-        self.services.take_output(shard, &mut executor.output);
+        self.services.take_output(shard, &mut executor.replica.output);
         let slot = self.replicas.get_mut(&shard).expect("only an idle executor is deleted");
         for input in slot.complete_job(executor) {
             self.dispatch(shard, input);
@@ -81,16 +83,19 @@ impl Node {
         for (&shard, slot) in &mut self.replicas {
             let Some(executor) = slot.get_executor_mut() else { continue };
             executor.poll_consensus(&services.context);
-            if services.context.is_large_step(executor.estimate_applicable_bytes(&services.context))
+            if services
+                .context
+                .is_large_step(executor.replica.estimate_applicable_bytes(&services.context))
             {
-                services.take_output(shard, &mut executor.output);
+                services.take_output(shard, &mut executor.replica.output);
                 start_job(shard, slot, ShardExecutor::poll_state, &mut shared, services);
             } else {
-                let applied_index = executor.get_applied_index();
+                let applied_index = executor.replica.get_applied_index();
                 executor.poll_state(&services.context);
-                services.take_output(shard, &mut executor.output);
-                applied_shards
-                    .extend((executor.get_applied_index() > applied_index).then_some(shard));
+                services.take_output(shard, &mut executor.replica.output);
+                applied_shards.extend(
+                    (executor.replica.get_applied_index() > applied_index).then_some(shard),
+                );
             }
         }
         while !self.services.loopback.is_empty() {
@@ -134,11 +139,17 @@ impl Node {
             (slot.last_proposal, has_proposed) = (now, true);
             let executor = slot.get_executor_mut().expect("only an idle executor is due");
             if is_large {
-                start_job(shard, slot, ShardExecutor::propose_entry, shared, services);
+                start_job(
+                    shard,
+                    slot,
+                    |executor, context| executor.replica.propose_entry(context),
+                    shared,
+                    services,
+                );
             } else {
-                executor.propose_entry(&services.context);
-                proposed_bytes += executor.get_last_entry_bytes();
-                services.take_output(shard, &mut executor.output);
+                executor.replica.propose_entry(&services.context);
+                proposed_bytes += executor.replica.get_last_entry_bytes();
+                services.take_output(shard, &mut executor.replica.output);
             }
         }
         if has_proposed && now >= pacer.next_round {
@@ -163,14 +174,15 @@ fn get_next_entry_time(
     pacer: &Pacer,
     context: &NodeContext,
 ) -> Option<Duration> {
-    let executor = slot.get_executor().filter(|executor| executor.is_leading())?;
+    let executor = slot.get_executor().filter(|executor| executor.replica.is_leading())?;
     let is_late = slot.last_proposal < pacer.last_round && has_large_entry(slot, context);
     let round = if is_late { pacer.last_round } else { pacer.next_round };
-    executor.get_next_entry_time(round, context)
+    executor.replica.get_next_entry_time(round, context)
 }
 
 fn has_large_entry(slot: &ExecutorSlot, context: &NodeContext) -> bool {
-    slot.get_executor().is_some_and(|it| context.is_large_step(it.estimate_next_entry_bytes()))
+    slot.get_executor()
+        .is_some_and(|it| context.is_large_step(it.replica.estimate_next_entry_bytes()))
 }
 
 fn start_job(

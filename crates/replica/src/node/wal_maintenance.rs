@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use super::Node;
 use crate::JobClass;
-use crate::executor::{ExecutorSummary, ShardInput};
+use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
+use crate::shard_input::ShardInput;
 use crate::slot::ExecutorSlot;
 use crate::wal_scrubber::{WalScrubOutcome, WalScrubber};
 

@@ -3,48 +3,60 @@
 use bursa_ledger::RequestId;
 use bursa_protocol::{Fence, RequestError, Response};
 
-use super::ShardExecutor;
+use super::{ShardRecovery, get_log_condition};
 use crate::context::NodeContext;
+use crate::local_replica::LocalReplica;
 use crate::raft_types::get_recovery_epoch;
 use crate::wal_record::StoredFence;
 use crate::wal_writer::RecordSequence;
 use crate::write_failures::PERSISTENT_FAILURE_DURATION;
 
 /// A request that is answered once its state record is durable.
-pub struct FenceRequest {
+pub(super) struct FenceRequest {
     id: RequestId,
     state_sequence: RecordSequence,
 }
 
-impl ShardExecutor {
-    pub(super) fn request_fence(&mut self, id: RequestId, fence: Fence, context: &NodeContext) {
-        if let Err(message) = self.check_fence(fence, context) {
-            return self.output.fail_request(id, RequestError::Invalid(message));
+impl ShardRecovery {
+    pub fn request_fence(
+        &mut self,
+        replica: &mut LocalReplica,
+        id: RequestId,
+        fence: Fence,
+        context: &NodeContext,
+    ) {
+        if let Err(message) = self.check_fence(replica, fence, context) {
+            return replica.output.fail_request(id, RequestError::Invalid(message));
         }
-        if !self.is_empty() {
-            let (epoch, condition) = (fence.epoch, self.get_log_condition());
+        if !replica.is_empty() {
+            let (epoch, condition) = (fence.epoch, get_log_condition(replica));
             tracing::warn!(
-                shard = self.shard,
+                shard = replica.shard,
                 epoch,
                 "the replica has left its epoch for a recovery"
             );
-            self.consensus.state.record_fence(StoredFence { epoch, condition });
-            self.record_inactivity(context);
+            replica.consensus.state.record_fence(StoredFence { epoch, condition });
+            replica.record_inactivity(context);
         }
-        let state_sequence = self.output.wal.get_last_sequence();
+        let state_sequence = replica.output.wal.get_last_sequence();
         self.fence_requests.push(FenceRequest { id, state_sequence });
     }
 
     /// The request may have been delayed for any time since its survey.
-    fn check_fence(&self, fence: Fence, context: &NodeContext) -> Result<(), String> {
-        let (node, shard) = (context.node, self.shard);
-        let epoch = get_recovery_epoch(self.consensus.raft.get_term());
-        let fence_epoch = self.consensus.state.get_fence().map_or(0, |stored| stored.epoch);
-        if self.files.recovery_request.is_some() {
+    fn check_fence(
+        &self,
+        replica: &LocalReplica,
+        fence: Fence,
+        context: &NodeContext,
+    ) -> Result<(), String> {
+        let (node, shard) = (context.node, replica.shard);
+        let epoch = get_recovery_epoch(replica.consensus.raft.get_term());
+        let fence_epoch = replica.consensus.state.get_fence().map_or(0, |stored| stored.epoch);
+        if self.pending.is_some() {
             Err(format!("node {node} is still writing an earlier recovery of shard {shard}"))
         } else if !fence.is_epoch_valid() {
             Err(format!("epoch {} cannot follow epoch {}", fence.epoch, fence.surveyed_epoch))
-        } else if self.is_empty() || fence_epoch == fence.epoch {
+        } else if replica.is_empty() || fence_epoch == fence.epoch {
             Ok(())
         } else if fence_epoch > fence.epoch {
             Err(format!("another command has begun to recover shard {shard} on node {node}"))
@@ -52,26 +64,26 @@ impl ShardExecutor {
             Err(format!("shard {shard} has been recovered since the survey of node {node}"))
         } else if fence.is_rewound {
             Ok(())
-        } else if let Some(leader) = self.consensus.get_leader_node() {
+        } else if let Some(leader) = replica.consensus.get_leader_node() {
             Err(format!("shard {shard} needs no recovery: node {leader} leads it"))
-        } else if self.get_log_end().map(|end| end.last_entry) != fence.last_entry {
+        } else if self.get_log_end(replica).map(|end| end.last_entry) != fence.last_entry {
             Err(format!("the log of shard {shard} on node {node} has changed since the survey"))
         } else {
             Ok(())
         }
     }
 
-    pub(super) fn poll_fence_requests(&mut self, context: &NodeContext) {
+    pub fn poll_fence_requests(&mut self, replica: &mut LocalReplica, context: &NodeContext) {
         if self.fence_requests.is_empty() {
             return;
         }
-        let durable_sequence = self.output.wal.get_durable_sequence(&context.wal);
+        let durable_sequence = replica.output.wal.get_durable_sequence(&context.wal);
         for request in std::mem::take(&mut self.fence_requests) {
             if request.state_sequence <= durable_sequence {
-                self.output.respond(request.id, Response::ShardFenced);
+                replica.output.respond(request.id, Response::ShardFenced);
             } else if is_wal_failing(context) {
                 let error = create_write_error(context, "no space left for the WAL");
-                self.output.fail_request(request.id, error);
+                replica.output.fail_request(request.id, error);
             } else {
                 self.fence_requests.push(request);
             }

@@ -3,7 +3,7 @@
 use bursa_protocol::wire::encode_value;
 use bursa_storage::{ManifestUpdate, StorageError};
 
-use super::ShardExecutor;
+use super::LocalReplica;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::history_maintainer::{
@@ -13,9 +13,9 @@ use crate::message::{Part, ShardMessage};
 use crate::raft_types::get_node;
 use crate::shard_outcome::ShardOutcome;
 
-impl ShardExecutor {
+impl LocalReplica {
     /// Calls the maintainer, and carries out its actions.
-    pub(super) fn run_maintainer<T>(
+    pub fn run_maintainer<T>(
         &mut self,
         context: &NodeContext,
         step: impl FnOnce(&mut HistoryMaintainer, &mut ReplicaView) -> T,
@@ -33,7 +33,7 @@ impl ShardExecutor {
             leader_phase,
             is_active: self.consensus.state.is_active(),
             is_removed: self.consensus.state.is_removed(),
-            is_downloading: self.snapshot_receiver.is_some(),
+            is_downloading: self.catch_up.receiver.is_some(),
             is_snapshot_damaged: self.files.is_snapshot_damaged,
             machine: self.machine.as_mut(),
             rng: &mut self.rng,
@@ -45,19 +45,19 @@ impl ShardExecutor {
         result
     }
 
-    pub(super) fn record_read_error(&mut self, error: &StorageError, context: &NodeContext) {
+    pub fn record_read_error(&mut self, error: &StorageError, context: &NodeContext) {
         self.run_maintainer(context, |maintainer, replica| {
             maintainer.record_read_error(error, replica, context)
         });
     }
 
-    pub(super) fn adopt_history(&mut self, context: &NodeContext) {
+    pub fn adopt_history(&mut self, context: &NodeContext) {
         self.run_maintainer(context, |maintainer, replica| {
             maintainer.adopt_history(replica, context)
         });
     }
 
-    pub(super) fn poll_id_index(&mut self, context: &NodeContext) {
+    pub fn poll_id_index(&mut self, context: &NodeContext) {
         let (Some(machine), now) = (&mut self.machine, context.get_time()) else { return };
         if self.maintainer.poll_id_index(&mut machine.history, now) {
             let first_pinned = self.pipeline.as_ref().and_then(|it| it.get_first_pinned_event());
@@ -68,12 +68,12 @@ impl ShardExecutor {
         });
     }
 
-    pub(super) fn poll_repairs(&mut self, context: &NodeContext) {
+    pub fn poll_repairs(&mut self, context: &NodeContext) {
         if self.maintainer.get_damaged_segment_count() == 0 {
             return;
         }
         // A joining replica learns only from the offer whom it replaces.
-        let offers = self.snapshot_receiver.iter().map(|receiver| &receiver.offer);
+        let offers = self.catch_up.receiver.iter().map(|receiver| &receiver.offer);
         let peers = (offers.flat_map(|offer| offer.membership.get_members().map(get_node)))
             .filter(|&node| node != context.node && context.map.is_member(node))
             .chain(self.get_peer_nodes(context))
@@ -83,15 +83,17 @@ impl ShardExecutor {
         });
     }
 
-    pub(super) fn start_archive_read(
+    /// Returns the outcome of a read that cannot start.
+    pub fn start_archive_read(
         &mut self,
         read: ArchiveRead<ShardOutcome>,
         context: &NodeContext,
-    ) {
+    ) -> Option<ShardOutcome> {
         match read.admit(context) {
             Ok(work) => self.output.run_job(JobClass::Archive, work),
-            Err(failure) => self.complete_job(failure, context),
+            Err(failure) => return Some(failure),
         }
+        None
     }
 
     fn run_maintenance_action(&mut self, action: MaintenanceAction, context: &NodeContext) {

@@ -1,6 +1,6 @@
 //! Connects Raft to the peers, the WAL and the state machine.
 
-use super::ShardExecutor;
+use super::LocalReplica;
 use crate::context::NodeContext;
 use crate::message::{LeaderHint, ShardMessage};
 use crate::output::Action;
@@ -23,29 +23,9 @@ const UNWRITTEN_SEGMENTS_MAX: u64 = 32;
 /// A follower that is this far from having applied its log drops further appends.
 const UNAPPLIED_ENTRIES_MAX: u64 = 4096;
 
-impl ShardExecutor {
-    pub(super) fn receive_raft_message(&mut self, mut message: RaftMessage, context: &NodeContext) {
-        self.replace_if_readmitted(&message, context);
-        if !self.admit_message(message.from, message.to, message.term, context)
-            || !self.admit_incarnations(message.from, &message.incarnations, context)
-            || !self.check_raft_message(&message, context)
-        {
-            return;
-        }
-        if let RaftMessageKind::Append | RaftMessageKind::Heartbeat = message.kind {
-            self.consensus.record_leader_commit(&message);
-            if message.kind == RaftMessageKind::Append {
-                self.consensus.record_append_commit(message.commit.index);
-            }
-            if !message.entries.is_empty() {
-                self.consensus.record_append_arrival();
-            }
-            // A heartbeat keeps the check alive, and commits only what this leader has appended.
-            let is_confirmed = self.confirm_leader(message.from, message.term, context.get_time());
-            if !is_confirmed && message.kind == RaftMessageKind::Append {
-                return self.hold_message(ShardMessage::Raft(message));
-            }
-        }
+impl LocalReplica {
+    /// `message` must have passed every check of its sender.
+    pub fn step_raft(&mut self, mut message: RaftMessage, context: &NodeContext) {
         // Raft commits by index alone, and without `commit.term` the entry there is unverified.
         if message.kind == RaftMessageKind::Heartbeat && message.commit.term == 0 {
             message.commit.index = 0;
@@ -62,7 +42,7 @@ impl ShardExecutor {
     }
 
     /// Returns whether Raft may see `message`.
-    fn check_raft_message(&mut self, message: &RaftMessage, context: &NodeContext) -> bool {
+    pub fn check_raft_message(&mut self, message: &RaftMessage, context: &NodeContext) -> bool {
         match message.kind {
             // A leader announces only commits that this replica has acknowledged.
             RaftMessageKind::Heartbeat
@@ -88,7 +68,7 @@ impl ShardExecutor {
     }
 
     /// Must follow each message from `sender` that Raft has seen.
-    pub(super) fn finish_step(&mut self, sender: ReplicaId, context: &NodeContext) {
+    pub fn finish_step(&mut self, sender: ReplicaId, context: &NodeContext) {
         if self.consensus.raft.get_leader() == Some(sender) {
             self.consensus.last_leader_contact = context.get_time();
             let hint = LeaderHint { node: get_node(sender), term: self.consensus.raft.get_term() };
@@ -97,8 +77,8 @@ impl ShardExecutor {
         self.update_leadership(context);
     }
 
-    pub(super) fn process_ready(&mut self, context: &NodeContext) {
-        let sender = &mut self.snapshot_sender;
+    pub fn process_ready(&mut self, context: &NodeContext) {
+        let sender = &mut self.catch_up.sender;
         let id = self.consensus.raft.get_id();
         self.consensus.process_ready(context, &mut self.output, |to, term, output| {
             let now = context.get_time();
@@ -108,7 +88,7 @@ impl ShardExecutor {
         });
     }
 
-    pub(super) fn write_state(&mut self) -> RecordSequence {
+    pub fn write_state(&mut self) -> RecordSequence {
         self.consensus.write_state(&mut self.output.wal)
     }
 
@@ -122,7 +102,7 @@ impl ShardExecutor {
         entry_count > UNAPPLIED_ENTRIES_MAX || entry_count > 0 && self.is_history_congested(context)
     }
 
-    pub(super) fn can_apply(&self, context: &NodeContext) -> bool {
+    pub fn can_apply(&self, context: &NodeContext) -> bool {
         self.consensus.state.can_apply()
             && self.consensus.raft.get_applicable_count() > 0
             && !self.is_history_congested(context)
@@ -142,7 +122,7 @@ impl ShardExecutor {
             && !context.wal.is_stalled(context.get_time())
     }
 
-    /// Returns about how many bytes of entries [`Self::poll_state`] would apply.
+    /// Returns about how many bytes of entries [`Self::apply_committed_entries`] would apply.
     pub fn estimate_applicable_bytes(&self, context: &NodeContext) -> usize {
         if !self.can_apply(context) {
             return 0;
@@ -154,7 +134,7 @@ impl ShardExecutor {
         entries.map(|entry| entry.data.len()).sum::<usize>() + backlog as usize * RECORD_BYTES
     }
 
-    pub(super) fn apply_committed_entries(&mut self, context: &NodeContext) {
+    pub fn apply_committed_entries(&mut self, context: &NodeContext) {
         let mut applied_bytes = 0;
         while applied_bytes < APPLY_BYTES_PER_POLL && self.can_apply(context) {
             let entry = self.consensus.raft.get_unapplied_entries().next().cloned();
@@ -203,9 +183,9 @@ impl ShardExecutor {
 
     /// Trims the log toward `size_bytes`. What a live follower still needs stays up to a hard
     /// limit, or a follower would need another snapshot as soon as it had installed one.
-    pub(super) fn trim_log(&mut self, size_bytes: usize, context: &NodeContext) {
+    pub fn trim_log(&mut self, size_bytes: usize, context: &NodeContext) {
         let offered_index =
-            self.snapshot_sender.as_ref().map_or(u64::MAX, |it| it.last_entry.index);
+            self.catch_up.sender.as_ref().map_or(u64::MAX, |it| it.last_entry.index);
         let needed_index = self.consensus.get_oldest_needed_index().min(offered_index);
         self.consensus.raft.trim_log(needed_index, size_bytes);
         self.consensus.raft.trim_log(u64::MAX, 2 * context.options.log_cache_bytes);

@@ -6,8 +6,7 @@ use bursa_storage::{
     remove_file_if_present,
 };
 
-use super::ShardExecutor;
-use super::recovery::PendingRecovery;
+use super::LocalReplica;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
@@ -23,10 +22,9 @@ pub struct Files {
     pub wal_position: u64,
     is_checkpoint_requested: bool,
     /// A snapshot holds the unwritten segments, so after one has failed, they go first.
-    has_checkpoint_failed: bool,
+    pub has_checkpoint_failed: bool,
     pub is_snapshot_damaged: bool,
-    pub recovery_request: Option<PendingRecovery>,
-    is_deleted: bool,
+    pub is_deleted: bool,
 }
 
 impl Files {
@@ -37,7 +35,6 @@ impl Files {
             is_checkpoint_requested: false,
             has_checkpoint_failed: false,
             is_snapshot_damaged: false,
-            recovery_request: None,
             is_deleted: false,
         }
     }
@@ -48,13 +45,13 @@ impl Files {
     }
 }
 
-impl ShardExecutor {
+impl LocalReplica {
     pub fn get_needed_wal_position(&self) -> u64 {
         self.files.wal_position.min(self.consensus.get_fragments_wal_position())
     }
 
     /// Whether a restart would depend on a damaged part of the WAL.
-    pub(super) fn needs_damaged_wal(&self, context: &NodeContext) -> bool {
+    pub fn needs_damaged_wal(&self, context: &NodeContext) -> bool {
         self.get_needed_wal_position() < context.wal.damage_end
     }
 
@@ -68,7 +65,7 @@ impl ShardExecutor {
 
     /// Asks the replica to stop needing the oldest part of the WAL. A stopped one cannot write a
     /// snapshot, so it keeps its entries there.
-    pub(super) fn request_checkpoint(&mut self, context: &NodeContext) {
+    pub fn request_checkpoint(&mut self, context: &NodeContext) {
         if context.is_disk_full() && self.is_replaying() {
             // A checkpoint copies the unapplied entries to the WAL's end, where they may never fit.
         } else if self.machine.is_none() || self.consensus.state.is_removed() {
@@ -81,23 +78,17 @@ impl ShardExecutor {
     }
 
     fn is_replaying(&self) -> bool {
-        self.snapshot_receiver.is_none() && self.is_catching_up() && !self.consensus.is_stalled()
+        self.catch_up.receiver.is_none() && self.is_catching_up() && !self.consensus.is_stalled()
     }
 
-    pub(super) fn start_file_job(&mut self, context: &NodeContext) {
-        if !self.file_scheduler.can_start_job(context.get_time()) {
-            return;
-        }
-        if self.consensus.state.is_removed() {
-            if self.maintainer.is_index_job_running() || !self.fence_requests.is_empty() {
-                return;
-            }
-            let (disk, shard) = (context.store.disk.clone(), self.shard);
-            self.run_file_job(move || FileOutcome::Deletion(delete_shard_files(&*disk, shard)));
-        } else if self.files.recovery_request.is_some() {
-            self.advance_recovery(context);
-        } else if self.start_retention(context)
-            || self.start_urgent_history_job(context)
+    pub fn start_deletion(&mut self, context: &NodeContext) {
+        let (disk, shard) = (context.store.disk.clone(), self.shard);
+        self.run_file_job(move || FileOutcome::Deletion(delete_shard_files(&*disk, shard)));
+    }
+
+    /// Starts the most urgent write of a segment or a snapshot, if any is due.
+    pub fn start_routine_file_job(&mut self, context: &NodeContext) {
+        if self.start_urgent_history_job(context)
             || self.start_download_job(context)
             || self.start_export(context)
         {
@@ -110,7 +101,14 @@ impl ShardExecutor {
         } else if self.files.is_checkpoint_requested {
             self.start_checkpoint(context);
         }
-        self.file_scheduler.clear_failures_if_idle();
+    }
+
+    pub fn complete_checkpoint(&mut self, header: &SnapshotHeader) {
+        let repaired_count = self.files.is_snapshot_damaged.into();
+        self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
+        self.files.record_snapshot(header);
+        self.files.is_checkpoint_requested = false;
+        self.output.count(|counters| counters.snapshots_written += 1);
     }
 
     /// Returns whether a job was started.
@@ -126,54 +124,13 @@ impl ShardExecutor {
         self.run_file_job(move || FileOutcome::History(job.run(&*disk)));
     }
 
-    pub(super) fn run_file_job(&mut self, work: impl FnOnce() -> FileOutcome + Send + 'static) {
+    pub fn run_file_job(&mut self, work: impl FnOnce() -> FileOutcome + Send + 'static) {
         self.file_scheduler.record_start(self.consensus.raft.get_id());
         self.output.run_job(JobClass::Background, move || ShardOutcome::File(work()));
     }
 
-    pub(super) fn complete_file_job(&mut self, outcome: FileOutcome, context: &NodeContext) {
-        if !self.file_scheduler.record_completion(self.consensus.raft.get_id()) {
-            return;
-        }
-        let is_checkpoint = matches!(outcome, FileOutcome::Checkpoint(_));
-        let is_recovery_step =
-            matches!(outcome, FileOutcome::Recovery(_) | FileOutcome::Retention(_));
-        let result = match outcome {
-            FileOutcome::History(outcome) => self.run_maintainer(context, |maintainer, replica| {
-                maintainer.complete_file_job(outcome, replica)
-            }),
-            FileOutcome::Checkpoint(result) => result.map(|header| {
-                let repaired_count = self.files.is_snapshot_damaged.into();
-                self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
-                self.files.record_snapshot(&header);
-                self.files.is_checkpoint_requested = false;
-                self.output.count(|counters| counters.snapshots_written += 1);
-            }),
-            FileOutcome::Download(outcome) => self.complete_download(outcome, context),
-            FileOutcome::Export { last_entry, state } => {
-                return self.complete_export(last_entry, state);
-            }
-            FileOutcome::Install(result) => self.complete_install(result, context),
-            FileOutcome::Recovery(result) => {
-                result.map(|header| self.complete_recovery(header, context))
-            }
-            FileOutcome::Retention(result) => result.map(|id| self.complete_retention(id)),
-            FileOutcome::Deletion(result) => result.map(|()| self.files.is_deleted = true),
-        };
-        if is_checkpoint || result.is_err() {
-            self.files.has_checkpoint_failed = is_checkpoint && result.is_err();
-        }
-        if let Err(error) = result {
-            tracing::warn!(shard = self.shard, %error, "a background write failed and will be retried");
-            self.file_scheduler.record_failure(context.get_time());
-            if is_recovery_step && self.file_scheduler.is_failing() {
-                self.fail_recovery(&error.to_string(), context);
-            }
-        }
-    }
-
     /// Returns the header of a snapshot at `last_entry`, and makes its `wal_position` true.
-    pub(super) fn prepare_snapshot(
+    pub fn prepare_snapshot(
         &mut self,
         last_entry: LogPosition,
         membership: Membership,

@@ -4,22 +4,22 @@ use std::time::Duration;
 
 use bursa_ledger::{Leader, RequestId};
 
-use super::ShardExecutor;
+use super::LocalReplica;
 use crate::context::NodeContext;
 use crate::raft_types::EntryKind;
 use crate::shard_outcome::PipelineOutcome;
 use crate::shard_pipeline::{PipelineContext, RECORD_BYTES, Read, ShardPipeline};
 
-impl ShardExecutor {
+impl LocalReplica {
     /// Follows Raft's role. Must run after anything that can change it.
-    pub(super) fn update_leadership(&mut self, context: &NodeContext) {
+    pub fn update_leadership(&mut self, context: &NodeContext) {
         let term = self.consensus.observe_role(&mut self.rng, context);
         if let Some(ended) = self.pipeline.take_if(|pipeline| Some(pipeline.get_term()) != term) {
             self.consensus.end_leadership();
             for id in ended.into_unfinished_requests() {
                 self.output.fail_request(id, self.consensus.get_not_leader_error(context));
             }
-            self.drop_snapshot_sender();
+            self.catch_up.drop_sender(&mut self.consensus.raft);
         }
         if let Some(term) = term
             && self.pipeline.is_none()
@@ -30,7 +30,7 @@ impl ShardExecutor {
     }
 
     /// Calls `step` if the replica leads.
-    pub(super) fn run_pipeline<T>(
+    pub fn run_pipeline<T>(
         &mut self,
         context: &NodeContext,
         step: impl FnOnce(&mut ShardPipeline, &mut PipelineContext) -> T,
@@ -41,7 +41,7 @@ impl ShardExecutor {
     }
 
     /// Calls `submit` if the replica leads, and otherwise redirects request `id`.
-    pub(super) fn submit_request(
+    pub fn submit_request(
         &mut self,
         id: RequestId,
         context: &NodeContext,
@@ -53,19 +53,19 @@ impl ShardExecutor {
     }
 
     /// Whether a new leader has applied the earlier terms, but does not serve requests yet.
-    pub(super) fn is_preparing_to_lead(&self) -> bool {
+    pub fn is_preparing_to_lead(&self) -> bool {
         self.is_leading()
             && self.get_leader().is_none()
             && self.consensus.raft.has_applied_current_term()
     }
 
-    pub(super) fn prepare_to_lead(&mut self, context: &NodeContext) {
+    pub fn prepare_to_lead(&mut self, context: &NodeContext) {
         self.run_pipeline(context, ShardPipeline::start_serving);
         self.update_leader_conditions(context);
         self.run_pipeline(context, ShardPipeline::submit_early_input);
     }
 
-    pub(super) fn tick_leadership(&mut self, context: &NodeContext) {
+    pub fn tick_leadership(&mut self, context: &NodeContext) {
         let Some(pipeline) = &mut self.pipeline else { return };
         pipeline.forget_finished_callers();
         self.run_pipeline(context, ShardPipeline::release_feed_waits);
@@ -83,6 +83,17 @@ impl ShardExecutor {
         }
     }
 
+    /// Keeps a shard that resumed without loss closed while it would save on one disk only.
+    fn can_reopen(&self, context: &NodeContext) -> bool {
+        let is_alone = self.consensus.raft.get_membership().voters.len() == 1
+            && context.map.get_replica_nodes(self.shard).len() > 1
+            && self
+                .machine
+                .as_ref()
+                .is_some_and(|machine| machine.ledger.is_second_voter_required());
+        !is_alone
+    }
+
     pub fn get_applied_index(&self) -> u64 {
         self.consensus.raft.get_applied_index()
     }
@@ -91,7 +102,7 @@ impl ShardExecutor {
         self.consensus.is_leading()
     }
 
-    pub(super) fn get_leader(&self) -> Option<&Leader> {
+    pub fn get_leader(&self) -> Option<&Leader> {
         self.pipeline.as_ref()?.get_leader()
     }
 
@@ -125,7 +136,7 @@ impl ShardExecutor {
     }
 
     /// Releases what waited for the entry that was just applied.
-    pub(super) fn complete_entry(&mut self, context: &NodeContext) {
+    pub fn complete_entry(&mut self, context: &NodeContext) {
         let Some(entry) = self.run_pipeline(context, ShardPipeline::complete_entry).flatten()
         else {
             return;
@@ -142,11 +153,7 @@ impl ShardExecutor {
     }
 
     /// Read errors go to the maintainer.
-    pub(super) fn complete_pipeline_job(
-        &mut self,
-        outcome: PipelineOutcome,
-        context: &NodeContext,
-    ) {
+    pub fn complete_pipeline_job(&mut self, outcome: PipelineOutcome, context: &NodeContext) {
         match outcome {
             PipelineOutcome::Prefetch(outcome) => {
                 let errors = self

@@ -1,0 +1,91 @@
+//! The inputs of a replica.
+
+use bursa_ledger::{PairMessage, RequestId};
+use bursa_protocol::{BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPlan, ShardId};
+
+use crate::history_maintainer::ScrubTarget;
+use crate::message::{Report, ShardMessage};
+use crate::shard_outcome::ShardOutcome;
+
+/// Everything that can change an executor, apart from polls.
+pub enum ShardInput {
+    /// Precedes the node's first tick.
+    Start,
+    Tick,
+    Message {
+        peer: NodeId,
+        message: ShardMessage,
+    },
+    PairMessage {
+        source: ShardId,
+        /// The sender, unless it sends as the leader of `source`.
+        follower_node: Option<NodeId>,
+        message: PairMessage,
+    },
+    /// See [`crate::message::RoutedMessage::Arrival`].
+    Arrival {
+        destination: ShardId,
+        arrived_end: u64,
+    },
+    Request {
+        id: RequestId,
+        operation: Operation,
+    },
+    /// A request that needs the permission of the caller's token.
+    CallerRequest {
+        id: RequestId,
+        caller: Caller,
+        operation: Operation,
+    },
+    Fence {
+        id: RequestId,
+        fence: Fence,
+    },
+    Recover {
+        id: RequestId,
+        plan: Box<RecoveryPlan>,
+    },
+    Backup {
+        id: RequestId,
+        request: Box<BackupRequest>,
+    },
+    Completion(ShardOutcome),
+    PeerDown(NodeId),
+    /// The peer has restarted, perhaps without closing its connections.
+    PeerRestart(NodeId),
+    /// The named shard has a new leader, or this shard's leader has announced itself again.
+    LeaderChange(ShardId),
+    /// An operator has declared these nodes lost, so the running verification does not wait for them.
+    LostNodes(Vec<NodeId>),
+    /// The node has run alone on an image from before its cluster grew, so the replica's history is a fork.
+    Abandon,
+    /// The replica should stop needing the oldest part of the WAL.
+    Checkpoint,
+    TrimLog {
+        size_bytes: usize,
+    },
+    /// It is the replica's turn to scrub.
+    Scrub(ScrubTarget),
+    /// The replica should delete about this much of its archived history.
+    Evict {
+        size_bytes: usize,
+    },
+    /// For the placement controller.
+    Report(Report),
+    PlanPlacement,
+}
+
+impl ShardInput {
+    /// Returns the request that waits for this input to be handled.
+    pub fn get_request(&self) -> Option<RequestId> {
+        match self {
+            Self::Request { id, .. }
+            | Self::CallerRequest { id, .. }
+            | Self::Fence { id, .. }
+            | Self::Recover { id, .. }
+            | Self::Backup { id, .. } => Some(*id),
+            Self::Completion(outcome) => outcome.get_request(),
+            _ => None,
+        }
+    }
+}
