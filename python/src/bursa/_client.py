@@ -93,7 +93,7 @@ class _FoundAccounts(Struct):
 
 class _Tokens(Struct):
     tokens: list[Token]
-    map_version: int | None = None
+    map_version: int
 
 
 class _PastBalance(Struct):
@@ -289,10 +289,7 @@ class Client:
         `cursor` is the `next_cursor` of a page with the same `order`, `start` and `end`.
         """
         has_ended = end is not None and _has_passed("end", end)
-        query: dict[str, str | int] = {"cursor": cursor, "limit": limit}
-        # Version 0.2.0 of the server refuses the parameter.
-        if order != "asc":
-            query["order"] = order
+        query: dict[str, str | int] = {"cursor": cursor, "limit": limit, "order": order}
         if start is not None:
             query["from"] = _format_time("start", start)
         if end is not None:
@@ -481,13 +478,12 @@ class Client:
         self,
         request: Request,
         parameter: str,
-        read_version: Callable[[], int | None],
+        read_version: Callable[[], int],
         send_request: Callable[[Request], T],
     ) -> T:
         """Send `request` with the current version, so that a delayed copy changes nothing."""
         for _ in self._transport.schedule_attempts():
-            version = read_version()
-            query = request.query if version is None else {**request.query, parameter: version}
+            query = {**request.query, parameter: read_version()}
             try:
                 return send_request(replace(request, query=query))
             except ApiError as error:

@@ -150,8 +150,8 @@ class Account(Struct, frozen=True, gc=False):
     # The part of `balance` that open holds reserve.
     held: int = 0
     status: AccountStatus | str = "open"
-    # Counts the account's freezes and unfreezes. Version 0.2.0 of the server has none.
-    freeze_version: int | None = None
+    # Counts the account's freezes and unfreezes.
+    freeze_version: int = 0
     # What the account owes the recovery account for shortfalls. Its next funds repay that.
     debt: int = 0
 
