@@ -44,6 +44,9 @@ pub struct HistoryStatus {
     pub disk_seconds_left: Option<u64>,
     pub archived_segment_count: u64,
     pub unarchived_segment_count: u64,
+    pub statement_index_bytes: u64,
+    /// The written segments that the statement index lacks. Pages that need them are slower.
+    pub unindexed_segment_count: u64,
     /// The histories that lost to another, until the operator deletes them.
     pub retained_histories: Vec<RetainedId>,
     /// Why the node currently cannot use the archive.

@@ -22,10 +22,10 @@ pub use history::{
     Archive, CopyReport, EndBalances, History, HistoryCache, HistoryOptions, HistoryView,
     IdIndexJob, IdIndexOutcome, IdLookup, IdMatches, IdRole, IdScrubJob, IdScrubPosition,
     IdSearcher, ManifestUpdate, MoveRecords, RepairReport, Segment, SegmentInfo, SegmentManifest,
-    SegmentWriter, StatementBacklog, StatementIndexJob, StatementIndexOutcome, get_segment_name,
-    parse_id_index_name, parse_object_name, parse_retired_marker, parse_segment_name,
-    parse_statement_index_name, read_segment_copy, remove_segment, split_segment_name,
-    split_segment_or_marker_name,
+    SegmentWriter, StatementBacklog, StatementIndexJob, StatementIndexOutcome,
+    StatementIndexTotals, get_segment_name, parse_id_index_name, parse_object_name,
+    parse_retired_marker, parse_segment_name, parse_statement_index_name, read_segment_copy,
+    remove_segment, split_segment_name, split_segment_or_marker_name,
 };
 pub use object_store::{
     MemoryObjectStore, ObjectDigest, ObjectStore, StoreFault, StoreUnion, copy_object, get_object,

@@ -55,6 +55,8 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("history_cache_required_bytes", Gauge, "The cache size at which every indexed id has a filter.", |node| node.id_index.cache_required_bytes as f64),
     ("id_index_bytes", Gauge, "Size on disk of the index of ids that are not time-ordered.", |node| node.id_index.disk_bytes as f64),
     ("id_index_merged_bytes", Counter, "Bytes that merges of that index have written.", |node| node.id_index.merged_bytes as f64),
+    ("statement_index_bytes", Gauge, "Size on disk of the index of each account's newest lines.", |node| node.history.statement_index_bytes as f64),
+    ("unindexed_segments", Gauge, "Written segments that the statement index lacks.", |node| node.history.unindexed_segment_count as f64),
     ("id_lookups", Counter, "Transfer ids that were looked up in written history.", |node| node.id_index.lookups as f64),
     ("id_page_reads", Counter, "Pages that those lookups read.", |node| node.id_index.page_reads as f64),
     ("transfers_refused", Counter, "Attempts answered with retry_later.", |node| node.counters.transfers_refused as f64),

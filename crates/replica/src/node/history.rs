@@ -182,7 +182,10 @@ impl Node {
         let is_bounded = context.archive.is_some() && archive_error.is_none();
         let usable_bytes = (context.disk_free_bytes.filter(|_| !is_bounded))
             .map(|free_bytes| free_bytes.saturating_sub(context.options.disk_reserve_bytes));
+        let statement_totals = context.store.cache.get_statement_totals();
         let mut status = HistoryStatus {
+            statement_index_bytes: statement_totals.disk_bytes,
+            unindexed_segment_count: statement_totals.unindexed_segment_count,
             local_bytes: get_local_history_bytes(summaries),
             disk_seconds_left: usable_bytes
                 .and_then(|bytes| self.history.growth.estimate_seconds_left(bytes)),

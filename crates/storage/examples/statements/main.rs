@@ -55,7 +55,7 @@ fn main() {
     let parse_count = |index: usize, default| {
         arguments.get(index).map_or(default, |text| text.parse().expect("a count is a number"))
     };
-    let (segment_count, account_count) = (parse_count(0, 128), parse_count(1, 62_500) as u64);
+    let (segment_count, account_count) = (parse_count(0, 160), parse_count(1, 62_500) as u64);
     let is_hot = arguments.get(2).is_some_and(|argument| argument == "hot");
     let segment_length = HistoryOptions::default().segment_length;
     let event_count = segment_count * segment_length;
@@ -245,7 +245,11 @@ impl Shard {
             shard.history.find_in_memory(from, id).unwrap_or_else(find_stored)
         };
         let count = self.payments.len() as u64;
-        for (name, range) in [("recent", count - 500..count), ("old", 0..count / 2)] {
+        for (name, range) in [
+            ("in memory", count - 500..count),
+            ("in the newest twentieth", count - count / 20..count - count / 100),
+            ("in the oldest half", 0..count / 2),
+        ] {
             let random = &mut self.traffic.random;
             let positions = Vec::from_iter((0..20_000).map(|_| random.random_range(range.clone())));
             self.measure_queries(name, &positions, find_payment, &|position, events| {

@@ -1,4 +1,4 @@
-//! The memory that a node's histories share, and the totals of their id indexes.
+//! The memory that a node's histories share, and the totals of their indexes.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use bursa_protocol::IdIndexStatus;
 
 use super::memory_key::MemoryKeyHasher;
+use super::statements::SharedTotals;
 
 /// Holds ten minutes of 240,000 ids/s. A larger index outgrows the memory that a node touches at its
 /// start, and would do so at the peak of its load (journal/page-faults.md).
@@ -28,6 +29,7 @@ pub struct HistoryCache {
     table_bytes: AtomicUsize,
     descriptor_count: AtomicUsize,
     written_segment_count: AtomicU64,
+    pub(super) statement_totals: SharedTotals,
     /// The sums over all [`Demand`]s.
     demand_count: AtomicUsize,
     demand_bytes: AtomicUsize,

@@ -206,6 +206,19 @@ impl IdSearcher {
         matches
     }
 
+    /// Tries the statement index for a single id. That takes a read per run, where the segments take
+    /// two for each whose range holds the id, and two for its block.
+    fn find_only_debit(&self) -> Option<Event> {
+        let &[(from, id)] = &self.ids[..] else { return None };
+        // The records of a hold are in no statement.
+        let is_useful = self.role == IdRole::Settled
+            && !self.may_have_reused_ids
+            && !self.may_have_captures
+            && self.estimate_page_reads() > 0;
+        let debit = is_useful.then(|| self.view.find_indexed_debit(from, id))?;
+        debit.filter(|debit| self.is_decisive(debit))
+    }
+
     /// Whether no unsearched segment can change the answer for the id of `event`. One may hold a
     /// restored debit of a rejected id, another leg of a split, another refund, or a capture.
     fn is_decisive(&self, event: &Event) -> bool {
@@ -248,6 +261,9 @@ impl IdLookup {
     /// Like `find_all`, but an error leaves only the ids that it concerns without their events.
     pub fn find_each(self) -> (Vec<Option<Vec<Event>>>, Vec<StorageError>) {
         let Self { searcher, in_memory } = self;
+        if let Some(debit) = in_memory.is_empty().then(|| searcher.find_only_debit()).flatten() {
+            return (vec![Some(vec![debit])], Vec::new());
+        }
         let IdMatches { events: mut found, failures, .. } = searcher.find_ids();
         found.extend(search_blocks(in_memory, searcher.role, |index| searcher.ids[index]));
         keep_settling_events(&mut found);

@@ -40,7 +40,8 @@ pub use self::segment::{
 pub use self::selector::IdRole;
 use self::statements::StatementIndex;
 pub use self::statements::{
-    StatementBacklog, StatementIndexJob, StatementIndexOutcome, parse_statement_index_name,
+    StatementBacklog, StatementIndexJob, StatementIndexOutcome, StatementIndexTotals,
+    parse_statement_index_name,
 };
 pub use self::view::{EndBalances, HistoryView};
 use crate::{Disk, StorageError};
@@ -93,7 +94,6 @@ impl History {
                 HistoryView::new(disk, shard, shard_count, layout, SegmentManifest::default())
             }
         };
-        StatementIndex::add_tables(&mut view, &cache);
         let mut damaged_segments = Vec::new();
         for segment in view.get_local_segments() {
             if segment.is_known_damaged(&*view.disk)? {
@@ -106,7 +106,7 @@ impl History {
             memory_index: MemoryIndex::new(&view, &cache),
             recent_blocks: RecentBlocks::new(view.get_segment_count()),
             merged: MergedIndex::new(&view, &cache),
-            statement_index: StatementIndex::default(),
+            statement_index: StatementIndex::new(&mut view, &cache),
             view,
             cache,
             is_writing: false,
@@ -191,6 +191,7 @@ impl History {
     pub fn release_local_segments(&mut self, end: u64) {
         self.view.segments.release_local(end);
         self.local_bytes = self.view.compute_local_bytes();
+        self.statement_index.update_chain(&mut self.view);
     }
 
     pub fn get_manifest(&self) -> &SegmentManifest {

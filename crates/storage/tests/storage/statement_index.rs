@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Event, RecordBatch};
+use bursa_protocol::{AccountId, Event, RecordBatch, RecordKind};
 use bursa_storage::{
-    Archive, Disk, HistoryView, StatementBacklog, StatementIndexJob, StorageError,
+    Archive, Disk, HistoryView, OpenMode, StatementBacklog, StatementIndexJob, StorageError,
     get_segment_name, parse_statement_index_name,
 };
 use proptest::prelude::{ProptestConfig, prop, proptest};
@@ -78,6 +78,7 @@ impl IndexedModel {
             assert!(failure_count < 20, "{error}");
         }
         assert_eq!(self.model.history.get_statement_backlog(), StatementBacklog::Empty);
+        assert_eq!(self.model.cache.get_statement_totals().unindexed_segment_count, 0);
     }
 
     fn evict_segments(&mut self, end: u64) {
@@ -115,8 +116,7 @@ impl IndexedModel {
     }
 
     fn get_index_bytes(&self) -> u64 {
-        let open_run =
-            |name: &String| self.model.disk.open_file(name, bursa_storage::OpenMode::Cached);
+        let open_run = |name: &String| self.model.disk.open_file(name, OpenMode::Cached);
         self.list_runs().iter().map(|name| open_run(name).unwrap().get_length().unwrap()).sum()
     }
 
@@ -317,7 +317,7 @@ fn an_older_page_reads_only_the_segments_of_its_account() {
     let mut indexed = IndexedModel::with_segments(4, 0);
     let mut expected = Vec::new();
     for _ in 0..6 {
-        let (kind, id) = (bursa_protocol::RecordKind::Local, indexed.model.create_id());
+        let (kind, id) = (RecordKind::Local, indexed.model.create_id());
         expected.push(indexed.model.append_kind(kind, 999, id));
         indexed.add_segments(20);
     }
@@ -345,6 +345,8 @@ fn a_backlog_becomes_urgent_for_queries_for_an_eviction_and_by_its_length() {
         indexed.model.write_segments().unwrap();
         assert_eq!(indexed.model.history.get_statement_backlog(), StatementBacklog::Deferrable);
         assert!(indexed.model.history.take_statement_index_job(None).is_none());
+        let totals = indexed.model.cache.get_statement_totals();
+        assert!(totals.unindexed_segment_count == 2 && totals.disk_bytes > 0, "{totals:?}");
         make_urgent(&mut indexed);
         assert_eq!(indexed.model.history.get_statement_backlog(), StatementBacklog::Urgent);
     }
@@ -362,4 +364,32 @@ fn an_index_without_space_holds_up_no_eviction() {
     indexed.run_all_jobs();
     assert_eq!(indexed.list_runs().len(), 1);
     (0..100).for_each(|_| indexed.check_pages(&indexed.get_view()));
+}
+
+#[test]
+fn a_lookup_finds_a_recent_debit_of_its_payer_in_the_runs_unless_the_id_may_have_other_events() {
+    let mut indexed = IndexedModel::with_segments(7, 5);
+    let ids = [(); 2].map(|()| indexed.model.create_id());
+    let debit = indexed.model.append_kind(RecordKind::Local, 999, ids[0]);
+    indexed.add_segments(5);
+    indexed.evict_segments(u64::MAX);
+    indexed.add_segments(10);
+    indexed.model.append_kind(RecordKind::Local, 999, ids[1]);
+    indexed.add_segments(2);
+    indexed.rewind();
+    indexed.run_all_jobs();
+
+    let plan_lookup = |payer, id| indexed.model.history.plan_lookup(payer, vec![id]);
+    assert_eq!(plan_lookup(999, ids[0]).find_all().unwrap(), [[debit]]);
+    for lookup in [
+        plan_lookup(999, ids[0]).with_reused_ids(true),
+        plan_lookup(999, ids[0]).with_captures(true),
+    ] {
+        assert!(lookup.find_all().unwrap_err().is_archived());
+    }
+    // The payee's rows have the first id too, and the rewind has removed the second.
+    let archive = Arc::new(Archive::new(Arc::new(indexed.model.store.clone()), 7));
+    for lookup in [plan_lookup(debit.record.to, ids[0]), plan_lookup(999, ids[1])] {
+        assert_eq!(lookup.with_archive(archive.clone()).find_all().unwrap(), [[]]);
+    }
 }

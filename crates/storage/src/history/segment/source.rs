@@ -30,6 +30,8 @@ pub fn read_extents(extents: &[(&Source, Range<usize>)]) -> Result<Vec<Bytes>, S
     let (mut archive, mut object_ranges) = (None, Vec::new());
     for (source, extent) in extents.iter().filter(|(_, extent)| !extent.is_empty()) {
         match source {
+            // A single read has nothing to overlap with.
+            Source::File { .. } if extents.len() == 1 => {}
             Source::File { file, .. } => {
                 file.prefetch((PAYLOAD_OFFSET + extent.start) as u64, extent.len() as u64);
             }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::build::{Build, BuildPlan, BuildProgress, estimate_row_bytes};
 use super::chain::{get_rebuild_start, is_ahead, select_chain};
+use super::gauge::{Gauge, StatementIndexTotals};
 use super::job::{Product, StatementIndexJob, StatementIndexOutcome, Task};
 use super::run::{Run, get_run_name};
 use super::{IndexView, LazyTable, Limits};
@@ -15,7 +16,6 @@ use crate::history::{History, HistoryCache, HistoryView};
 /// More than a busy shard writes during a large merge.
 const RETAINED_COUNT_MAX: usize = 4;
 
-#[derive(Default)]
 pub struct StatementIndex {
     /// Tells this index's outcomes from those of one that it has replaced.
     identity: Arc<()>,
@@ -30,6 +30,7 @@ pub struct StatementIndex {
     next_serial: u64,
     /// Between two of its steps.
     build: Option<Box<Build>>,
+    gauge: Gauge,
 }
 
 /// The written segments that the statement index lacks.
@@ -118,6 +119,24 @@ impl History {
 }
 
 impl StatementIndex {
+    /// Returns an index that has yet to load its runs.
+    pub fn new(view: &mut HistoryView, cache: &Arc<HistoryCache>) -> Self {
+        let mut index = Self {
+            identity: Arc::default(),
+            is_loaded: false,
+            is_job_running: false,
+            is_blocked: false,
+            runs: Vec::new(),
+            unused_names: Vec::new(),
+            next_serial: 0,
+            build: None,
+            gauge: Gauge::new(cache.clone()),
+        };
+        Self::add_tables(view, cache);
+        index.update_chain(view);
+        index
+    }
+
     /// Gives each unwritten segment a table.
     #[inline]
     pub fn add_tables(view: &mut HistoryView, cache: &Arc<HistoryCache>) {
@@ -134,7 +153,8 @@ impl StatementIndex {
         self.update_chain(view);
     }
 
-    fn update_chain(&mut self, view: &mut HistoryView) {
+    /// Call it when the runs or the local segments have changed.
+    pub fn update_chain(&mut self, view: &mut HistoryView) {
         let (chain, segment_count) = (select_chain(&self.runs, view), view.get_segment_count());
         let unindexed_count = segment_count - chain.last().map_or(0, |last| last.end_segment);
         let index = Arc::make_mut(&mut view.statement_index);
@@ -149,6 +169,10 @@ impl StatementIndex {
             miss_count.store(0, Relaxed);
         }
         index.chain = chain;
+        self.gauge.set_values(StatementIndexTotals {
+            disk_bytes: self.runs.iter().map(|run| run.get_bytes()).sum(),
+            unindexed_segment_count: segment_count - get_first_unindexed(view),
+        });
     }
 
     /// A run is unused once no view has it.
@@ -167,11 +191,7 @@ impl StatementIndex {
     ) -> Option<Task> {
         let (start, limits) = (get_first_unindexed(view), Limits::new(view.layout));
         let end = view.get_segment_count().min(start + limits.built_segment_count_max);
-        // A chain that an eviction has passed cannot be continued.
-        let mut chain = view.statement_index.chain.clone();
-        if chain.last().is_some_and(|last| last.end_segment != start) {
-            chain.clear();
-        }
+        let chain = view.statement_index.chain.clone();
         let new_bytes = estimate_row_bytes(view.layout, &(start..end)) as u64;
         let old_bytes: u64 = chain.iter().map(|prefix| prefix.run.get_bytes()).sum();
         self.is_blocked = start < end && new_bytes + old_bytes > spare_bytes;

@@ -6,6 +6,7 @@
 
 mod build;
 mod chain;
+mod gauge;
 mod group;
 mod job;
 mod lazy_table;
@@ -21,6 +22,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub use self::chain::RunPrefix;
+pub use self::gauge::{SharedTotals, StatementIndexTotals};
 pub use self::group::Group;
 pub use self::job::{StatementIndexJob, StatementIndexOutcome};
 pub use self::lazy_table::LazyTable;

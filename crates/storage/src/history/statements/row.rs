@@ -80,6 +80,11 @@ impl<'a> Row<'a> {
         self.load_value(HEADER_BYTES, usize::from(self.0[2] & 0xF))
     }
 
+    #[inline]
+    pub fn has_id(self, id: TransferId) -> bool {
+        self.0[6..HEADER_BYTES] == *id.as_bytes()
+    }
+
     pub fn decode(self, account: AccountId) -> Event {
         let header = self.0.first_chunk::<HEADER_BYTES>().expect("a row has a header");
         let [_, code, length_0, length_1, length_2, length_3, id @ ..] = *header;

@@ -4,7 +4,7 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use bursa_protocol::{AccountId, Event, StatementOrder};
+use bursa_protocol::{AccountId, Event, StatementOrder, TransferId};
 
 use super::HistoryView;
 use super::query::{Limit, Query, WINDOW_LENGTH_MAX, WINDOW_LENGTH_MIN};
@@ -84,6 +84,25 @@ impl HistoryView {
     ) -> Result<(Vec<Event>, bool), StorageError> {
         let limit = self.create_page_limit(limit);
         self.search_account(account, indexes, StatementOrder::NewestFirst, limit)
+    }
+
+    /// Returns a debit of the transfer `id` of `payer`, if a run has it among the payer's rows.
+    pub(in crate::history) fn find_indexed_debit(
+        &self,
+        payer: AccountId,
+        id: TransferId,
+    ) -> Option<Event> {
+        let mut buffer = PAGE_BUFFER.take();
+        let debit = self.statement_index.chain.iter().find_map(|prefix| {
+            let group = prefix.run.find_group(&*self.disk, payer, &mut buffer).ok()??;
+            let end_index = self.layout.get_first_index(prefix.end_segment, 0);
+            let rows = split_rows(group.rows).filter(|row| row.has_id(id));
+            rows.map(|row| row.decode(payer)).find(|Event { index, record, .. }| {
+                *index < end_index && record.kind.debits_payer() && record.from == payer
+            })
+        });
+        PAGE_BUFFER.set(buffer);
+        debit
     }
 
     fn create_page_limit(&self, event_count: usize) -> Limit {
