@@ -4,12 +4,15 @@
 //! the volatile state of one leadership term. It turns requests and [`PairMessage`]s into the next
 //! entry, and releases replies and messages once that entry is applied. An entry holds decisions,
 //! so a follower only checks invariants.
+//!
+//! Each feature is a directory: `state` holds what it keeps, `decide` adds its records and updates
+//! to the entry that is being built, and `apply` executes them on every replica.
 
-mod account_set;
-mod account_table;
 mod accounts;
 mod backlog;
+mod builder;
 mod closures;
+mod debts;
 mod dense_map;
 mod entry;
 mod follower_sender;
@@ -25,20 +28,20 @@ mod payroll;
 mod policy;
 mod receipt;
 mod receipt_details;
-mod refund_read;
+mod refunds;
+mod splits;
 mod stream;
+mod transfers;
 
+pub use builder::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};
 pub use follower_sender::FollowerSender;
 #[cfg(feature = "injected-bugs")]
 pub use injected_bugs::set_injected_bug;
 pub use injected_bugs::{InjectedBug, is_injected};
-pub use leader::{
-    IdIndex, Leader, LeaderOptions, Output, PrefetchedId, PrefetchedIds, RequestId,
-    get_transfer_ids,
-};
+pub use leader::{Leader, LeaderOptions, Output, RequestId};
 pub use ledger::{InvariantViolation, Ledger};
 pub use limits::Limits;
 pub use message::{LosingBids, PairMessage};
 pub use policy::{AllocationMode, CongestionPolicy, DestinationLoad, PairLoad, WindowAndPrice};
-pub use refund_read::{Original, RefundRead, RefundSums, RefundTotals};
+pub use refunds::{Original, RefundRead, RefundSums, RefundTotals};
 pub use stream::{StreamPage, StreamRead};

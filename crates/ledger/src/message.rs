@@ -8,11 +8,11 @@ use bursa_protocol::column_list::{self, Row};
 use bursa_protocol::{AccountId, Amount, DetailList};
 use serde::{Deserialize, Serialize};
 
-use crate::account_set::AccountSet;
+use crate::accounts::AccountSet;
 use crate::closures::LogPosition;
 use crate::pair::{Outgoing, Window};
 use crate::receipt::{Position, Receipt};
-use crate::refund_read::{OriginalQuery, OriginalReply};
+use crate::refunds::{OriginalQuery, OriginalReply};
 use crate::stream::{PageRequest, Side, StreamPage, StreamPoint};
 
 const MESSAGE_RECEIPTS_MAX: usize = 8192;

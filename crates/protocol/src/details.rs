@@ -153,6 +153,11 @@ impl DetailList {
         self.0.clear();
     }
 
+    /// Removes the details of the items from `length` on.
+    pub fn truncate(&mut self, length: usize) {
+        while self.0.pop_if(|(index, _)| *index >= length).is_some() {}
+    }
+
     /// Whether a decoded list can belong to `length` items.
     pub fn is_valid_for(&self, length: usize) -> bool {
         self.0.is_sorted_by(|left, right| left.0 < right.0)

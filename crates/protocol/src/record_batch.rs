@@ -87,6 +87,13 @@ impl RecordBatch {
         }
     }
 
+    /// Removes the records from `length` on.
+    pub fn truncate(&mut self, length: usize) {
+        self.kind.truncate(length);
+        self.details.truncate(length);
+        self.get_integer_columns_mut().into_iter().for_each(|column| column.truncate(length));
+    }
+
     pub fn clear(&mut self) {
         self.kind.clear();
         self.details.clear();

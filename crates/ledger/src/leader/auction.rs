@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Amount, Transfer, TransferId};
+use bursa_protocol::{AccountId, Amount, TransferId};
 use hashbrown::{HashMap, HashSet};
 
-use super::claims::BatchTag;
-use super::decisions::{Decisions, Funds};
+use crate::builder::{Funds, Role, TransferContext};
 use crate::injected_bugs::{InjectedBug, is_injected};
-use crate::refund_read::Original;
+use crate::payroll::claims::BatchTag;
+use crate::refunds::{Original, Refunds};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BidStatus {
@@ -37,37 +37,41 @@ struct PayerReservation {
 }
 
 impl Reservations {
-    /// Adds `transfer`, which `decisions` is deciding. Returns its `bid`, lowered to a fee that its
+    /// Adds the transfer of `context`. Returns its `bid`, lowered to a fee that its
     /// payer can pay on this and on each earlier attempt, or else the reason that it cannot win.
     pub fn add_bid(
         &mut self,
-        decisions: &Decisions,
-        transfer: &Transfer,
+        refunds: &Refunds,
+        context: &TransferContext,
         bid: Amount,
         funds: Funds,
     ) -> Result<(Amount, BidStatus), BidStatus> {
+        let transfer = &context.attempt.transfer;
         let id = (transfer.from, transfer.id);
-        let payee = decisions.get_exclusive_batch().map(|tag| (tag, transfer.to));
-        let refund = decisions.get_original(transfer).map(|original| {
+        let payee = match context.role {
+            Role::PayrollRow(claim) => claim.get_exclusive_batch().map(|tag| (tag, transfer.to)),
+            _ => None,
+        };
+        let refund = context.get_original().map(|original| {
             (original, self.refunds.get(&original).unwrap_or(&0) + transfer.amount)
         });
         if self.ids.contains(&id) && !is_injected(InjectedBug::ResendSetsPrice)
             || payee.as_ref().is_some_and(|payee| self.payees.contains(payee))
-            || refund.is_some_and(|(it, total)| decisions.refunds.check_amount(&it, total).is_err())
+            || refund.is_some_and(|(it, total)| refunds.check_amount(&it, total).is_err())
         {
             return Err(BidStatus::Duplicate);
         }
         let payer = self.payers.entry(transfer.from).or_default();
         let spare = funds.remaining_balance.checked_sub(payer.amounts);
         // A capture that pays its fee from the rest of its hold takes nothing from other attempts.
-        let released = decisions.get_captured_funds().saturating_sub(transfer.amount);
+        let released = context.get_captured_funds().saturating_sub(transfer.amount);
         if released > 0 && released >= bid.min(spare.unwrap_or(0) / (payer.attempt_count + 1)) {
             self.ids.insert(id);
             return Ok((bid.min(released), BidStatus::Funded));
         }
         let spare = spare.ok_or(BidStatus::Underfunded)?;
         payer.attempt_count += 1;
-        payer.amounts += decisions.get_required_balance(transfer);
+        payer.amounts += context.get_required_balance();
         let bid = bid.min(spare / payer.attempt_count);
         payer.bids = payer.bids.saturating_add(bid);
         self.ids.insert(id);

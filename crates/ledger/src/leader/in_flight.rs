@@ -3,13 +3,13 @@
 use bursa_protocol::{RequestError, Response, ShardId};
 
 use super::RequestId;
-use super::closures::ClosureCoordinator;
 use super::operations::Query;
 use super::receiver::Reply;
-use super::refunds::EntryQueries;
 use super::sender::Sender;
+use crate::closures::decide::ClosureCoordinator;
 use crate::entry::{Header, PairUpdate};
 use crate::ledger::Ledger;
+use crate::refunds::EntryQueries;
 
 #[derive(Clone, Debug)]
 pub struct InFlightEntry {

@@ -1,32 +1,23 @@
 //! The volatile state of one leadership term, which decides what each log entry holds.
 
 mod auction;
-mod balance_overlay;
-mod claims;
-mod closures;
 mod comparison;
 mod congestion;
-mod decisions;
-mod entry_ids;
 mod fair_share;
-mod ids;
 mod in_flight;
 mod load;
-mod operations;
+pub(crate) mod operations;
 mod options;
 mod pair_reconciler;
-mod payroll;
 mod receive_state;
 mod receiver;
 mod reconciler;
-mod refunds;
-mod request_queue;
-mod requests;
+pub(crate) mod request_queue;
+pub(crate) mod requests;
 mod send_state;
-mod sender;
-mod shard_set;
+pub(crate) mod sender;
+pub(crate) mod shard_set;
 mod source_demand;
-mod speculative_state;
 mod waiting_demand;
 mod window_allocator;
 mod witnesses;
@@ -37,27 +28,28 @@ use std::time::Duration;
 
 use bursa_protocol::*;
 
-use self::closures::{BLOCK_STEPS_MAX, ClosureCoordinator};
 use self::comparison::Location;
-use self::decisions::{Attempt, Decisions, EntryHolds};
-pub use self::ids::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};
 use self::in_flight::{InFlightEntry, PendingQuery, has_only_payments};
 use self::operations::{Planner, Query};
 pub use self::options::LeaderOptions;
 use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::reconciler::Reconciler;
-use self::refunds::{Refunds, WAITING_REFUNDS_MAX};
 use self::request_queue::{RequestQueue, RequestQueueLimits, TransferRequest};
-use self::requests::{OpenRequests, Slot};
+use self::requests::OpenRequests;
 use self::sender::{Sender, WAITING_LEGS_MAX};
-use self::speculative_state::{EntryEffects, SpeculativeState};
 use self::witnesses::Witnesses;
+use crate::builder::{EntryBuilder, EntryEffects, IdIndex, PrefetchedIds, SpeculativeState};
+use crate::closures::decide::{BLOCK_STEPS_MAX, ClosureCoordinator};
 use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
+use crate::holds::decide::{EntryHolds, expire_holds};
 use crate::ledger::Ledger;
 use crate::message::{Body, PairMessage};
 use crate::receipt::fold_checksum;
-use crate::refund_read::{RefundRead, RefundTotals, Subject};
+use crate::refunds::decide::decide_waiting_refunds;
+use crate::refunds::{RefundRead, RefundTotals, Refunds, Subject, WAITING_REFUNDS_MAX};
 use crate::stream::{Side, StreamPage, StreamRead};
+use crate::transfers::decide::decide_request;
+use crate::{debts, payroll};
 
 /// The most operations other than transfers in the request queue, weighted by their size.
 const OPERATION_WEIGHT_MAX: usize = 1 << 16;
@@ -370,7 +362,7 @@ impl Leader {
         }
         let effects = self.decide_requests(ledger, ids, now, &mut header, &mut queries);
         if header.seal.is_some() {
-            header.account_updates.extend(ledger.plan_repayments());
+            header.account_updates.extend(debts::decide::plan_repayments(ledger));
             self.closure_coordinator.plan_seal(ledger, &mut header);
         }
         self.witnesses.plan_entry(
@@ -493,68 +485,44 @@ impl Leader {
             request_queue.batches.iter().filter(|it| it.hold_action == Some(HoldAction::Capture));
         let capture_count: usize = captures.map(|batch| batch.transfers.len()).sum();
         let capacity = request_queue.transfer_count + capture_count + seal_count;
-        let mut decisions = Decisions::new(
+        let mut builder = EntryBuilder::new(
             ledger,
             &self.speculative_state,
             ids,
             &mut self.requests,
             &mut self.refunds,
             capacity,
-        );
-        let spare_count = get_free_record_count(&self.options) - request_queue.transfer_count;
-        decisions.holds = EntryHolds::new(header.unix_ms, now, self.is_disk_full, spare_count);
-        if header.seal.is_some() {
-            decisions.expire_holds();
-            // A full disk refuses new closures, which bounds what sweeps take of its reserve.
-            self.closure_coordinator.plan_sweeps(&mut decisions, &mut self.sender, header);
-        }
-        decide_waiting_refunds(
-            &mut decisions,
-            &mut self.sender,
-            header.seal.is_some(),
             self.is_disk_full,
         );
-        for (serial, TransferRequest { transfers, prefetched, hold_action, .. }) in
-            serials.into_iter().zip(&request_queue.batches)
-        {
-            let get_slot = |index| Slot::new(serial, index);
-            let (sender, is_disk_full) = (&mut self.sender, self.is_disk_full);
-            if let Some(action) = *hold_action {
-                let decide = &mut |decisions: &mut Decisions, _, attempt: &Attempt| {
-                    decide_attempt(decisions, sender, attempt, is_disk_full);
-                };
-                decisions.deduplicate_holds(action, transfers, prefetched, &get_slot, decide);
-                continue;
-            }
-            decisions.deduplicate_prefetched(
-                transfers,
-                prefetched,
-                get_slot,
-                |decisions, index| {
-                    let attempt = Attempt { transfer: transfers[index], slot: get_slot(index) };
-                    decide_attempt(decisions, sender, &attempt, is_disk_full);
-                },
-            );
+        let spare_count = get_free_record_count(&self.options) - request_queue.transfer_count;
+        builder.holds = EntryHolds::new(header.unix_ms, now, spare_count);
+        if header.seal.is_some() {
+            expire_holds(&mut builder);
+            // A full disk refuses new closures, which bounds what sweeps take of its reserve.
+            self.closure_coordinator.plan_sweeps(&mut builder, &mut self.sender, header);
+        }
+        decide_waiting_refunds(&mut builder, &mut self.sender, header.seal.is_some());
+        for (serial, request) in serials.into_iter().zip(&request_queue.batches) {
+            decide_request(&mut builder, &mut self.sender, serial, request);
         }
 
         let sender = &mut self.sender;
         let mut planner = Planner {
-            decisions: &mut decisions,
+            builder: &mut builder,
             header,
             sender,
             created: Default::default(),
             closing: Default::default(),
             freeze_requests: Default::default(),
-            is_disk_full: self.is_disk_full,
         };
         for (request, operation, prefetched) in request_queue.operations {
             let query = planner.plan(operation, &prefetched);
             queries.push(PendingQuery { request, query, deadline_height: peer_deadline });
         }
-        self.sender.finish_entry(&mut decisions, self.is_disk_full, header);
-        std::mem::take(&mut decisions.claims).prepend_updates(&mut header.account_updates);
-        payroll::plan_expiry(ledger, header);
-        decisions.into_effects()
+        self.sender.finish_entry(&mut builder, header);
+        std::mem::take(&mut builder.claims).prepend_updates(&mut header.account_updates);
+        payroll::decide::plan_expiry(ledger, header);
+        builder.into_effects()
     }
 
     /// Releases the replies and messages of the oldest entry, which was just applied to `ledger`.
@@ -618,58 +586,6 @@ impl Leader {
 fn get_free_record_count(options: &LeaderOptions) -> usize {
     let waiting_count_max = options.waiting_transfers_max + WAITING_REFUNDS_MAX + WAITING_LEGS_MAX;
     SECTION_LENGTH_MAX.saturating_sub(waiting_count_max + OPERATION_WEIGHT_MAX + BLOCK_STEPS_MAX)
-}
-
-/// Decides an attempt whose id is unused, or makes it wait.
-#[inline(always)]
-fn decide_attempt(
-    decisions: &mut Decisions,
-    sender: &mut Sender,
-    attempt: &Attempt,
-    is_disk_full: bool,
-) {
-    if is_disk_full {
-        decisions.refuse(attempt, RetryReason::DiskFull, 0);
-    } else if decisions.is_split() {
-        sender.offer_split(decisions, attempt);
-    } else if let Err(reason) = decisions.validate(&attempt.transfer) {
-        decisions.reject(attempt, reason);
-    } else if decisions.admit_refund(attempt) {
-        route_attempt(decisions, sender, attempt, 0);
-    }
-}
-
-/// Decides a valid attempt, or makes it wait for its destination.
-#[inline(always)]
-fn route_attempt(
-    decisions: &mut Decisions,
-    sender: &mut Sender,
-    attempt: &Attempt,
-    refund_wait_blocks: u32,
-) {
-    match decisions.get_shard(attempt.transfer.to) {
-        destination if destination == decisions.ledger.shard => decisions.decide_local(attempt),
-        destination => sender.offer_attempt(decisions, destination, attempt, refund_wait_blocks),
-    }
-}
-
-fn decide_waiting_refunds(
-    decisions: &mut Decisions,
-    sender: &mut Sender,
-    is_seal: bool,
-    is_disk_full: bool,
-) {
-    let verdicts = decisions.refunds.take_verdicts(decisions.ledger, is_seal);
-    let attempts = Vec::from_iter(verdicts.iter().map(|(refund, _)| refund.attempt));
-    decisions.deduplicate_attempts(&attempts, |decisions, index| {
-        let (refund, verdict) = verdicts[index];
-        if is_disk_full {
-            decisions.refuse(&attempts[index], RetryReason::DiskFull, 0);
-        } else if decisions.apply_refund_verdict(&attempts[index], verdict) {
-            let wait_blocks = decisions.ledger.get_height() - refund.arrival_height;
-            route_attempt(decisions, sender, &attempts[index], wait_blocks as u32);
-        }
-    });
 }
 
 /// Seals fall on multiples of the block interval, so that a node's shards seal in one disk write.

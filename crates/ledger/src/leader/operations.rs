@@ -5,14 +5,14 @@ use std::ops::RangeInclusive;
 
 use bursa_protocol::*;
 
-use super::closures::{ClosureCoordinator, plan_close_request, validate_close_request};
-use super::decisions::Decisions;
-use super::ids::PrefetchedIds;
-use super::payroll;
 use super::sender::Sender;
-use crate::entry::{AccountUpdate, Header};
-use crate::injected_bugs::{InjectedBug, is_injected};
+use crate::builder::{EntryBuilder, PrefetchedIds};
+use crate::closures::decide::ClosureCoordinator;
+use crate::closures::requests::{plan_close_request, validate_close_request};
+use crate::entry::Header;
 use crate::ledger::Ledger;
+use crate::payroll::decide as payroll;
+use crate::transfers::decide::cancel_transfer;
 
 /// Bounds the step of one audit, so that no request can exhaust the epochs.
 const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
@@ -164,7 +164,7 @@ pub fn check_range(
 
 /// Adds the writes of operations to the entry that is being built.
 pub struct Planner<'a, 'b> {
-    pub decisions: &'a mut Decisions<'b>,
+    pub builder: &'a mut EntryBuilder<'b>,
     pub header: &'a mut Header,
     pub sender: &'a mut Sender,
     /// The external ids that this entry creates.
@@ -173,12 +173,11 @@ pub struct Planner<'a, 'b> {
     pub closing: BTreeMap<AccountId, CloseRequest>,
     /// The accounts whose freeze version this entry advances.
     pub freeze_requests: BTreeSet<AccountId>,
-    pub is_disk_full: bool,
 }
 
 impl Planner<'_, '_> {
     pub fn plan(&mut self, operation: LedgerOperation, prefetched: &PrefetchedIds) -> Query {
-        let ledger = self.decisions.ledger;
+        let ledger = self.builder.ledger;
         match operation {
             LedgerOperation::Transfer { .. }
             | LedgerOperation::DetailedTransfer { .. }
@@ -186,7 +185,7 @@ impl Planner<'_, '_> {
                 unreachable!("transfers have their own request_queue")
             }
             LedgerOperation::Cancel { from, id } => {
-                match self.decisions.cancel(from, id, prefetched, self.is_disk_full) {
+                match cancel_transfer(self.builder, from, id, prefetched) {
                     Ok((records, replayed)) => Query::Cancel { records, replayed },
                     Err(error) => Query::Fail(error),
                 }
@@ -203,7 +202,7 @@ impl Planner<'_, '_> {
                 Query::ResumePair { peer, probe_number: self.sender.send_probe(peer) }
             }
             LedgerOperation::Payroll(request) => {
-                let reserved = &mut self.decisions.claims.reserved;
+                let reserved = &mut self.builder.claims.reserved;
                 match payroll::plan_request(ledger, self.header, reserved, *request) {
                     Ok(response) => Query::Payroll(response),
                     Err(message) => Query::Fail(RequestError::Invalid(message)),
@@ -235,70 +234,6 @@ impl Planner<'_, '_> {
                 Query::Audit { epoch }
             }
         }
-    }
-
-    fn create_accounts(&mut self, external_ids: Vec<String>) -> Query {
-        let accounts = &self.decisions.ledger.accounts;
-        if self.is_disk_full && external_ids.iter().any(|id| accounts.find_account(id).is_none()) {
-            return Query::Fail(RequestError::DiskFull);
-        }
-        let count = accounts.get_count() + (self.created.len() + external_ids.len()) as u64;
-        if count > ACCOUNTS_PER_SHARD_MAX {
-            let message = format!("a shard holds at most {ACCOUNTS_PER_SHARD_MAX} accounts");
-            return Query::Fail(RequestError::Invalid(message));
-        }
-        let create = |external_id: String| {
-            let is_new = accounts.find_account(&external_id).is_none()
-                && self.created.insert(external_id.clone());
-            if is_new {
-                let external_id = external_id.clone();
-                self.header.account_updates.push(AccountUpdate::Create { external_id });
-            }
-            (external_id, !is_new)
-        };
-        Query::CreateAccounts(external_ids.into_iter().map(create).collect())
-    }
-
-    /// Whether `account` has `freeze_version` at this point of the entry.
-    pub fn has_freeze_version(&self, account: AccountId, freeze_version: u64) -> bool {
-        let is_current = !self.freeze_requests.contains(&account)
-            && self.decisions.ledger.accounts.get_freeze_version(account) == freeze_version;
-        is_current || is_injected(InjectedBug::FreezeVersionIgnored)
-    }
-
-    /// Includes the updates that the entry already has.
-    pub fn is_frozen(&self, account: AccountId) -> bool {
-        let planned = self.header.account_updates.iter().rev().find_map(|update| match *update {
-            AccountUpdate::SetFrozen { account: id, is_frozen } if id == account => Some(is_frozen),
-            _ => None,
-        });
-        planned.unwrap_or_else(|| self.decisions.ledger.accounts.is_frozen(account))
-    }
-
-    fn set_frozen(&mut self, account: AccountId, is_frozen: bool, expected_version: u64) -> Query {
-        let accounts = &self.decisions.ledger.accounts;
-        let exists = accounts.get_balance(account).is_some();
-        let is_change = exists && accounts.is_frozen(account) != is_frozen;
-        // A request that changes nothing takes effect before all of the entry's updates.
-        let mut status = self.decisions.ledger.closures.get_status(account);
-        let mut freeze_version = accounts.get_freeze_version(account);
-        if exists && self.has_freeze_version(account, expected_version) {
-            // Also without a change: the request supersedes those that are still on their way.
-            self.freeze_requests.insert(account);
-            self.header.account_updates.push(AccountUpdate::AdvanceFreezeVersion { account });
-            freeze_version = freeze_version.wrapping_add(1);
-        } else if is_change
-            || (self.freeze_requests.contains(&account) && self.is_frozen(account) != is_frozen)
-        {
-            return Query::Fail(RequestError::FreezeVersionConflict(account));
-        }
-        if is_change {
-            if self.closing.contains_key(&account) {
-                status = AccountStatus::Closing;
-            }
-            self.header.account_updates.push(AccountUpdate::SetFrozen { account, is_frozen });
-        }
-        Query::SetFrozen { account: exists.then_some(account), is_frozen, freeze_version, status }
     }
 }
 

@@ -10,7 +10,7 @@ use bursa_protocol::{RecoveryPhase, ShardId};
 
 use super::Output;
 use super::comparison::{Comparison, Difference, Location};
-use crate::account_set::Gaps;
+use crate::accounts::Gaps;
 use crate::entry::PairUpdate;
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::{Ledger, RecoveryStep};

@@ -8,9 +8,9 @@ use bursa_protocol::{ACCOUNTS_PER_SHARD_MAX, HoldState, RecoveryPhase, ShardId, 
 
 use self::held_funds::HeldFunds;
 use super::Output;
-use super::closures::Copier;
 use super::comparison::Location;
 use super::pair_reconciler::{PairReconciler, SourceVerdict, can_resume};
+use crate::closures::Copier;
 use crate::entry::{AccountUpdate, Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::{ENTRY_COPIES_MAX, Ledger, RecoveryStep};

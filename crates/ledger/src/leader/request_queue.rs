@@ -9,8 +9,8 @@ use bursa_protocol::{
 };
 
 use super::RequestId;
-use super::claims::BatchTag;
-use super::ids::PrefetchedIds;
+use crate::builder::PrefetchedIds;
+use crate::payroll::claims::BatchTag;
 
 #[derive(Clone, Debug, Default)]
 pub struct RequestQueue {

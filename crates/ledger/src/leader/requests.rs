@@ -1,7 +1,5 @@
 //! Transfer requests that still have results to report.
 
-mod split_watchers;
-
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
@@ -10,10 +8,10 @@ use bursa_protocol::{
     TransferUpdates, Wait,
 };
 
-use self::split_watchers::SplitWatchers;
 use super::RequestId;
-use super::claims::BatchTag;
 use crate::pair::{push_with_prefetch, trim_capacity};
+use crate::payroll::claims::BatchTag;
+use crate::splits::SplitWatchers;
 
 /// Beyond this many transfers that await their credit, further ones are left at `Saved`.
 const WATCHER_COUNT_MAX: usize = 1 << 22;

@@ -8,13 +8,13 @@ use bursa_protocol::{AccountId, Quote, ShardId, split_account};
 
 pub use self::splits::WAITING_LEGS_MAX;
 use self::splits::WaitingSplit;
-use super::decisions::{Attempt, Decisions};
 use super::load::RecentFees;
 use super::send_state::{SendState, is_contradiction};
 use super::shard_set::ShardSet;
 use super::waiting_demand::WaitingDemand;
 use super::window_allocator::{AllocationRule, WindowAllocator};
 use super::{LeaderOptions, Output};
+use crate::builder::{EntryBuilder, TransferContext};
 use crate::entry::{Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
@@ -203,9 +203,9 @@ impl Sender {
     #[inline(always)]
     pub fn offer_attempt(
         &mut self,
-        decisions: &mut Decisions,
+        builder: &mut EntryBuilder,
         peer: ShardId,
-        attempt: &Attempt,
+        context: &TransferContext,
         refund_wait_blocks: u32,
     ) {
         self.changed.insert(peer);
@@ -214,16 +214,16 @@ impl Sender {
             link.window.send_limit = UNLIMITED_WINDOW;
         }
         let waiting_count = link.queue.get_length();
-        WindowAllocator::new(link, peer, self.rule, decisions.ledger).offer_attempt(
-            decisions,
-            attempt,
+        WindowAllocator::new(link, peer, self.rule, builder.ledger).offer_attempt(
+            builder,
+            context,
             refund_wait_blocks,
         );
         let is_waiting = link.queue.get_length() > waiting_count;
         self.waiting_count += usize::from(is_waiting);
         // The destination counts an offer for the block in which its report arrives. So a charged
         // source reports as early as any other, also if it has refused the attempt.
-        if is_waiting || link.get_base_fee(decisions.ledger.get_height()).is_some() {
+        if is_waiting || link.get_base_fee(builder.ledger.get_height()).is_some() {
             self.due.insert(peer);
         }
     }
@@ -247,22 +247,17 @@ impl Sender {
     }
 
     /// The last step of building an entry: admits waiting attempts and records the pair updates.
-    pub fn finish_entry(
-        &mut self,
-        decisions: &mut Decisions,
-        is_disk_full: bool,
-        header: &mut Header,
-    ) {
-        let (ledger, is_seal) = (decisions.ledger, header.seal.is_some());
+    pub fn finish_entry(&mut self, builder: &mut EntryBuilder, header: &mut Header) {
+        let (ledger, is_seal) = (builder.ledger, header.seal.is_some());
         if is_seal {
             self.changed.extend(self.active.take());
             self.split_demand.trim_capacity();
         }
         if !self.splits.is_empty() {
-            if is_seal && !is_disk_full {
-                self.update_bids(decisions);
+            if is_seal && !builder.is_disk_full {
+                self.update_bids(builder);
             }
-            self.serve_splits(decisions, is_seal, is_disk_full);
+            self.serve_splits(builder, is_seal);
         }
         for peer in self.changed.iter() {
             let link = &mut self.links[peer as usize];
@@ -271,15 +266,11 @@ impl Sender {
             }
             if link.queue.get_length() > 0 {
                 self.waiting_count -= link.queue.get_length();
-                WindowAllocator::new(link, peer, self.rule, ledger).serve(
-                    decisions,
-                    is_seal,
-                    is_disk_full,
-                );
+                WindowAllocator::new(link, peer, self.rule, ledger).serve(builder, is_seal);
                 self.waiting_count += link.queue.get_length();
             }
         }
-        self.shed_waiting(decisions);
+        self.shed_waiting(builder);
         for peer in self.changed.take() {
             if is_seal {
                 self.seal_link(ledger, peer);
@@ -288,11 +279,11 @@ impl Sender {
         }
     }
 
-    fn update_bids(&mut self, decisions: &mut Decisions) {
+    fn update_bids(&mut self, builder: &mut EntryBuilder) {
         for peer in self.changed.iter() {
             let link = &mut self.links[peer as usize];
             self.waiting_count -= link.queue.get_length();
-            WindowAllocator::new(link, peer, self.rule, decisions.ledger).update_bids(decisions);
+            WindowAllocator::new(link, peer, self.rule, builder.ledger).update_bids(builder);
             self.waiting_count += link.queue.get_length();
         }
     }
@@ -303,14 +294,14 @@ impl Sender {
     }
 
     /// Halves the longest queue until the total fits, so that a flood displaces only itself.
-    fn shed_waiting(&mut self, decisions: &mut Decisions) {
+    fn shed_waiting(&mut self, builder: &mut EntryBuilder) {
         while self.waiting_count > self.waiting_count_max {
             let links = (0..).zip(&mut self.links);
             let (peer, link) = links
                 .max_by_key(|(_, link)| link.queue.get_length())
                 .expect("a shard has at least one link");
             self.waiting_count -= link.queue.get_length();
-            WindowAllocator::new(link, peer, self.rule, decisions.ledger).shed_half(decisions);
+            WindowAllocator::new(link, peer, self.rule, builder.ledger).shed_half(builder);
             self.waiting_count += link.queue.get_length();
         }
     }

@@ -8,7 +8,7 @@ use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
 
 use super::auction::BidStatus;
-use super::decisions::Funds;
+use crate::builder::Funds;
 
 #[derive(Clone, Default)]
 pub struct WaitingDemand {

@@ -3,10 +3,12 @@
 use bursa_protocol::*;
 
 use super::auction::{BidStatus, Reservations};
-use super::decisions::{Attempt, Decisions, Funds};
 use super::send_state::{SendState, WaitingAttempt};
+use crate::builder::{Attempt, EntryBuilder, Funds, Role, TransferContext};
+use crate::holds::decide::reserve_funds;
 use crate::ledger::Ledger;
 use crate::policy::{AllocationMode, CongestionPolicy};
+use crate::transfers::decide::save_transfer;
 
 /// How many auctions an attempt enters before it is refused.
 pub const AUCTION_COUNT_MAX: u64 = 2;
@@ -17,9 +19,6 @@ const SHORT_QUEUE_LENGTH: usize = 1024;
 /// Between seals, a window is allocated once it covers this fraction of the queue. That bounds how
 /// often the queue is ordered per attempt that it serves.
 const ALLOCATION_DIVISOR: usize = 8;
-
-/// Waiting attempts are copied this many at a time, which stays in the CPU cache.
-const RESOLVE_LENGTH: usize = 1024;
 
 /// The admission rules, applied to one link during one entry.
 pub struct WindowAllocator<'a> {
@@ -52,19 +51,19 @@ impl<'a> WindowAllocator<'a> {
     #[inline(always)]
     pub fn offer_attempt(
         &mut self,
-        decisions: &mut Decisions,
-        attempt: &Attempt,
+        builder: &mut EntryBuilder,
+        context: &TransferContext,
         refund_wait_blocks: u32,
     ) {
-        let payee = attempt.transfer.to;
+        let (attempt, payee) = (&context.attempt, context.attempt.transfer.to);
         if self.link.is_halted {
-            self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
+            self.refuse(builder, attempt, RetryReason::DestinationUnavailable);
         } else if self.is_known_payee(payee) {
-            self.offer_verified(decisions, attempt, self.height, refund_wait_blocks);
+            self.offer_verified(builder, context, self.height, refund_wait_blocks);
         } else if payee >= ACCOUNT_ID_END {
-            decisions.reject(attempt, RejectReason::UnknownAccount);
+            builder.reject(context, RejectReason::UnknownAccount);
         } else if self.is_unavailable() {
-            self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
+            self.refuse(builder, attempt, RetryReason::DestinationUnavailable);
         } else {
             let waiting =
                 WaitingAttempt { refund_wait_blocks, ..WaitingAttempt::new(attempt, self.height) };
@@ -85,17 +84,18 @@ impl<'a> WindowAllocator<'a> {
     #[inline(always)]
     fn offer_verified(
         &mut self,
-        decisions: &mut Decisions,
-        attempt: &Attempt,
+        builder: &mut EntryBuilder,
+        context: &TransferContext,
         arrival_height: u64,
         refund_wait_blocks: u32,
     ) {
-        let funds = match decisions.check_funds(&attempt.transfer) {
+        let attempt = &context.attempt;
+        let funds = match builder.check_funds(context) {
             Ok(funds) => funds,
-            Err(reason) => return decisions.reject(attempt, reason),
+            Err(reason) => return builder.reject(context, reason),
         };
-        if decisions.is_reservation() {
-            return decisions.reserve(attempt, funds);
+        if matches!(context.role, Role::Reservation) {
+            return reserve_funds(builder, context, funds);
         }
         let status = self.link.queue.demand.get_status(&attempt.transfer, funds);
         if status == BidStatus::Funded {
@@ -105,23 +105,23 @@ impl<'a> WindowAllocator<'a> {
         }
         let bid = self.get_bid(attempt, funds);
         if self.rule.mode == AllocationMode::Windowless {
-            return self.offer_without_window(decisions, attempt, bid, funds);
+            return self.offer_without_window(builder, context, bid, funds);
         }
 
         let has_window = self.link.get_free_window() > 0;
         match self.link.get_base_fee(self.height) {
             _ if self.is_unavailable() => {
-                self.refuse(decisions, attempt, RetryReason::DestinationUnavailable);
+                self.refuse(builder, attempt, RetryReason::DestinationUnavailable);
             }
             None if has_window && self.link.queue.get_waiting_count() == 0 => {
-                self.save(decisions, attempt, 0, funds);
+                self.save(builder, context, 0, funds);
             }
             Some(base_fee) if bid < base_fee => {
-                self.refuse(decisions, attempt, RetryReason::FeeTooLow);
+                self.refuse(builder, attempt, RetryReason::FeeTooLow);
             }
             _ => {
-                let counted_amount = (status == BidStatus::Funded)
-                    .then(|| decisions.get_required_balance(&attempt.transfer));
+                let counted_amount =
+                    (status == BidStatus::Funded).then(|| context.get_required_balance());
                 let attempt = *attempt;
                 self.link.queue.push_waiting(WaitingAttempt {
                     attempt,
@@ -150,47 +150,53 @@ impl<'a> WindowAllocator<'a> {
     #[cold]
     fn offer_without_window(
         &mut self,
-        decisions: &mut Decisions,
-        attempt: &Attempt,
+        builder: &mut EntryBuilder,
+        context: &TransferContext,
         bid: Amount,
         funds: Funds,
     ) {
         let load = self.link.get_load(self.ledger, self.peer);
         let Some(fee) = self.rule.policy.price_transfer(&load) else {
-            return decisions.refuse(attempt, RetryReason::Congested, 0);
+            return builder.refuse(&context.attempt, RetryReason::Congested, 0);
         };
         if bid < fee {
-            return decisions.refuse(attempt, RetryReason::FeeTooLow, fee);
+            return builder.refuse(&context.attempt, RetryReason::FeeTooLow, fee);
         }
-        self.save(decisions, attempt, fee, funds);
+        self.save(builder, context, fee, funds);
         let load = self.link.get_load(self.ledger, self.peer);
         self.link.policy_state = self.rule.policy.update_state_after_save(&load);
     }
 
     #[inline(always)]
-    fn save(&mut self, decisions: &mut Decisions, attempt: &Attempt, fee: Amount, funds: Funds) {
-        decisions.save(attempt, self.peer, self.link.next_send, fee, funds);
+    fn save(
+        &mut self,
+        builder: &mut EntryBuilder,
+        context: &TransferContext,
+        fee: Amount,
+        funds: Funds,
+    ) {
+        save_transfer(builder, context, self.peer, self.link.next_send, fee, funds);
         self.link.next_send += 1;
     }
 
-    fn refuse(&self, decisions: &mut Decisions, attempt: &Attempt, reason: RetryReason) {
-        decisions.refuse(attempt, reason, self.link.get_current_fee(self.height));
+    fn refuse(&self, builder: &mut EntryBuilder, attempt: &Attempt, reason: RetryReason) {
+        builder.refuse(attempt, reason, self.link.get_current_fee(self.height));
     }
 
     /// Decides the waiting attempts that can be decided in this entry.
-    pub fn serve(&mut self, decisions: &mut Decisions, is_seal: bool, is_disk_full: bool) {
-        if is_disk_full || self.link.is_halted {
-            let reason = if is_disk_full {
+    pub fn serve(&mut self, builder: &mut EntryBuilder, is_seal: bool) {
+        if builder.is_disk_full || self.link.is_halted {
+            let reason = if builder.is_disk_full {
                 RetryReason::DiskFull
             } else {
                 RetryReason::DestinationUnavailable
             };
             let all = self.link.queue.take_all();
-            return self.resolve(decisions, &all, |control, decisions, waiting| {
-                control.refuse(decisions, &waiting.attempt, reason);
+            return self.resolve(builder, &all, |control, builder, waiting, _| {
+                control.refuse(builder, &waiting.attempt, reason);
             });
         }
-        self.verify_payees(decisions);
+        self.verify_payees(builder);
         let (base_fee, window) = (self.link.get_base_fee(self.height), self.get_window());
         let waiting_count = self.link.queue.get_waiting_count();
         let is_window_large = window > 0
@@ -198,26 +204,26 @@ impl<'a> WindowAllocator<'a> {
                 || window >= waiting_count / ALLOCATION_DIVISOR);
         // A congested pair waits for the seal, so that early attempts cannot preempt higher bids.
         match base_fee {
-            Some(base_fee) if is_seal => self.run_auction(decisions, base_fee),
-            None if is_seal || is_window_large => self.allocate_free_window(decisions),
+            Some(base_fee) if is_seal => self.run_auction(builder, base_fee),
+            None if is_seal || is_window_large => self.allocate_free_window(builder),
             _ => {}
         }
         if is_seal {
-            self.expire_waiting(decisions);
+            self.expire_waiting(builder);
         }
         if base_fee.is_some() {
-            self.refuse_excess(decisions, window);
+            self.refuse_excess(builder, window);
         }
     }
 
     /// Refuses the attempts that would lose the next auction, which has about as much window as the
     /// last. Some losers stay, since they set its price.
-    fn refuse_excess(&mut self, decisions: &mut Decisions, window: usize) {
+    fn refuse_excess(&mut self, builder: &mut EntryBuilder, window: usize) {
         let window = window.max(self.link.queue.last_window).max(SHORT_QUEUE_LENGTH);
         let void_count = self.link.queue.get_void_count();
         if (self.link.queue.get_waiting_count() - void_count) / 2 > window {
             let excess = self.link.queue.take_excess(window + window / 4 + void_count);
-            self.refuse_losers(decisions, &excess);
+            self.refuse_losers(builder, &excess);
         }
     }
 
@@ -228,37 +234,33 @@ impl<'a> WindowAllocator<'a> {
     /// Calls `decide` for each attempt whose id was not settled while it waited.
     fn resolve(
         &mut self,
-        decisions: &mut Decisions,
+        builder: &mut EntryBuilder,
         attempts: &[WaitingAttempt],
-        mut decide: impl FnMut(&mut Self, &mut Decisions, &WaitingAttempt),
+        mut decide: impl FnMut(&mut Self, &mut EntryBuilder, &WaitingAttempt, &TransferContext),
     ) {
-        for attempts in attempts.chunks(RESOLVE_LENGTH) {
-            let transfers: Vec<_> =
-                attempts.iter().map(|waiting| waiting.attempt.transfer).collect();
-            decisions.deduplicate(
-                &transfers,
-                |index| attempts[index].attempt.slot,
-                |decisions, index| decide(self, decisions, &attempts[index]),
-            )
-        }
+        builder.deduplicate_waiting(
+            attempts,
+            |waiting| &waiting.attempt,
+            |builder, waiting, context| decide(self, builder, waiting, context),
+        );
     }
 
     /// Rejects a payee only on an account count that was read after the attempt arrived.
-    fn verify_payees(&mut self, decisions: &mut Decisions) {
+    fn verify_payees(&mut self, builder: &mut EntryBuilder) {
         let SendState { queue, retransmitter, .. } = self.link;
         let answered = queue.take_verifiable(|number| retransmitter.is_confirmed(number));
-        self.resolve(decisions, &answered, |control, decisions, waiting| {
+        self.resolve(builder, &answered, |control, builder, waiting, context| {
             if control.is_known_payee(waiting.attempt.transfer.to) {
-                let WaitingAttempt { attempt, arrival_height, refund_wait_blocks, .. } = *waiting;
-                control.offer_verified(decisions, &attempt, arrival_height, refund_wait_blocks);
+                let WaitingAttempt { arrival_height, refund_wait_blocks, .. } = *waiting;
+                control.offer_verified(builder, context, arrival_height, refund_wait_blocks);
             } else {
-                decisions.reject(&waiting.attempt, RejectReason::UnknownAccount);
+                builder.reject(context, RejectReason::UnknownAccount);
             }
         })
     }
 
     /// Gives the window of a destination that is not congested to the highest bids.
-    fn allocate_free_window(&mut self, decisions: &mut Decisions) {
+    fn allocate_free_window(&mut self, builder: &mut EntryBuilder) {
         self.link.queue.last_window = self.get_window();
         if (1..self.link.queue.get_waiting_count()).contains(&self.get_window()) {
             // Payers take turns, so a second transfer would otherwise expire in a queue that drains.
@@ -268,34 +270,34 @@ impl<'a> WindowAllocator<'a> {
         // A winner that turns out to be settled or unfunded passes its window to the next round.
         while self.link.queue.get_waiting_count() > 0 && self.get_window() > 0 {
             let winners = self.link.queue.take_winners(self.get_window(), None);
-            self.save_winners(decisions, &winners, 0);
+            self.save_winners(builder, &winners, 0);
         }
         self.link.queue.record_losers();
     }
 
     /// Gives the window to the highest bids. All pay the highest funded bid that loses, and at least
     /// `base_fee`.
-    fn run_auction(&mut self, decisions: &mut Decisions, base_fee: Amount) {
+    fn run_auction(&mut self, builder: &mut EntryBuilder, base_fee: Amount) {
         self.link.queue.last_window = self.get_window();
         self.link.queue.last_auction_height = Some(self.height);
-        let excluded = self.verify_bids(decisions);
+        let excluded = self.verify_bids(builder);
         let winners = self.link.queue.take_winners(self.get_window(), Some(base_fee));
         let clearing_fee = self.link.queue.get_funded_bids().next().unwrap_or(0);
         self.link.queue.clearing_fee = clearing_fee;
         self.link.queue.record_losers();
-        self.save_winners(decisions, &winners, base_fee.max(clearing_fee));
+        self.save_winners(builder, &winners, base_fee.max(clearing_fee));
         // The winners have settled the ids of some, and have spent the funds of others.
-        self.resolve_funded(decisions, &excluded, |control, _, waiting, _| {
+        self.resolve_funded(builder, &excluded, |control, _, waiting, _, _| {
             control.link.queue.push_waiting(*waiting);
         });
     }
 
     /// Updates each bid and its status for the splits, which are served before this seal's auction.
-    pub fn update_bids(&mut self, decisions: &mut Decisions) {
+    pub fn update_bids(&mut self, builder: &mut EntryBuilder) {
         if self.link.is_halted || self.link.get_base_fee(self.height).is_none() {
             return;
         }
-        for waiting in self.verify_bids(decisions) {
+        for waiting in self.verify_bids(builder) {
             // The auction recomputes `bid`. 0 keeps the attempt behind those that excluded it.
             self.link.queue.push_waiting(WaitingAttempt { bid: 0, ..waiting });
         }
@@ -303,12 +305,12 @@ impl<'a> WindowAllocator<'a> {
 
     /// Leaves only attempts in the queue that can win together, each with the bid that its payer can
     /// afford now. Answers those that are settled or unfunded, and returns the others.
-    fn verify_bids(&mut self, decisions: &mut Decisions) -> Vec<WaitingAttempt> {
+    fn verify_bids(&mut self, builder: &mut EntryBuilder) -> Vec<WaitingAttempt> {
         let (mut reservations, mut excluded) = (Reservations::default(), Vec::new());
         let attempts = self.link.queue.take_winners(usize::MAX, None);
-        self.resolve_funded(decisions, &attempts, |control, decisions, waiting, funds| {
+        self.resolve_funded(builder, &attempts, |control, builder, waiting, context, funds| {
             let bid = control.get_bid(&waiting.attempt, funds);
-            match reservations.add_bid(decisions, &waiting.attempt.transfer, bid, funds) {
+            match reservations.add_bid(builder.refunds, context, bid, funds) {
                 Ok((bid, status)) => {
                     control.link.queue.push_waiting(WaitingAttempt { bid, status, ..*waiting })
                 }
@@ -318,31 +320,40 @@ impl<'a> WindowAllocator<'a> {
         excluded
     }
 
-    fn save_winners(&mut self, decisions: &mut Decisions, winners: &[WaitingAttempt], fee: Amount) {
-        self.resolve_funded(decisions, winners, |control, decisions, waiting, funds| {
-            match fee <= control.get_bid(&waiting.attempt, funds) {
-                true => control.save(decisions, &waiting.attempt, fee, funds),
-                false => decisions.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
-            }
-        });
+    fn save_winners(
+        &mut self,
+        builder: &mut EntryBuilder,
+        winners: &[WaitingAttempt],
+        fee: Amount,
+    ) {
+        self.resolve_funded(
+            builder,
+            winners,
+            |control, builder, waiting, context, funds| match fee
+                <= control.get_bid(&waiting.attempt, funds)
+            {
+                true => control.save(builder, context, fee, funds),
+                false => builder.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
+            },
+        );
     }
 
     /// Like [`Self::resolve`], but rejects each attempt that its payer can no longer fund.
     fn resolve_funded(
         &mut self,
-        decisions: &mut Decisions,
+        builder: &mut EntryBuilder,
         attempts: &[WaitingAttempt],
-        mut decide: impl FnMut(&mut Self, &mut Decisions, &WaitingAttempt, Funds),
+        mut decide: impl FnMut(&mut Self, &mut EntryBuilder, &WaitingAttempt, &TransferContext, Funds),
     ) {
-        self.resolve(decisions, attempts, |control, decisions, waiting| {
-            match decisions.check_funds(&waiting.attempt.transfer) {
-                Ok(funds) => decide(control, decisions, waiting, funds),
-                Err(reason) => decisions.reject(&waiting.attempt, reason),
+        self.resolve(builder, attempts, |control, builder, waiting, context| {
+            match builder.check_funds(context) {
+                Ok(funds) => decide(control, builder, waiting, context, funds),
+                Err(reason) => builder.reject(context, reason),
             }
         });
     }
 
-    fn expire_waiting(&mut self, decisions: &mut Decisions) {
+    fn expire_waiting(&mut self, builder: &mut EntryBuilder) {
         let (height, timeout) = (self.height, self.ledger.limits.wait_timeout_blocks);
         let current_fee = self.link.get_current_fee(height);
         let last_auction_height = self.link.queue.last_auction_height;
@@ -354,20 +365,20 @@ impl<'a> WindowAllocator<'a> {
             if is_auctioned && !is_deferred { AUCTION_COUNT_MAX - 1 } else { timeout }
         };
         let expired = self.link.queue.take_expired(height, get_window_timeout, timeout);
-        self.refuse_losers(decisions, &expired)
+        self.refuse_losers(builder, &expired)
     }
 
     /// Refuses the half of the waiting attempts with the lowest priority.
-    pub fn shed_half(&mut self, decisions: &mut Decisions) {
+    pub fn shed_half(&mut self, builder: &mut EntryBuilder) {
         let shed = self.link.queue.take_lower_half();
-        self.refuse_losers(decisions, &shed)
+        self.refuse_losers(builder, &shed)
     }
 
-    fn refuse_losers(&mut self, decisions: &mut Decisions, losers: &[WaitingAttempt]) {
+    fn refuse_losers(&mut self, builder: &mut EntryBuilder, losers: &[WaitingAttempt]) {
         let current_fee = self.link.get_current_fee(self.height);
         let is_silent = self.link.retransmitter.get_silence_blocks(self.height)
             > self.ledger.limits.round_trip_blocks;
-        self.resolve(decisions, losers, |control, decisions, waiting| {
+        self.resolve(builder, losers, |control, builder, waiting, _| {
             let reason = if is_silent {
                 RetryReason::DestinationUnavailable
             } else if waiting.bid < current_fee {
@@ -375,7 +386,7 @@ impl<'a> WindowAllocator<'a> {
             } else {
                 RetryReason::Congested
             };
-            control.refuse(decisions, &waiting.attempt, reason);
+            control.refuse(builder, &waiting.attempt, reason);
         })
     }
 }

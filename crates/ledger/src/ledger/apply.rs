@@ -5,7 +5,6 @@ mod tests;
 
 use std::cell::Cell;
 use std::ops::Range;
-use std::sync::Arc;
 
 use bursa_protocol::*;
 use prefetch_index::prefetch_index;
@@ -14,7 +13,7 @@ use super::{Ledger, RETAINED_BLOCK_COUNT};
 use crate::entry::{AccountUpdate, Header, NO_DIGEST, PairUpdate, decode_entry};
 use crate::pair::{Incoming, Window};
 use crate::payroll::{Cutoffs, PayrollBatches};
-use crate::receipt::{Position, Receipt, fold_checksum};
+use crate::receipt::{Position, fold_checksum};
 use crate::stream::create_resume_record;
 
 /// This many records and their balances fit in the L1 cache.
@@ -30,7 +29,7 @@ thread_local! {
 #[error("ledger invariant violated: {0}")]
 pub struct InvariantViolation(pub String);
 
-pub(super) type Result<T = ()> = std::result::Result<T, InvariantViolation>;
+pub(crate) type Result<T = ()> = std::result::Result<T, InvariantViolation>;
 
 macro_rules! ensure {
     ($condition:expr, $($message:tt)+) => {
@@ -39,10 +38,10 @@ macro_rules! ensure {
         }
     };
 }
-pub(super) use ensure;
+pub(crate) use ensure;
 
 #[cold]
-pub(super) fn create_violation(message: std::fmt::Arguments) -> InvariantViolation {
+pub(crate) fn create_violation(message: std::fmt::Arguments) -> InvariantViolation {
     InvariantViolation(message.to_string())
 }
 
@@ -179,70 +178,6 @@ impl Ledger {
         *pair = Incoming { resume_count, credited, window, ..Incoming::default() };
     }
 
-    fn apply_transfers(&mut self, records: &mut RecordBatch) -> Result {
-        for (&from, &to) in records.from.iter().zip(&records.to) {
-            self.accounts.preload_balances([from, to].into_iter());
-            self.outgoing[split_account(to, self.config.shard_count).1 as usize].prefetch_end();
-        }
-        if self.holds.get_count() > 0 {
-            self.holds.prefetch_records(records);
-        }
-        for index in 0..records.get_length() {
-            let mut record = records.get_record(index);
-            self.apply_transfer(&mut record)?;
-            (records.fee[index], records.sequence[index]) = (record.fee, record.sequence);
-        }
-        for (index, details) in records.details.as_slice() {
-            if records.kind[*index] == RecordKind::Debit {
-                let destination = get_shard(records.to[*index], self.config.shard_count);
-                self.outgoing[destination as usize].details.push(records.sequence[*index], details);
-            }
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn apply_transfer(&mut self, record: &mut Record) -> Result {
-        match record.kind {
-            RecordKind::Local => {
-                self.apply_payment(record)?;
-                self.progress.local_count += 1;
-            }
-            RecordKind::Debit => {
-                self.apply_payment(record)?;
-                self.save_receipt(record)?;
-                self.progress.debit_count += 1;
-            }
-            RecordKind::Hold(_) => self.apply_hold(record)?,
-            kind => {
-                ensure!(kind.settles_id(), "{record:?} is not a transfer");
-                self.progress.rejected_count += 1;
-            }
-        }
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn apply_payment(&mut self, record: &Record) -> Result {
-        let may_pay =
-            !self.accounts.is_frozen(record.from) || self.closures.may_sweep_frozen(record.from);
-        ensure!(may_pay, "{record:?} debits a frozen account");
-        self.apply_postings(record)
-    }
-
-    #[inline]
-    fn save_receipt(&mut self, record: &mut Record) -> Result {
-        let destination = get_shard(record.to, self.config.shard_count);
-        let pair = &mut self.outgoing[destination as usize];
-        record.sequence = pair.get_next_send();
-        let is_open = destination != self.shard && pair.halt.is_none();
-        ensure!(is_open, "{record:?} has no open pair to shard {destination}");
-        let window = pair.window;
-        ensure!(window.get_remaining(record.sequence) > 0, "{record:?} exceeds {window:?}");
-        pair.push_receipt(Receipt::from_record(record), self.progress.open_block.height);
-        Ok(())
-    }
-
     fn apply_account_update(
         &mut self,
         update: &AccountUpdate,
@@ -250,33 +185,21 @@ impl Ledger {
     ) -> Result {
         match *update {
             AccountUpdate::Create { ref external_id } => {
-                let existing = self.accounts.find_account(external_id);
-                ensure!(existing.is_none(), "{update:?} duplicates account {existing:?}");
-                records.push(self.create_account(Some(external_id)));
+                records.push(self.create_named_account(external_id)?)
             }
             AccountUpdate::SetFrozen { account, is_frozen } => {
-                ensure!(self.accounts.get_balance(account).is_some(), "{update:?} has no account");
-                self.accounts.set_frozen(account, is_frozen);
-                self.closures.revoke_sweep_permission(account);
-                let kind = if is_frozen { RecordKind::Frozen } else { RecordKind::Unfrozen };
-                records.push(Record::new(kind, account, 0));
+                records.push(self.set_frozen(account, is_frozen)?)
             }
             AccountUpdate::AdvanceFreezeVersion { account } => {
-                ensure!(self.accounts.get_balance(account).is_some(), "{update:?} has no account");
-                self.accounts.advance_freeze_version(account);
+                self.advance_freeze_version(account)?
             }
             AccountUpdate::PayrollBatch(ref key, ref update) => {
-                let unix_ms = self.get_stamp().unix_ms;
-                let result = Arc::make_mut(&mut self.payroll).apply_update(key, update, unix_ms);
-                result.map_err(|cause| create_violation(format_args!("batch {key:?} {cause}")))?;
+                self.apply_batch_update(key, update)?
             }
             AccountUpdate::ExpirePayrollClaims => {
-                let cutoffs = Cutoffs::from_clock(self.get_stamp().unix_ms);
-                Arc::make_mut(&mut self.payroll).expire_state(cutoffs);
+                self.expire_payroll(Cutoffs::from_clock(self.get_stamp().unix_ms))
             }
-            AccountUpdate::ExpirePayrollState(cutoffs) => {
-                Arc::make_mut(&mut self.payroll).expire_state(cutoffs);
-            }
+            AccountUpdate::ExpirePayrollState(cutoffs) => self.expire_payroll(cutoffs),
             AccountUpdate::RepayDebt { account, amount } => {
                 records.push(self.repay_debt(account, amount)?)
             }
@@ -284,10 +207,6 @@ impl Ledger {
             AccountUpdate::Recovery(ref step) => self.apply_recovery_step(step, records)?,
         }
         Ok(())
-    }
-
-    fn create_account(&mut self, external_id: Option<&str>) -> Record {
-        Record::new(RecordKind::AccountCreated, 0, self.accounts.create_account(external_id))
     }
 
     fn advance_block(&mut self, header: &Header) {

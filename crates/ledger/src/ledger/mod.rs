@@ -1,18 +1,15 @@
 //! The replicated state of one shard, and reads of it.
 
 mod account_page;
-mod apply;
+pub(crate) mod apply;
 mod audit;
-mod closures;
 mod credits;
-mod debts;
-mod holds;
 mod postings;
 mod recovery;
 mod results;
 mod snapshot;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bursa_protocol::wire::encode_value;
@@ -25,6 +22,7 @@ pub(crate) use self::recovery::{ENTRY_COPIES_MAX, RecoveryStep};
 use crate::accounts::{Accounts, get_genesis_count};
 use crate::backlog::Backlogs;
 use crate::closures::Closures;
+use crate::debts::Debts;
 use crate::heights::Heights;
 use crate::holds::Holds;
 use crate::limits::Limits;
@@ -54,8 +52,7 @@ pub struct Ledger {
     /// Shared, so that a clone for a snapshot copies no batches.
     pub(crate) payroll: Arc<PayrollBatches>,
     pub(crate) closures: Closures,
-    /// What accounts owe the recovery account. No amount is zero.
-    debts: BTreeMap<AccountId, Amount>,
+    pub(crate) debts: Debts,
     pub(crate) heights: Heights,
 }
 
@@ -67,10 +64,10 @@ pub(crate) struct Progress {
     pub open_block: BlockSummary,
     pub sealed_blocks: VecDeque<BlockSummary>,
     pub credit_cursor: ShardId,
-    local_count: u64,
-    debit_count: u64,
+    pub local_count: u64,
+    pub debit_count: u64,
     credit_count: u64,
-    rejected_count: u64,
+    pub rejected_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -79,7 +76,7 @@ pub(crate) struct AuditState {
     /// `capture` is the shard's part of the cuts for `previous_epoch + 1..=epoch`.
     previous_epoch: u64,
     capture: Arc<AuditCapture>,
-    recovery_adjustment: i128,
+    pub recovery_adjustment: i128,
 }
 
 impl Ledger {
@@ -111,7 +108,7 @@ impl Ledger {
             recovery: RecoveryState::default(),
             payroll: Arc::default(),
             closures: Closures::default(),
-            debts: BTreeMap::new(),
+            debts: Debts::default(),
             heights: Heights::default(),
         }
     }

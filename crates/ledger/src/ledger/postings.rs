@@ -10,7 +10,7 @@ use crate::receipt::fold_checksum;
 impl Ledger {
     /// Where the kind of `record` is a constant, only the code of its postings remains.
     #[inline(always)]
-    pub(super) fn apply_postings(&mut self, record: &Record) -> Result {
+    pub(crate) fn apply_postings(&mut self, record: &Record) -> Result {
         let [debit, credit, fee] = record.get_postings(self.shard);
         self.apply_posting(debit, record)?;
         self.apply_posting(credit, record)?;
@@ -18,7 +18,7 @@ impl Ledger {
     }
 
     #[inline(always)]
-    pub(super) fn apply_posting(&mut self, posting: Option<Posting>, record: &Record) -> Result {
+    pub(crate) fn apply_posting(&mut self, posting: Option<Posting>, record: &Record) -> Result {
         let Some(posting @ Posting { kind, account, amount, fee }) = posting else { return Ok(()) };
         if kind == PostingKind::Fee {
             self.accounts.fee_balance = posting.apply_to(self.accounts.fee_balance);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
-use crate::account_set::{AccountSet, Gaps};
+use crate::accounts::{AccountSet, Gaps};
 use crate::entry::{AccountUpdate, decode_entry};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::pair::{Halt, Window};

@@ -28,7 +28,7 @@ pub struct DemandEstimator {
 }
 
 impl DemandEstimator {
-    #[inline]
+    #[inline(always)]
     pub fn count_offer(&mut self, height: u64, arrival_height: u64) {
         if self.height != height {
             self.start_block(height);

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bursa_protocol::Amount;
 
+use crate::builder::Attempt;
 use crate::leader::auction::BidStatus;
-use crate::leader::decisions::Attempt;
 use crate::leader::fair_share::assign_turns;
 use crate::leader::waiting_demand::WaitingDemand;
 use crate::message::LosingBids;

@@ -10,11 +10,14 @@ use std::collections::BTreeMap;
 use bursa_protocol::*;
 
 use super::Sender;
+use crate::builder::{Attempt, EntryBuilder, TransferContext};
 use crate::leader::auction::BidStatus;
-use crate::leader::decisions::{Attempt, Decisions, UnpaidLeg};
 use crate::leader::fair_share::assign_turns;
 use crate::leader::window_allocator::AUCTION_COUNT_MAX;
 use crate::ledger::Ledger;
+use crate::splits::decide::{
+    UnpaidLeg, commit_legs, deduplicate_splits, get_unpaid_legs, post_legs, report_paid_split,
+};
 
 /// The most legs, local ones included, of all waiting splits. One entry may save them all.
 pub const WAITING_LEGS_MAX: usize = 1 << 18;
@@ -89,12 +92,12 @@ fn sort_by_priority(splits: Vec<WaitingSplit>, fee_ceiling: Amount) -> Vec<Waiti
 impl Sender {
     /// Decides a new split, or makes it wait.
     #[inline(never)]
-    pub fn offer_split(&mut self, decisions: &mut Decisions, attempt: &Attempt) {
+    pub fn offer_split(&mut self, builder: &mut EntryBuilder, context: &TransferContext) {
         let (leg_counts, probes) = Default::default();
-        let arrival_height = decisions.ledger.get_height();
-        let paid_legs = decisions.get_paid_legs().to_vec();
+        let arrival_height = builder.ledger.get_height();
+        let paid_legs = context.get_paid_legs().to_vec();
         let split = WaitingSplit {
-            attempt: *attempt,
+            attempt: context.attempt,
             paid_legs,
             unpaid_leg_count: 0,
             arrival_height,
@@ -104,21 +107,17 @@ impl Sender {
             probes,
             blocker: None,
         };
-        self.decide_split(decisions, split, None);
+        self.decide_split(builder, context, split, None);
     }
 
     /// Decides the waiting splits that can be decided in this entry.
-    pub(super) fn serve_splits(
-        &mut self,
-        decisions: &mut Decisions,
-        is_seal: bool,
-        is_disk_full: bool,
-    ) {
+    pub(super) fn serve_splits(&mut self, builder: &mut EntryBuilder, is_seal: bool) {
+        let is_disk_full = builder.is_disk_full;
         let mut waiting = std::mem::take(&mut self.splits);
         let is_due = |split: &mut WaitingSplit| is_seal || is_disk_full || self.is_unblocked(split);
         let due = Vec::from_iter(waiting.extract_if(.., is_due));
         self.splits = waiting;
-        let due = sort_by_priority(due, decisions.ledger.config.fee_ceiling);
+        let due = sort_by_priority(due, builder.ledger.config.fee_ceiling);
         for split in &due {
             for (&peer, count) in &split.leg_counts {
                 self.links[peer as usize].waiting_leg_count -= count;
@@ -134,9 +133,9 @@ impl Sender {
         }
         let mut turn = Turn { is_seal, ..Turn::default() };
         let splits = Vec::from_iter(due.iter().map(|split| (split.attempt, &split.paid_legs[..])));
-        decisions.deduplicate_splits(&splits, |decisions, index| match is_disk_full {
-            true => decisions.refuse(&due[index].attempt, RetryReason::DiskFull, 0),
-            false => self.decide_split(decisions, due[index].clone(), Some(&mut turn)),
+        deduplicate_splits(builder, &splits, |builder, index, context| match is_disk_full {
+            true => builder.refuse(&due[index].attempt, RetryReason::DiskFull, 0),
+            false => self.decide_split(builder, context, due[index].clone(), Some(&mut turn)),
         });
     }
 
@@ -155,23 +154,24 @@ impl Sender {
     /// `turn` is absent for a new split.
     fn decide_split(
         &mut self,
-        decisions: &mut Decisions,
+        builder: &mut EntryBuilder,
+        context: &TransferContext,
         mut split: WaitingSplit,
         mut turn: Option<&mut Turn>,
     ) {
-        let (attempt, mut legs) = (split.attempt, decisions.get_unpaid_legs(&split.attempt));
-        match self.admit_legs(decisions, &mut split, &mut legs, turn.as_deref_mut()) {
-            Ok(()) => decisions.save_split(&attempt, &legs),
-            Err(Obstacle::Reject(reason)) => decisions.reject(&attempt, reason),
-            Err(Obstacle::Refuse(reason, fee)) => decisions.refuse(&attempt, reason, fee),
+        let (attempt, mut legs) = (split.attempt, get_unpaid_legs(builder, context));
+        match self.pay_legs(builder, context, &mut split, &mut legs, turn.as_deref_mut()) {
+            Ok(()) => report_paid_split(builder, context, &legs),
+            Err(Obstacle::Reject(reason)) => builder.reject(context, reason),
+            Err(Obstacle::Refuse(reason, fee)) => builder.refuse(&attempt, reason, fee),
             Err(Obstacle::Wait(peer, blocker)) => {
                 split.blocker = Some((peer, blocker));
                 split.unpaid_leg_count = legs.len();
                 let is_seal = turn.is_some_and(|turn| turn.is_seal);
-                match self.find_refusal(decisions.ledger, &split, peer, is_seal) {
+                match self.find_refusal(builder.ledger, &split, peer, is_seal) {
                     Some(reason) => {
-                        let fee = self.get_split_fee(decisions.ledger, &split);
-                        decisions.refuse(&attempt, reason, fee);
+                        let fee = self.get_split_fee(builder.ledger, &split);
+                        builder.refuse(&attempt, reason, fee);
                     }
                     None => self.push_split(split),
                 }
@@ -179,26 +179,24 @@ impl Sender {
         }
     }
 
-    /// Gives each cross-shard leg its fee and its sequence, or else changes no window.
-    fn admit_legs(
+    /// Pays `legs`, each cross-shard one with its fee and its sequence, or else changes no window and
+    /// no balance.
+    fn pay_legs(
         &mut self,
-        decisions: &mut Decisions,
+        builder: &mut EntryBuilder,
+        context: &TransferContext,
         split: &mut WaitingSplit,
         legs: &mut [UnpaidLeg],
         turn: Option<&mut Turn>,
     ) -> Result<(), Obstacle> {
-        let (ledger, transfer) = (decisions.ledger, split.attempt.transfer);
+        let (ledger, transfer) = (builder.ledger, split.attempt.transfer);
         let transfers = legs.iter().map(|leg| &leg.transfer).chain([&transfer]);
-        if let Some(reason) = transfers.filter_map(|it| decisions.validate(it).err()).min() {
+        if let Some(reason) = transfers.filter_map(|it| builder.rules.validate(it).err()).min() {
             return Err(Obstacle::Reject(reason));
         }
         self.verify_payees(ledger, split, legs)?;
         let amount = legs.iter().map(|leg| leg.transfer.amount).sum();
-        let checks =
-            legs.iter().map(|leg| decisions.check_funds(&Transfer { amount, ..leg.transfer }));
-        let funds =
-            checks.min_by_key(|funds| (funds.is_ok(), funds.err())).expect("a leg is unpaid");
-        let funds = funds.map_err(Obstacle::Reject)?;
+        let (savepoint, funds) = post_legs(builder, context, legs).map_err(Obstacle::Reject)?;
         let fee_max = funds.remaining_balance.min(transfer.max_fee);
         let is_remote = |leg: &&mut UnpaidLeg| leg.destination != ledger.shard;
         let height = ledger.get_height();
@@ -228,6 +226,7 @@ impl Sender {
             leg.sequence = link.next_send;
             link.next_send += 1;
         }
+        commit_legs(savepoint, legs, ledger.shard);
         Ok(())
     }
 

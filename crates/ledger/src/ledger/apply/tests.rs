@@ -5,7 +5,7 @@ use crate::entry::{CreditRun, encode_entry};
 use crate::ledger::{ENTRY_COPIES_MAX, RecoveryStep};
 use crate::pair::Halt;
 use crate::payroll::BatchUpdate;
-use crate::receipt::CopiedReceipt;
+use crate::receipt::{CopiedReceipt, Receipt};
 use crate::stream::Side;
 
 const BALANCE: Amount = 100;

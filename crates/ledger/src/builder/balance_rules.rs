@@ -1,0 +1,107 @@
+//! The rules that every debit must meet, each function in the order of precedence.
+
+use bursa_protocol::{Amount, RejectReason, SUPPLY_MAX, Transfer};
+
+use super::balance_overlay::BalanceIndex;
+use super::balances::EntryBalances;
+use super::{Role, TransferContext};
+use crate::closures::ClosedSet;
+use crate::injected_bugs::{InjectedBug, is_injected};
+use crate::ledger::Ledger;
+use crate::refunds::Refunds;
+
+/// Reads freezes, closures and debts from the applied ledger. An entry that changes any of them is
+/// a barrier, so none is in flight.
+#[derive(Clone, Copy)]
+pub struct BalanceRules<'a> {
+    ledger: &'a Ledger,
+    /// Absent while no account is closed.
+    closed: Option<&'a ClosedSet>,
+}
+
+/// A payer's available balance that covers a transfer's amount. Valid until the next record.
+#[derive(Clone, Copy)]
+pub struct Funds {
+    /// What the payer has left after the amount.
+    pub remaining_balance: Amount,
+    pub(super) balance_index: BalanceIndex,
+}
+
+impl<'a> BalanceRules<'a> {
+    pub(super) fn new(ledger: &'a Ledger) -> Self {
+        Self { ledger, closed: ledger.closures.get_closed_set() }
+    }
+
+    /// Loads what the checks of `transfer` read from the applied ledger.
+    #[inline(always)]
+    pub(super) fn prefetch(&self, transfer: &Transfer) {
+        if let Some(closed) = self.closed {
+            closed.prefetch(transfer.from);
+            closed.prefetch(transfer.to);
+        }
+        self.ledger.accounts.preload_balances([transfer.from, transfer.to].into_iter());
+    }
+
+    /// Makes the checks that precede the lookup of the payee.
+    #[inline(always)]
+    pub fn validate(&self, transfer: &Transfer) -> Result<(), RejectReason> {
+        if !(1..=SUPPLY_MAX).contains(&transfer.amount) {
+            Err(RejectReason::InvalidAmount)
+        } else if transfer.from == transfer.to {
+            Err(RejectReason::SameAccount)
+        } else if self.ledger.accounts.get_balance(transfer.from).is_none() {
+            Err(RejectReason::UnknownAccount)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Checks that the payer may pay the payee, whatever its balance is.
+    #[inline(always)]
+    pub(super) fn check_debit(
+        &self,
+        context: &TransferContext,
+        refunds: &Refunds,
+    ) -> Result<(), RejectReason> {
+        let transfer = &context.attempt.transfer;
+        // A closing account's holds can still be captured.
+        if let Some(closed) = self.closed
+            && (closed.contains(transfer.to)
+                || closed.contains(transfer.from) && !matches!(context.role, Role::Capture { .. }))
+        {
+            return Err(RejectReason::AccountClosed);
+        }
+        if let Some(original) = context.get_original() {
+            refunds.check_amount(&original, transfer.amount)?;
+        }
+        match self.ledger.accounts.is_frozen(transfer.from) {
+            true => Err(RejectReason::AccountFrozen),
+            false => Ok(()),
+        }
+    }
+
+    /// Checks the amount against the payer's balance, less its debt, plus the hold that it captures.
+    #[inline(always)]
+    pub(super) fn check_balance(
+        &self,
+        context: &TransferContext,
+        balances: &mut EntryBalances,
+    ) -> Result<Funds, RejectReason> {
+        let transfer = &context.attempt.transfer;
+        let mut balance_index = balances.load_balance(transfer.from);
+        let fee_max = transfer.max_fee.min(self.ledger.config.fee_ceiling);
+        let (captured, debt) = (context.get_captured_funds(), self.ledger.get_debt(transfer.from));
+        let get_funds = |balance: Amount| balance.saturating_sub(debt) + captured;
+        if balances.lacks_credits
+            && get_funds(balances.overlay[balance_index]) < transfer.amount.saturating_add(fee_max)
+        {
+            balances.load_credits();
+            balance_index = balances.load_balance(transfer.from);
+        }
+        let remaining_balance = (get_funds(balances.overlay[balance_index])
+            .checked_sub(transfer.amount))
+        .or(is_injected(InjectedBug::Overdraft).then_some(0))
+        .ok_or(RejectReason::InsufficientFunds)?;
+        Ok(Funds { remaining_balance, balance_index })
+    }
+}

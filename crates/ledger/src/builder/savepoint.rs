@@ -1,0 +1,79 @@
+//! Several payments that enter the entry together or not at all.
+
+#[cfg(test)]
+mod tests;
+
+use bursa_protocol::{Amount, Details, RecordKind, RejectReason};
+
+use super::{Attempt, EntryBuilder, Funds, TransferContext};
+
+/// Payments of any payers of the shard, each checked against the balances that the earlier ones
+/// leave. Dropping it without [`Self::commit`] removes them and frees their ids.
+///
+/// The records are the undo log, so a transfer outside a savepoint pays nothing for it. It borrows
+/// the builder and offers only what it can undo: no result, claim, hold or refund.
+pub struct Savepoint<'a, 'b> {
+    builder: &'a mut EntryBuilder<'b>,
+    first_record_index: usize,
+}
+
+impl<'b> EntryBuilder<'b> {
+    pub fn create_savepoint(&mut self) -> Savepoint<'_, 'b> {
+        Savepoint { first_record_index: self.records.get_records().get_length(), builder: self }
+    }
+}
+
+impl Savepoint<'_, '_> {
+    /// Posts a valid payment without a fee, and returns what its payer has left. After an error,
+    /// nothing has changed. A cross-shard payment needs [`Self::set_receipt`] before the commit.
+    pub fn post_payment(
+        &mut self,
+        attempt: Attempt,
+        details: &Details,
+    ) -> Result<Funds, RejectReason> {
+        assert!(details.refund_of.is_none(), "a savepoint cannot undo the refund {attempt:?}");
+        let builder = &mut *self.builder;
+        let key = builder.create_key(attempt.transfer.from, attempt.transfer.id);
+        let context =
+            TransferContext { details: Some(details), ..TransferContext::new(attempt, key) };
+        let funds = builder.check_funds(&context)?;
+        let is_local = builder.get_shard(attempt.transfer.to) == builder.ledger.shard;
+        let kind = if is_local { RecordKind::Local } else { RecordKind::Debit };
+        builder.post_payment(&context, kind, 0, 0, funds);
+        Ok(funds)
+    }
+
+    /// Gives the cross-shard payment at `payment_index` of this savepoint its `sequence`, and
+    /// charges `fee`, which its payer must have left.
+    pub fn set_receipt(&mut self, payment_index: usize, sequence: u64, fee: Amount) {
+        let EntryBuilder { ledger, records, balances, .. } = &mut *self.builder;
+        let index = self.first_record_index + payment_index;
+        let mut record = records.get_records().get_record(index);
+        assert_eq!((record.kind, record.fee), (RecordKind::Debit, 0), "{record:?}");
+        records.set_receipt(index, sequence, fee);
+        if fee > 0 {
+            // The amount is already debited.
+            (record.amount, record.fee) = (0, fee);
+            for posting in record.get_postings(ledger.shard) {
+                balances.apply_posting(posting);
+            }
+        }
+    }
+
+    pub fn commit(mut self) {
+        self.first_record_index = self.builder.records.get_records().get_length();
+    }
+}
+
+impl Drop for Savepoint<'_, '_> {
+    fn drop(&mut self) {
+        let EntryBuilder { ledger, records, balances, .. } = &mut *self.builder;
+        let batch = records.get_records();
+        for record in batch.get_records(self.first_record_index..batch.get_length()) {
+            for posting in record.get_postings(ledger.shard) {
+                balances.revert_posting(posting);
+            }
+        }
+        records.truncate(self.first_record_index);
+    }
+}

@@ -1,0 +1,13 @@
+//! Closing an account, and sweeping its balance. See journal/account-closure.md.
+
+mod announcer;
+mod apply;
+mod closed_set;
+mod copier;
+pub mod decide;
+pub mod requests;
+mod state;
+
+pub use self::closed_set::ClosedSet;
+pub use self::copier::Copier;
+pub use self::state::{ClosedAccount, ClosureStep, Closures, LogPosition};

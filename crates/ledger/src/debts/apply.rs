@@ -1,0 +1,35 @@
+//! Applies shortfalls and repayments.
+
+use bursa_protocol::{AccountId, Amount, RECOVERY_ACCOUNT, Record, RecordBatch, RecordKind};
+
+use crate::ledger::Ledger;
+use crate::ledger::apply::{Result, create_violation, ensure};
+
+/// The shortfalls in entries of earlier formats stay permanent: a replay must give the state of a
+/// replica that applied them before its upgrade.
+const FIRST_DEBT_ENTRY_VERSION: u8 = 7;
+
+impl Ledger {
+    /// Adds the shortfalls among the `records` of a recovery step.
+    pub(crate) fn add_debts(&mut self, records: &RecordBatch, entry_version: u8) {
+        if entry_version < FIRST_DEBT_ENTRY_VERSION {
+            return;
+        }
+        for record in records.iter().filter(|record| record.kind == RecordKind::Shortfall) {
+            let debt = self.debts.0.entry(record.to).or_default();
+            *debt = debt.saturating_add(record.amount);
+        }
+    }
+
+    /// Returns the record of the repayment.
+    pub(crate) fn repay_debt(&mut self, account: AccountId, amount: Amount) -> Result<Record> {
+        let debt = self.debts.0.remove(&account).unwrap_or(0);
+        ensure!(amount <= debt, "account {account} repays {amount} of a debt of {debt}");
+        self.debts.0.extend((amount < debt).then_some((account, debt - amount)));
+        let record =
+            Record { amount, ..Record::new(RecordKind::Repayment, account, RECOVERY_ACCOUNT) };
+        self.apply_postings(&record)?;
+        self.audit.recovery_adjustment += record.get_recovery_adjustment();
+        Ok(record)
+    }
+}

@@ -1,0 +1,433 @@
+//! Decides the creation and the one ending of each hold.
+//!
+//! A new hold and a capture continue on the path of a transfer, so they meet the same checks, and a
+//! capture the same windows and fees. Their [`Role`] tells that path what they do differently.
+
+use bursa_protocol::*;
+use hashbrown::HashMap;
+
+use super::{HoldRecords, OpenHold};
+use crate::accounts::PRELOAD_LENGTH;
+use crate::builder::{
+    AppliedIds, Attempt, EntryBuilder, Funds, IdKey, PrefetchedId, PrefetchedIds, Role,
+    TransferContext, has_same_fields,
+};
+use crate::injected_bugs::{InjectedBug, is_injected};
+use crate::leader::requests::Slot;
+use crate::transfers::decide::{CancelResult, create_cancel_record, decide_local};
+
+/// Keeps a seal short when many holds are due at once.
+const ENTRY_EXPIRIES_MAX: usize = 1 << 17;
+
+/// The entry that is being built, as holds see it.
+#[derive(Default)]
+pub struct EntryHolds {
+    unix_ms: u64,
+    /// The leader's clock is behind the log, whose time therefore stands still.
+    is_time_stalled: bool,
+    /// The room for the records that no queue counts: expiries, and the first of each capture's two.
+    spare_record_count: usize,
+    pub created: CreatedHolds,
+}
+
+/// How many holds an entry creates.
+#[derive(Clone, Default)]
+pub struct CreatedHolds {
+    count: usize,
+    by_payer: HashMap<AccountId, usize, foldhash::fast::RandomState>,
+}
+
+/// Everything that precedes a decision on one id.
+#[derive(Default)]
+struct IdState {
+    records: HoldRecords,
+    /// Present if the hold was open in the applied state, or is not applied yet.
+    open: Option<OpenHold>,
+    /// The payment of `records`, with its details.
+    transfer: Option<DetailedRecord>,
+    rejection: Option<DetailedRecord>,
+    is_unreadable: bool,
+}
+
+enum IdUse {
+    Unknown,
+    Unused,
+    Rejected(DetailedRecord),
+    Transfer(DetailedRecord),
+    OpenHold(OpenHold),
+    EndedHold { hold: Record, state: HoldState, payment: Option<Record> },
+}
+
+impl EntryHolds {
+    pub fn new(entry_unix_ms: u64, now: Time, spare_record_count: usize) -> Self {
+        let is_time_stalled = now.unix_ms < entry_unix_ms;
+        Self { unix_ms: entry_unix_ms, is_time_stalled, spare_record_count, ..Self::default() }
+    }
+
+    /// Entry times never decrease, so one clock that jumped ahead stalls them until the others have
+    /// caught up. Blocks measure the lifetime meanwhile.
+    #[inline]
+    fn is_due(&self, hold: &OpenHold, height: u64) -> bool {
+        hold.expires_at_ms <= self.unix_ms || (self.is_time_stalled && hold.expiry_height <= height)
+    }
+}
+
+impl IdState {
+    #[inline]
+    fn add_record(&mut self, settled: DetailedRecord) {
+        self.records.add_record(settled.record);
+        if settled.record.is_rejection() {
+            self.rejection.get_or_insert(settled);
+        } else if settled.record.kind.debits_payer() {
+            self.transfer.get_or_insert(settled);
+        }
+    }
+
+    #[inline]
+    fn get_use(&self) -> IdUse {
+        let HoldRecords { latest, payment } = self.records;
+        match (latest.zip(self.records.get_state()), self.open) {
+            (Some((hold, state @ HoldState::Captured)), _) if payment.is_some() => {
+                IdUse::EndedHold { hold, state, payment }
+            }
+            (None | Some((_, HoldState::Held)), Some(hold)) => IdUse::OpenHold(hold),
+            _ if self.is_unreadable => IdUse::Unknown,
+            (Some((_, HoldState::Held | HoldState::Captured)), _) => IdUse::Unknown,
+            (Some((hold, state)), _) => IdUse::EndedHold { hold, state, payment },
+            (None, None) => (self.transfer.map(IdUse::Transfer))
+                .or(self.rejection.map(IdUse::Rejected))
+                .unwrap_or(IdUse::Unused),
+        }
+    }
+}
+
+/// Answers each row that its id's earlier records decide, and ends the holds that are voided.
+/// Calls `decide` with the index and the context of each new hold and each first capture.
+pub fn deduplicate_holds<'a>(
+    builder: &mut EntryBuilder<'a>,
+    action: HoldAction,
+    rows: &[Transfer],
+    prefetched: &PrefetchedIds,
+    get_slot: &dyn Fn(usize) -> Slot,
+    decide: &mut dyn FnMut(&mut EntryBuilder<'a>, usize, &TransferContext),
+) {
+    visit_ids(builder, rows, prefetched, |builder, index, key, id_use| {
+        let attempt = Attempt { transfer: rows[index], slot: get_slot(index) };
+        if let Some((role, transfer)) = check_row(builder, action, &attempt, key, id_use) {
+            if builder.is_full() {
+                return builder.refuse(&attempt, RetryReason::Congested, 0);
+            }
+            let attempt = Attempt { transfer, ..attempt };
+            decide(builder, index, &TransferContext { attempt, key: *key, details: None, role });
+        }
+    });
+}
+
+/// Voids the hold `(from, id)` if it is open. Returns `None` if the id is known not to be a hold's.
+pub fn cancel_hold(
+    builder: &mut EntryBuilder,
+    row: Transfer,
+    prefetched: &PrefetchedIds,
+) -> Option<CancelResult> {
+    let mut result = None;
+    visit_ids(builder, &[row], prefetched, |builder, _, key, id_use| {
+        result = match id_use {
+            IdUse::OpenHold(_) if builder.is_disk_full => Some(Err(RequestError::DiskFull)),
+            IdUse::OpenHold(hold) => Some(Ok((
+                vec![end_hold(builder, &row, key, hold, HoldState::Voided).into()],
+                false,
+            ))),
+            IdUse::EndedHold { hold, payment, .. } => {
+                Some(Ok((vec![payment.unwrap_or(hold).into()], true)))
+            }
+            _ => None,
+        }
+    });
+    result
+}
+
+/// Ends the holds whose lifetime has passed. A closed shard may yet restore their captures.
+pub fn expire_holds(builder: &mut EntryBuilder) {
+    let (ledger, mut count) = (builder.ledger, 0);
+    let count_max = ENTRY_EXPIRIES_MAX.min(builder.holds.spare_record_count);
+    if ledger.get_recovery_phase() != RecoveryPhase::Open {
+        return;
+    }
+    for (from, id, &hold) in ledger.holds.iter() {
+        if count < count_max && builder.holds.is_due(&hold, ledger.get_height()) {
+            let key = &builder.create_key(from, id);
+            if !builder.is_decided(key) {
+                end_hold(builder, &create_void_row(from, id), key, hold, HoldState::Expired);
+                count += 1;
+            }
+        }
+    }
+    builder.holds.spare_record_count -= count;
+}
+
+/// Calls `visit` for each row in turn, with its key. A hold that is due has expired by then, so no
+/// row can end it otherwise.
+#[inline(always)]
+fn visit_ids<'a>(
+    builder: &mut EntryBuilder<'a>,
+    rows: &[Transfer],
+    prefetched: &PrefetchedIds,
+    mut visit: impl FnMut(&mut EntryBuilder<'a>, usize, &IdKey, IdUse),
+) {
+    let ledger = builder.ledger;
+    let open = ledger.holds.find_holds(rows);
+    let found = find_history(builder, rows, &open, prefetched);
+    let (mut found, mut keys) = (&found[..], [IdKey::default(); PRELOAD_LENGTH]);
+    for (index, (row, open)) in rows.iter().zip(open).enumerate() {
+        if index % PRELOAD_LENGTH == 0 {
+            builder.prefetch_state(&rows[index..], &mut keys);
+            if open.is_none() {
+                ledger.holds.prefetch_totals(&rows[index..rows.len().min(index + PRELOAD_LENGTH)]);
+            }
+        }
+        let key = &keys[index % PRELOAD_LENGTH];
+        let count = found.iter().take_while(|found| found.0 == index).count();
+        let applied = found.split_off(..count).expect("they were counted");
+        let id_use = match open {
+            _ if count > 0 || builder.is_decided(key) => {
+                combine_records(builder, key, open, applied)
+            }
+            Some(hold) => IdUse::OpenHold(hold),
+            None => IdUse::Unused,
+        };
+        let id_use = match id_use {
+            IdUse::OpenHold(hold)
+                if builder.holds.is_due(&hold, ledger.get_height())
+                    && !is_injected(InjectedBug::ExpiryIgnored) =>
+            {
+                let state = HoldState::Expired;
+                IdUse::EndedHold {
+                    hold: end_hold(builder, row, key, hold, state),
+                    state,
+                    payment: None,
+                }
+            }
+            id_use => id_use,
+        };
+        visit(builder, index, key, id_use);
+    }
+}
+
+/// Returns every applied record of the rows that are not `open` holds, in index order.
+fn find_history(
+    builder: &mut EntryBuilder,
+    rows: &[Transfer],
+    open: &[Option<OpenHold>],
+    prefetched: &PrefetchedIds,
+) -> Vec<(usize, PrefetchedId)> {
+    let indexes = Vec::from_iter((0..rows.len()).filter(|&index| open[index].is_none()));
+    let rows = Vec::from_iter(indexes.iter().map(|&index| rows[index]));
+    let mut found = prefetched.found.clone();
+    found.retain(|&(index, _)| open[index].is_none());
+    let recent = builder.find_recent(&rows, prefetched.first_event);
+    found.extend(recent.map(|(index, record)| (indexes[index], record)));
+    found.sort_by_key(|&(index, _)| index);
+    found
+}
+
+/// Returns the use of `key`, from its `applied` records and those that follow them.
+#[inline(never)]
+fn combine_records(
+    builder: &EntryBuilder,
+    key: &IdKey,
+    open: Option<OpenHold>,
+    applied: &AppliedIds,
+) -> IdUse {
+    let mut state = IdState { open, ..IdState::default() };
+    for (position, found) in builder.chain_decided(key, applied).enumerate() {
+        let PrefetchedId::Settled(settled @ DetailedRecord { record, .. }) = found else {
+            state.is_unreadable = true;
+            continue;
+        };
+        if position >= applied.len() && record.kind == RecordKind::Hold(HoldState::Held) {
+            let Record { to, amount, sequence: expires_at_ms, .. } = record;
+            state.open = Some(OpenHold { to, amount, expires_at_ms, expiry_height: u64::MAX });
+        }
+        state.add_record(settled);
+    }
+    state.get_use()
+}
+
+/// Returns how the row continues as a transfer, or else answers it.
+#[inline]
+fn check_row(
+    builder: &mut EntryBuilder,
+    action: HoldAction,
+    attempt: &Attempt,
+    key: &IdKey,
+    id_use: IdUse,
+) -> Option<(Role<'static>, Transfer)> {
+    use HoldAction::{Capture, Create, Void};
+    let row = &attempt.transfer;
+    let create_rejection = |reason| TransferResult::Rejected { reason, replayed: false };
+    let result = match (action, id_use) {
+        (_, IdUse::Unknown) => TransferResult::Unknown { reason: UnknownReason::Timeout },
+        (Create, IdUse::Unused) => return Some((Role::Reservation, *row)),
+        (Create, IdUse::Rejected(first)) => {
+            let is_cancelled = first.record.kind == RecordKind::Rejected(RejectReason::Cancelled);
+            match is_cancelled || has_same_fields(&first, row, &Details::NONE) {
+                true => builder.ledger.get_result(&first.record, true),
+                false => create_rejection(RejectReason::IdConflict),
+            }
+        }
+        (Create, IdUse::OpenHold(hold)) => {
+            let record = hold.to_record(HoldState::Held, row.from, row.id);
+            replay_creation(row, &record, HoldState::Held, Some(hold.expires_at_ms))
+        }
+        (Create, IdUse::EndedHold { hold, state, .. }) => replay_creation(row, &hold, state, None),
+        (Capture, IdUse::OpenHold(hold)) => return check_capture(builder, attempt, hold),
+        (Capture, IdUse::EndedHold { hold, payment: Some(payment), .. })
+            if get_capture_amount(row, hold.amount) == payment.amount =>
+        {
+            if is_injected(InjectedBug::CaptureRepeated) && payment.kind == RecordKind::Local {
+                let transfer = Transfer { to: hold.to, amount: payment.amount, ..*row };
+                decide_local(
+                    builder,
+                    &TransferContext::new(Attempt { transfer, ..*attempt }, *key),
+                );
+            } else {
+                builder.report_replay(attempt, &payment);
+            }
+            return None;
+        }
+        // The payment of a capture has no details.
+        (_, IdUse::Transfer(payment)) if !payment.details.get_client_fields().is_empty() => {
+            create_rejection(RejectReason::IdConflict)
+        }
+        // The shard may have lost the hold, and restored its capture from the payee's receipt.
+        (Capture, IdUse::Transfer(DetailedRecord { record: payment, .. }))
+            if builder.ledger.has_recovered()
+                && get_capture_amount(row, payment.amount) == payment.amount =>
+        {
+            builder.report_replay(attempt, &payment);
+            return None;
+        }
+        (Capture | Void, IdUse::Transfer(_)) if builder.ledger.has_recovered() => {
+            create_rejection(RejectReason::HoldCaptured)
+        }
+        (_, IdUse::Transfer(_)) => create_rejection(RejectReason::IdConflict),
+        (Void, IdUse::EndedHold { state: HoldState::Voided, .. }) => {
+            HoldResult::Voided { replayed: true }.to_row_result()
+        }
+        (Capture | Void, IdUse::EndedHold { state, .. }) => {
+            create_rejection(state.get_reject_reason().expect("the hold has ended"))
+        }
+        (Capture | Void, IdUse::Rejected(_)) => create_rejection(RejectReason::UnknownHold),
+        (Capture | Void, _) if builder.is_disk_full => {
+            builder.refuse(attempt, RetryReason::DiskFull, 0);
+            return None;
+        }
+        (Void, IdUse::OpenHold(hold)) => {
+            end_hold(builder, row, key, hold, HoldState::Voided);
+            HoldResult::Voided { replayed: false }.to_row_result()
+        }
+        // The rejection is final only if a delayed creation cannot follow it.
+        (Capture | Void, IdUse::Unused) => {
+            builder.post_record(create_cancel_record(row.from, row.id), key);
+            create_rejection(RejectReason::UnknownHold)
+        }
+    };
+    builder.report_unsaved(attempt, result);
+    None
+}
+
+#[inline]
+fn check_capture(
+    builder: &mut EntryBuilder,
+    attempt: &Attempt,
+    hold: OpenHold,
+) -> Option<(Role<'static>, Transfer)> {
+    let amount = get_capture_amount(&attempt.transfer, hold.amount);
+    if amount > hold.amount {
+        builder.report_rejection(attempt, RejectReason::AmountExceedsHold);
+    } else if builder.holds.spare_record_count == 0 {
+        builder.refuse(attempt, RetryReason::Congested, 0);
+    } else {
+        let transfer = Transfer { to: hold.to, amount, ..attempt.transfer };
+        return Some((Role::Capture { held_amount: hold.amount }, transfer));
+    }
+    None
+}
+
+/// Creates a hold whose accounts and funds are checked. It needs no window.
+#[inline(never)]
+pub fn reserve_funds(builder: &mut EntryBuilder, context: &TransferContext, funds: Funds) {
+    let attempt = &context.attempt;
+    let Hold { from, expires_in_ms, .. } = Hold::from_row(attempt.transfer);
+    if !can_create_hold(builder, from) {
+        return builder.refuse(attempt, RetryReason::TooManyHolds, 0);
+    }
+    builder.holds.created.count += 1;
+    *builder.holds.created.by_payer.entry(from).or_default() += 1;
+    // An entry does not encode `sequence`, so only later decisions read the time there.
+    let expires_at_ms = builder.holds.unix_ms.saturating_add(expires_in_ms);
+    let state = HoldState::Held;
+    let record = context.create_record(RecordKind::Hold(state), expires_in_ms, expires_at_ms);
+    builder.post_hold(record, &context.key, funds);
+    let result = HoldResult::Held { state, expires_at_ms: Some(expires_at_ms), replayed: false };
+    builder.report_unsaved(attempt, result.to_row_result());
+}
+
+/// Holds that end in unapplied entries still count, which only delays a new one.
+fn can_create_hold(builder: &EntryBuilder, payer: AccountId) -> bool {
+    let entries = || builder.in_flight.get_created_holds().chain([&builder.holds.created]);
+    let unapplied_count: usize = entries().map(|created| created.count).sum();
+    let payer_count = builder.ledger.holds.get_total(payer).count;
+    let count_own = || entries().filter_map(|it| it.by_payer.get(&payer)).sum::<usize>();
+    let shard_count = builder.ledger.holds.get_count() + unapplied_count;
+    // A payer leaves as many free as it has, so the heaviest are refused first.
+    let mut count_max =
+        SHARD_HOLD_COUNT_MAX.saturating_sub(shard_count).min(ACCOUNT_HOLD_COUNT_MAX);
+    if shard_count < SHARD_HOLD_COUNT_MAX + RESERVED_SHARD_HOLD_COUNT {
+        count_max = count_max.max(RESERVED_ACCOUNT_HOLD_COUNT);
+    }
+    payer_count + unapplied_count < count_max || payer_count + count_own() < count_max
+}
+
+/// Ends the hold that `context` captures. Its payment must be the next record.
+#[inline(never)]
+pub fn release_captured_hold(builder: &mut EntryBuilder, context: &TransferContext, funds: Funds) {
+    let record = context.create_record(RecordKind::Hold(HoldState::Captured), 0, 0);
+    builder.post_hold(
+        Record { amount: context.get_captured_funds(), ..record },
+        &context.key,
+        funds,
+    );
+    builder.holds.spare_record_count -= 1;
+}
+
+/// Releases a hold without a payment.
+fn end_hold(
+    builder: &mut EntryBuilder,
+    row: &Transfer,
+    key: &IdKey,
+    hold: OpenHold,
+    state: HoldState,
+) -> Record {
+    let record = hold.to_record(state, row.from, row.id);
+    builder.post_record(record, key);
+    record
+}
+
+#[inline]
+fn get_capture_amount(row: &Transfer, held_amount: Amount) -> Amount {
+    Capture::from_row(*row).amount.unwrap_or(held_amount)
+}
+
+/// Answers a creation whose id already has `hold`. Like `max_fee`, the lifetime may differ.
+fn replay_creation(
+    row: &Transfer,
+    hold: &Record,
+    state: HoldState,
+    expires_at_ms: Option<u64>,
+) -> TransferResult {
+    match (hold.to, hold.amount) == (row.to, row.amount) {
+        true => HoldResult::Held { state, expires_at_ms, replayed: true }.to_row_result(),
+        false => TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false },
+    }
+}

@@ -1,0 +1,166 @@
+//! The payees that the payroll debits of the entry being built claim.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bursa_protocol::{
+    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, RecoveryId, RejectReason, Transfer,
+    Wait,
+};
+
+use super::decide::needs_release;
+use crate::entry::AccountUpdate;
+use crate::injected_bugs::{InjectedBug, is_injected};
+use crate::ledger::Ledger;
+use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryUsage};
+
+/// The encoding of a batch's update without its name and claims, and that of an isolated claim.
+const UPDATE_BYTES_MAX: usize = 64;
+const CLAIM_BYTES_MAX: usize = 24;
+
+/// The encoding of the key and the amount of a resent row.
+const RESENT_DEBIT_BYTES_MAX: usize = 36;
+
+/// Marks the transfers of a request as rows of a payroll batch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct BatchTag {
+    pub key: BatchKey,
+    pub allows_repeated_payee: bool,
+    expected_recovery: Option<RecoveryId>,
+    origin: Origin,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Origin {
+    Run { pays_pending: bool },
+    Resend,
+}
+
+/// A payroll row whose payee is free. The claim takes effect if the row is paid.
+pub struct PendingClaim {
+    tag: Arc<BatchTag>,
+    /// The batch has not paid the payee before.
+    is_first: bool,
+}
+
+/// An overlay on the applied claims. An entry that changes them is a barrier, so none is in flight.
+#[derive(Default)]
+pub struct EntryClaims {
+    debits: BTreeMap<BatchKey, BatchDebits>,
+    /// By payer, the key and the amount of each resent row.
+    resent_debits: BTreeMap<AccountId, Vec<(DebitKey, Amount)>>,
+    /// The memory that the entry's other payroll updates may take.
+    pub reserved: MemoryUsage,
+    /// An upper bound on the size of the updates for `debits`.
+    pub encoded_bytes: usize,
+}
+
+impl BatchTag {
+    /// # Panics
+    /// Unless the action is `Pay` or `Resend`.
+    pub fn split_payment(request: PayrollRequest) -> (Vec<Transfer>, Wait, Arc<Self>) {
+        let PayrollRequest { payer, batch_name, action, expected_recovery } = request;
+        let create_tag = |allows_repeated_payee, origin| {
+            let key = (payer, batch_name);
+            Arc::new(Self { key, allows_repeated_payee, expected_recovery, origin })
+        };
+        match action {
+            PayrollAction::Pay { transfers, wait, allows_repeated_payee, pays_pending } => {
+                (transfers, wait, create_tag(allows_repeated_payee, Origin::Run { pays_pending }))
+            }
+            PayrollAction::Resend { transfers, wait } => {
+                (transfers, wait, create_tag(true, Origin::Resend))
+            }
+            action => panic!("{action:?} pays no rows"),
+        }
+    }
+}
+
+impl PendingClaim {
+    /// Returns the row's batch, if it pays each payee only once.
+    pub fn get_exclusive_batch(&self) -> Option<Arc<BatchTag>> {
+        (!self.tag.allows_repeated_payee).then(|| Arc::clone(&self.tag))
+    }
+}
+
+impl EntryClaims {
+    /// Fails if a row of the batch `tag` may not pay `payee`.
+    #[inline(never)]
+    pub fn claim_payee(
+        &self,
+        ledger: &Ledger,
+        tag: Arc<BatchTag>,
+        payee: AccountId,
+    ) -> Result<PendingClaim, RejectReason> {
+        Ok(PendingClaim { is_first: self.check_payee(ledger, &tag, payee)?, tag })
+    }
+
+    /// Returns whether a debit to `payee` would be the batch's first.
+    fn check_payee(
+        &self,
+        ledger: &Ledger,
+        tag: &BatchTag,
+        payee: AccountId,
+    ) -> Result<bool, RejectReason> {
+        if tag.expected_recovery != ledger.get_last_recovery() {
+            return Err(RejectReason::BatchNotOpen);
+        }
+        let (payer, claims) = (tag.key.0, ledger.payroll.get_claims(&tag.key));
+        let is_claimed = claims.is_some_and(|claims| claims.contains(payee))
+            || self.debits.get(&tag.key).is_some_and(|debits| debits.claimed.0.contains(payee));
+        let Origin::Run { pays_pending } = tag.origin else {
+            return if is_claimed { Err(RejectReason::PayeeAlreadyPaid) } else { Ok(false) };
+        };
+        let has_all_claims = || {
+            ledger.payroll.get_record(&tag.key).is_some_and(|record| record.batch.has_all_claims)
+        };
+        if claims.is_none()
+            || !pays_pending && needs_release(ledger)
+            || self.resent_debits.contains_key(&payer)
+            || ledger.payroll.get_usage().is_exhausted(payer)
+        {
+            Err(RejectReason::BatchNotOpen)
+        } else if tag.allows_repeated_payee || is_injected(InjectedBug::PayeeClaimIgnored) {
+            Ok(!is_claimed)
+        } else if is_claimed || ledger.payroll.has_restored_debit(payer, payee) {
+            Err(RejectReason::PayeeAlreadyPaid)
+        } else if has_all_claims() {
+            Ok(true)
+        } else {
+            Err(RejectReason::BatchNotOpen)
+        }
+    }
+
+    #[inline(never)]
+    pub fn add_debit(&mut self, PendingClaim { tag, is_first }: &PendingClaim, row: &Transfer) {
+        if tag.origin == Origin::Resend {
+            let debits = self.resent_debits.entry(tag.key.0).or_default();
+            self.encoded_bytes += if debits.is_empty() { UPDATE_BYTES_MAX } else { 0 };
+            self.encoded_bytes += RESENT_DEBIT_BYTES_MAX;
+            debits.push((DebitKey { payee: row.to, id: row.id }, row.amount));
+            return;
+        }
+        self.encoded_bytes += CLAIM_BYTES_MAX;
+        let debits = match self.debits.get_mut(&tag.key) {
+            Some(debits) => debits,
+            None => {
+                self.encoded_bytes += UPDATE_BYTES_MAX + tag.key.1.len();
+                self.debits.entry(tag.key.clone()).or_default()
+            }
+        };
+        debits.count += 1;
+        debits.total += u128::from(row.amount);
+        debits.claimed.0.extend(is_first.then_some(row.to));
+    }
+
+    /// The claims were checked against the applied state, so they go before the entry's other
+    /// account updates.
+    pub fn prepend_updates(self, updates: &mut Vec<AccountUpdate>) {
+        let payments = self.debits.into_iter().map(|(key, debits)| (key, BatchUpdate::Pay(debits)));
+        let resends = self.resent_debits.into_iter().map(|(payer, debits)| {
+            ((payer, String::new()), BatchUpdate::AddResentDebits { debits })
+        });
+        let create_update = |(key, update)| AccountUpdate::PayrollBatch(key, Box::new(update));
+        updates.splice(..0, payments.chain(resends).map(create_update));
+    }
+}

@@ -1,0 +1,17 @@
+//! Batches that pay each payee once.
+
+mod apply;
+pub mod claims;
+pub mod decide;
+mod restored;
+mod rows;
+mod state;
+mod timeline;
+mod unrecorded;
+mod usage;
+
+pub use self::apply::{BatchDebits, BatchUpdate};
+pub use self::rows::get_chunk_bytes;
+pub use self::state::{BatchKey, BatchRecord, PayeeSet, PayrollBatches};
+pub use self::timeline::Cutoffs;
+pub use self::usage::MemoryUsage;

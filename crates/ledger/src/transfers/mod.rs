@@ -1,0 +1,4 @@
+//! Payments from one account to another. Their state is the balances and the pairs.
+
+mod apply;
+pub mod decide;
