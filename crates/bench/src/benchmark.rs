@@ -302,9 +302,12 @@ impl<'a> Benchmark<'a> {
             Ok(())
         };
         let (workload, client) = (self.plan.get_workload(), &self.client);
-        let nodes = self.cluster.nodes.as_mut();
-        let injector =
-            FaultInjector::new(LeaderLookup::Binary(client.clone()), self.clock, workload, nodes);
+        let injector = FaultInjector::new(
+            LeaderLookup::Binary(client.clone()),
+            self.clock,
+            workload,
+            self.cluster,
+        );
         let sources: Vec<_> = self.shards.iter().flat_map(|run| run.lanes.clone()).collect();
         let collect_all_blocks = async {
             loop {

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::http_client::HttpClient;
 use crate::progress::print_status;
+use crate::throttles::Throttles;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,6 +27,7 @@ pub struct Cluster {
     pub config: ClientConfig,
     /// Absent for an existing cluster.
     pub(crate) nodes: Option<LocalCluster>,
+    pub(crate) throttles: Arc<Throttles>,
     /// Declared last, so that the nodes have stopped before it is deleted.
     _data: Option<Data>,
 }
@@ -51,22 +54,42 @@ struct Data {
 impl Cluster {
     /// Starts node processes, and waits until they are ready.
     pub async fn start(ledger: LedgerConfig, options: &LocalOptions) -> anyhow::Result<Self> {
+        Self::start_with(ledger, options, Throttles::default()).await
+    }
+
+    /// Like [`Self::start`], for a workload whose faults slow a node.
+    pub async fn start_with(
+        ledger: LedgerConfig,
+        options: &LocalOptions,
+        throttles: Throttles,
+    ) -> anyhow::Result<Self> {
+        let throttles = Arc::new(throttles);
         let data = Data::create(options)?;
         let directory = data.directory.path();
         let executable = options.executable.clone().map_or_else(std::env::current_exe, Ok)?;
-        run_init(&executable, directory, ledger, options).await?;
+        run_init(&executable, directory, ledger, options, throttles.list_hosts()).await?;
         if let Some(tuning) = &options.tuning {
             write_tuning(directory, tuning)?;
         }
-        let nodes = LocalCluster::start(&executable, directory)?;
+        let spawner = Arc::clone(&throttles);
+        let nodes = LocalCluster::start_with(
+            &executable,
+            directory,
+            Box::new(move |node, command| spawner.spawn_node(node, command)),
+        )?;
         let config = nodes.get_client_config().clone();
-        let mut cluster = Self { config, nodes: Some(nodes), _data: Some(data) };
+        let mut cluster = Self { config, nodes: Some(nodes), throttles, _data: Some(data) };
         cluster.wait_until_ready().await?;
         Ok(cluster)
     }
 
     pub fn load(config_file: &Path) -> anyhow::Result<Self> {
-        Ok(Self { config: ClientConfig::load(config_file)?, nodes: None, _data: None })
+        Ok(Self {
+            config: ClientConfig::load(config_file)?,
+            nodes: None,
+            throttles: Arc::default(),
+            _data: None,
+        })
     }
 
     /// Returns a client of the binary protocol, which only nodes of this version speak.
@@ -106,6 +129,7 @@ async fn run_init(
     directory: &Path,
     ledger: LedgerConfig,
     options: &LocalOptions,
+    hosts: Option<Vec<String>>,
 ) -> anyhow::Result<()> {
     let flags = [
         ("--nodes", options.node_count as u64),
@@ -121,6 +145,7 @@ async fn run_init(
     let mut command = Command::new(executable);
     command.args(["init", "--data-dir"]).arg(directory).args(options.tls.then_some("--tls"));
     command.args(flags.map(|(flag, value)| format!("{flag}={value}"))).kill_on_drop(true);
+    command.args(hosts.map(|hosts| format!("--hosts={}", hosts.join(","))));
     let output =
         command.output().await.with_context(|| format!("cannot run {}", executable.display()))?;
     let message = String::from_utf8_lossy(&output.stderr);

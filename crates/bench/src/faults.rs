@@ -13,9 +13,11 @@ use futures::future::try_join_all;
 use tokio::task::block_in_place;
 use tokio::time::timeout;
 
+use crate::Cluster;
 use crate::clock::Clock;
 use crate::http_client::HttpClient;
 use crate::progress::print_status;
+use crate::throttles::{ThrottleGuard, Throttles};
 
 /// How often the node processes are checked for an unplanned exit.
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -39,11 +41,17 @@ pub struct FaultInjector<'a> {
     workload: &'a Workload,
     /// Without them, another program injects the faults, and they are only recorded.
     nodes: Option<&'a mut LocalCluster>,
+    throttles: &'a Throttles,
     /// In start order.
     pending: VecDeque<Fault>,
-    /// Each faulted node's action and recovery time.
-    active: BTreeMap<NodeId, (FaultAction, Duration)>,
+    active: BTreeMap<NodeId, ActiveFault>,
     windows: Vec<FaultWindow>,
+}
+
+struct ActiveFault {
+    action: FaultAction,
+    recovery_time: Duration,
+    _throttle: Option<ThrottleGuard>,
 }
 
 pub fn validate_targets(faults: &[Fault], node_count: usize) -> anyhow::Result<()> {
@@ -97,12 +105,13 @@ impl<'a> FaultInjector<'a> {
         lookup: LeaderLookup,
         clock: Clock,
         workload: &'a Workload,
-        nodes: Option<&'a mut LocalCluster>,
+        cluster: &'a mut Cluster,
     ) -> Self {
+        let (nodes, throttles) = (cluster.nodes.as_mut(), &*cluster.throttles);
         let mut pending = workload.faults.clone();
         pending.sort_by_key(|fault| fault.at_block);
         let (active, windows) = Default::default();
-        Self { lookup, clock, workload, nodes, pending: pending.into(), active, windows }
+        Self { lookup, clock, workload, nodes, throttles, pending: pending.into(), active, windows }
     }
 
     /// Runs until the nominal end of the load, and then ends the faults that are still active.
@@ -117,7 +126,7 @@ impl<'a> FaultInjector<'a> {
             let next_lookup = self.pending.front().map_or(end, |fault| {
                 self.workload.get_block_time(fault.at_block).saturating_sub(lead)
             });
-            let recoveries = self.active.values().map(|&(_, time)| time);
+            let recoveries = self.active.values().map(|it| it.recovery_time);
             let next_watch = self.clock.get_time() + WATCH_INTERVAL;
             self.clock.sleep_until(recoveries.fold(next_lookup.min(next_watch), Ord::min)).await;
 
@@ -162,6 +171,7 @@ impl<'a> FaultInjector<'a> {
             start = self.clock.get_time();
         }
         if let Some(nodes) = &mut self.nodes {
+            let mut throttle = None;
             block_in_place(|| match fault.action {
                 FaultAction::Kill => nodes.kill_node(node),
                 FaultAction::Pause => nodes.pause_node(node),
@@ -171,13 +181,18 @@ impl<'a> FaultInjector<'a> {
                 FaultAction::Reboot => {
                     nodes.kill_node(node).and_then(|()| nodes.erase_runtime_record(node))
                 }
+                FaultAction::SlowDisk | FaultAction::SlowLink | FaultAction::SlowCpu => {
+                    let process_id = nodes.get_process_id(node)?;
+                    throttle = Some(self.throttles.start_fault(&fault, node, process_id)?);
+                    Ok(())
+                }
             })?;
             let (action, shard_count) = (fault.action, shards.len());
             print_status(format_args!(
                 "        {action} node {node}, which leads {shard_count} shards"
             ));
-            let recovery = start + self.workload.get_block_time(fault.duration_blocks);
-            self.active.insert(node, (action, recovery));
+            let recovery_time = start + self.workload.get_block_time(fault.duration_blocks);
+            self.active.insert(node, ActiveFault { action, recovery_time, _throttle: throttle });
         }
         self.windows.push(FaultWindow { fault, node, start, shards });
         Ok(())
@@ -189,14 +204,19 @@ impl<'a> FaultInjector<'a> {
         is_selected: impl Fn(NodeId, Duration) -> bool,
     ) -> anyhow::Result<()> {
         let Some(nodes) = &mut self.nodes else { return Ok(()) };
-        for (node, (action, _)) in self.active.extract_if(.., |&node, it| is_selected(node, it.1)) {
-            let (verb, result) = match action {
+        for (node, fault) in
+            self.active.extract_if(.., |&node, it| is_selected(node, it.recovery_time))
+        {
+            let (verb, result) = match fault.action {
                 FaultAction::Kill
                 | FaultAction::Wipe
                 | FaultAction::Restart
                 | FaultAction::Reboot => ("restart", nodes.spawn_node(node)),
                 FaultAction::Pause => ("resume", nodes.resume_node(node)),
                 FaultAction::Partition => ("reconnect", nodes.heal_node(node)),
+                FaultAction::SlowDisk | FaultAction::SlowLink | FaultAction::SlowCpu => {
+                    ("unthrottle", Ok(()))
+                }
             };
             result.with_context(|| format!("cannot {verb} node {node}"))?;
             print_status(format_args!("        {verb} node {node}"));

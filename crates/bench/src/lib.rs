@@ -18,6 +18,7 @@ mod load;
 mod part;
 mod progress;
 mod runtime;
+mod throttles;
 mod usage;
 
 pub use benchmark::{Benchmark, Options, Results};
@@ -27,3 +28,4 @@ pub use interactive::{InteractiveBenchmark, run_prefill};
 pub use part::{Merger, Part, encode_tally};
 pub use progress::print_status;
 pub use runtime::{get_core_count, run_until_interrupted};
+pub use throttles::Throttles;

@@ -32,7 +32,11 @@ pub struct LocalCluster {
     data_directory: PathBuf,
     config: ClientConfig,
     nodes: Vec<LocalNode>,
+    spawner: Spawner,
 }
+
+/// Starts the command of a node.
+type Spawner = Box<dyn Fn(NodeId, &mut Command) -> anyhow::Result<Child> + Send + Sync>;
 
 #[derive(Default)]
 struct LocalNode {
@@ -54,6 +58,15 @@ impl LocalCluster {
     /// Starts `executable node` for the directory of each node that was not removed. Node K logs
     /// to `node-K.log`.
     pub fn start(executable: &Path, data_directory: &Path) -> anyhow::Result<Self> {
+        Self::start_with(executable, data_directory, Box::new(|_, command| Ok(command.spawn()?)))
+    }
+
+    /// Like [`Self::start`], but `spawner` starts every process, also at a restart.
+    pub fn start_with(
+        executable: &Path,
+        data_directory: &Path,
+        spawner: Spawner,
+    ) -> anyhow::Result<Self> {
         let config = ClientConfig::load(get_client_config_path(data_directory))?;
         let mut nodes: Vec<_> = (0..config.endpoints.len() as NodeId).collect();
         nodes.retain(|node| !config.removed_nodes.contains(node));
@@ -67,6 +80,7 @@ impl LocalCluster {
             data_directory: data_directory.into(),
             config,
             nodes: Vec::new(),
+            spawner,
         };
         for node in nodes {
             cluster.spawn_node(node)?;
@@ -169,7 +183,8 @@ impl LocalCluster {
         let log_path = self.get_log_path(node);
         let log = File::options().create(true).append(true).open(&log_path);
         let log = log.with_context(|| format!("cannot open {}", log_path.display()))?;
-        let child = Command::new(&self.executable)
+        let mut command = Command::new(&self.executable);
+        command
             .args(["node", "--data-dir"])
             .arg(get_node_directory(&self.data_directory, node))
             .env(SUPERVISED_VARIABLE, "1")
@@ -177,8 +192,8 @@ impl LocalCluster {
             .stdout(log.try_clone()?)
             .stderr(log)
             // Keeps Ctrl-C from the node, and makes the kernel end it if it is orphaned while paused.
-            .process_group(0)
-            .spawn()
+            .process_group(0);
+        let child = (self.spawner)(node, &mut command)
             .with_context(|| format!("cannot run {}", self.executable.display()))?;
         self.nodes.resize_with(self.nodes.len().max(node as usize + 1), LocalNode::default);
         self.nodes[node as usize].child = Some(child);
@@ -228,6 +243,10 @@ impl LocalCluster {
 
     pub fn heal_node(&mut self, node: NodeId) -> anyhow::Result<()> {
         self.send_command(node, HEAL_COMMAND)
+    }
+
+    pub fn get_process_id(&mut self, node: NodeId) -> anyhow::Result<u32> {
+        Ok(self.get_child(node)?.id())
     }
 
     pub fn get_usage(&self) -> ClusterUsage {

@@ -346,6 +346,7 @@ impl WorkloadRun {
             ) => self.cluster.start_node(node),
             Timer::EndFault(FaultAction::Pause, node) => self.cluster.set_paused(node, false),
             Timer::EndFault(FaultAction::Partition, node) => self.cluster.set_isolated(node, false),
+            Timer::EndFault(action, _) => unreachable!("validate_options refuses {action}"),
         }
     }
 
@@ -405,9 +406,9 @@ impl WorkloadRun {
         match fault.action {
             FaultAction::Kill | FaultAction::Wipe => self.cluster.stop_node(node, Stop::Kill),
             FaultAction::Reboot => self.cluster.stop_node(node, Stop::Reboot),
-            FaultAction::Restart => unreachable!("validate_options refuses a restart"),
             FaultAction::Pause => self.cluster.set_paused(node, true),
             FaultAction::Partition => self.cluster.set_isolated(node, true),
+            action => unreachable!("validate_options refuses {action}"),
         }
         if fault.action == FaultAction::Wipe {
             self.cluster.get_disk(node).wipe();
@@ -448,6 +449,10 @@ fn validate_options(workload: &Workload, options: &WorkloadOptions) -> Result<()
     }
     if workload.faults.iter().any(|fault| fault.action == FaultAction::Restart) {
         return Err(SimulationError::Unsupported("the fault action restart"));
+    }
+    let slow_actions = [FaultAction::SlowDisk, FaultAction::SlowLink, FaultAction::SlowCpu];
+    if workload.faults.iter().any(|fault| slow_actions.contains(&fault.action)) {
+        return Err(SimulationError::Unsupported("slow_disk, slow_link and slow_cpu"));
     }
     let fault_nodes = workload.faults.iter().filter_map(|fault| match fault.target {
         FaultTarget::Node(node) => {

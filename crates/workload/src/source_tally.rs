@@ -20,7 +20,7 @@ const FAULT_WINDOW: Duration = Duration::from_secs(5);
 const NEVER: u64 = u64::MAX;
 
 /// A fault as it was injected.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct FaultWindow {
     pub fault: Fault,
     pub node: NodeId,

@@ -16,6 +16,8 @@ const DEADLINE_MS_MAX: u64 = 60_000;
 const CONNECTION_COUNT_MAX: u32 = 1 << 20;
 const PREFILL_TRANSFERS_MAX: u64 = 1 << 36;
 const READS_PER_TRANSFER_MAX: f64 = 100.0;
+const FAULT_DELAY_MS_MAX: u64 = 60_000;
+const CPU_FRACTION_MIN: f64 = 0.01;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -160,13 +162,22 @@ pub struct RetryPolicy {
     pub backoff_blocks: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "toml::Table")]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "FaultFields")]
 pub struct Fault {
     pub at_block: u64,
     pub action: FaultAction,
     pub target: FaultTarget,
     pub duration_blocks: u64,
+    pub slowdown: Slowdown,
+}
+
+/// The parameters of the actions that slow a node. Those of other actions are 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Slowdown {
+    pub delay_ms: u64,
+    pub loss_fraction: f64,
+    pub cpu_fraction: f64,
 }
 
 #[derive(Deserialize)]
@@ -176,6 +187,9 @@ struct FaultFields {
     action: FaultAction,
     target: FaultTarget,
     duration_blocks: u64,
+    delay_ms: Option<u64>,
+    loss_fraction: Option<f64>,
+    cpu_fraction: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -190,6 +204,12 @@ pub enum FaultAction {
     Restart,
     /// Kill the node, erase its runtime record and restart it.
     Reboot,
+    /// Delay each of the node's syncs by `delay_ms`.
+    SlowDisk,
+    /// Delay the packets between the node and its peers by `delay_ms`, and drop `loss_fraction` of them.
+    SlowLink,
+    /// Let the node run for `cpu_fraction` of the time.
+    SlowCpu,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -392,6 +412,12 @@ impl Workload {
     fn validate_fault(&self, fault: &Fault) -> Result<(), WorkloadError> {
         require_range("at_block", fault.at_block, 0..=self.get_block_count() - 1)?;
         require_range("duration_blocks", fault.duration_blocks, 0..=self.get_block_count_max())?;
+        let Slowdown { delay_ms, loss_fraction, cpu_fraction } = fault.slowdown;
+        require_range("delay_ms", delay_ms, 0..=FAULT_DELAY_MS_MAX)?;
+        require_range("loss_fraction", loss_fraction, 0.0..=1.0)?;
+        if fault.action == FaultAction::SlowCpu {
+            require_range("cpu_fraction", cpu_fraction, CPU_FRACTION_MIN..=1.0)?;
+        }
         match fault.target {
             FaultTarget::LeaderOfShard(shard) => {
                 require_range("target.leader_of_shard", shard, 0..=self.shard_count - 1)
@@ -488,18 +514,35 @@ impl TryFrom<String> for HttpVersion {
     }
 }
 
-impl TryFrom<toml::Table> for Fault {
-    type Error = String;
+impl TryFrom<FaultFields> for Fault {
+    type Error = WorkloadError;
 
-    /// An action that is not supported is named before its own fields, which would be unknown.
-    fn try_from(table: toml::Table) -> Result<Self, Self::Error> {
-        let action = table.get("action").and_then(toml::Value::as_str);
-        if let Some(action @ ("slow_disk" | "slow_link")) = action {
-            return Err(format!("the fault action {action} is not supported yet"));
+    fn try_from(fields: FaultFields) -> Result<Self, Self::Error> {
+        let FaultFields { at_block, action, target, duration_blocks, .. } = fields;
+        let allowed: &[_] = match action {
+            FaultAction::SlowDisk => &["delay_ms"],
+            FaultAction::SlowLink => &["delay_ms", "loss_fraction"],
+            FaultAction::SlowCpu => &["cpu_fraction"],
+            _ => &[],
+        };
+        let given = [
+            fields.delay_ms.map(|_| "delay_ms"),
+            fields.loss_fraction.map(|_| "loss_fraction"),
+            fields.cpu_fraction.map(|_| "cpu_fraction"),
+        ];
+        for field in given.iter().flatten() {
+            require(allowed.contains(field), format_args!("unknown field `{field}` of {action}"))?;
         }
-        let FaultFields { at_block, action, target, duration_blocks } =
-            table.try_into().map_err(|error| error.to_string())?;
-        Ok(Self { at_block, action, target, duration_blocks })
+        require(
+            allowed.is_empty() || given.iter().any(Option::is_some),
+            format_args!("{action} needs {}", allowed.join(" or ")),
+        )?;
+        let slowdown = Slowdown {
+            delay_ms: fields.delay_ms.unwrap_or_default(),
+            loss_fraction: fields.loss_fraction.unwrap_or_default(),
+            cpu_fraction: fields.cpu_fraction.unwrap_or_default(),
+        };
+        Ok(Self { at_block, action, target, duration_blocks, slowdown })
     }
 }
 
@@ -530,6 +573,9 @@ impl Display for FaultAction {
             Self::Wipe => "wipe",
             Self::Restart => "restart",
             Self::Reboot => "reboot",
+            Self::SlowDisk => "slow_disk",
+            Self::SlowLink => "slow_link",
+            Self::SlowCpu => "slow_cpu",
         })
     }
 }

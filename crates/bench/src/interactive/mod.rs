@@ -272,7 +272,7 @@ impl<'a> InteractiveBenchmark<'a> {
             Ok(())
         };
         let lookup = LeaderLookup::Http(Arc::clone(client));
-        let injector = FaultInjector::new(lookup, clock, workload, self.cluster.nodes.as_mut());
+        let injector = FaultInjector::new(lookup, clock, workload, self.cluster);
         let collect_all_blocks = async {
             loop {
                 sleep(workload.get_block_time(COLLECTION_INTERVAL_BLOCKS)).await;

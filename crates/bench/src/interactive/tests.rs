@@ -366,7 +366,13 @@ async fn a_node_without_a_free_connection_gets_its_share_of_the_requests() {
 async fn a_return_is_missed_unless_the_node_is_ready_before_the_load_ends() {
     let workload = Workload::parse(WORKLOAD).unwrap();
     let count_missed_returns = |readiness: &Readiness, action, duration_blocks| {
-        let fault = Fault { at_block: 0, action, target: FaultTarget::Node(0), duration_blocks };
+        let fault = Fault {
+            at_block: 0,
+            action,
+            target: FaultTarget::Node(0),
+            duration_blocks,
+            slowdown: Default::default(),
+        };
         let window = FaultWindow { fault, node: 0, start: Duration::ZERO, shards: [].into() };
         readiness.count_missed_returns(&workload, &[window])
     };

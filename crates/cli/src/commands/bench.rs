@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bursa_bench::{
     Benchmark, Cluster, InteractiveBenchmark, LocalOptions, Merger, Options, Part, Results,
-    encode_tally, print_status, run_prefill, run_until_interrupted,
+    Throttles, encode_tally, print_status, run_prefill, run_until_interrupted,
 };
 use bursa_client::{FlowPolicy, QueueOrder};
 use bursa_protocol::BATCH_LENGTH_MAX;
@@ -146,7 +146,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let workload = load_workload(path, &arguments)
         .with_context(|| format!("cannot load {}", path.display()))?;
     let is_cluster_local = arguments.existing.config.is_none();
-    let exit = run_until_interrupted(is_cluster_local, run_workload(workload, &arguments))?;
+    let local_faults = if is_cluster_local { &workload.faults[..] } else { &[] };
+    let throttles = Throttles::prepare(local_faults, arguments.local.nodes.into())?;
+    let exit =
+        run_until_interrupted(is_cluster_local, run_workload(workload, throttles, &arguments))?;
     Ok(exit.unwrap_or(Exit::Interrupted))
 }
 
@@ -155,7 +158,11 @@ pub async fn run_benchmark<T>(run: impl Future<Output = anyhow::Result<T>>) -> O
     run.await.inspect_err(|error| print_status(format_args!("error: {error:#}"))).ok()
 }
 
-async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Result<Exit> {
+async fn run_workload(
+    workload: Workload,
+    throttles: Throttles,
+    arguments: &Arguments,
+) -> anyhow::Result<Exit> {
     let Arguments { local, existing, .. } = arguments;
     let options = Options {
         scale: arguments.scale,
@@ -175,7 +182,8 @@ async fn run_workload(workload: Workload, arguments: &Arguments) -> anyhow::Resu
         None => {
             options.validate(&workload, local.nodes.into(), 0..workload.shard_count)?;
             print_status(format_args!("Starting {} nodes", local.nodes));
-            Cluster::start(workload.get_ledger_config(), &local.create_options()).await?
+            Cluster::start_with(workload.get_ledger_config(), &local.create_options(), throttles)
+                .await?
         }
     };
     if existing.prefill_only {

@@ -401,8 +401,13 @@ fn only_faults_other_than_a_kill_or_a_restart_get_3_s_whose_requests_finish_with
         let start = 2 * SECOND;
         let mut run =
             Run::new(start + Duration::from_millis(30)..start + Duration::from_millis(silence_ms));
-        let fault =
-            Fault { at_block: 20, action, target: FaultTarget::Node(0), duration_blocks: 1 };
+        let fault = Fault {
+            at_block: 20,
+            action,
+            target: FaultTarget::Node(0),
+            duration_blocks: 1,
+            slowdown: Default::default(),
+        };
         run.model.windows.push(FaultWindow { fault, node: 0, start, shards: SHARDS.into() });
         let report = run.check(|run, read| {
             let (answer, delay) = run.reply_correctly(read)?;

@@ -27,7 +27,13 @@ fn run_with_outage(outage_ms: Range<u128>) -> Model {
 
 fn add_fault_window(model: &mut Model) {
     let target = FaultTarget::LeaderOfShard(1);
-    let fault = Fault { at_block: 10, action: FaultAction::Kill, target, duration_blocks: 1 };
+    let fault = Fault {
+        at_block: 10,
+        action: FaultAction::Kill,
+        target,
+        duration_blocks: 1,
+        slowdown: Default::default(),
+    };
     let start = Duration::from_secs(1);
     model.windows.push(FaultWindow { fault, node: 2, start, shards: [1].into() });
 }

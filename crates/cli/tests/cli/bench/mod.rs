@@ -1,6 +1,7 @@
 //! `bench` and `demo` against real node processes.
 
 mod interactive;
+mod throttles;
 
 use std::collections::BTreeSet;
 use std::io::{BufRead, BufReader};
