@@ -68,7 +68,7 @@ const HANDOVER_MS_MAX: u64 = 2000;
 const FAULT_RECOVERY_MS_MAX: u64 = 10_000;
 
 /// Reads outside the load are not measured, so they may wait for a slow or recovering cluster.
-const READ_TIMEOUT: Duration = Duration::from_secs(60);
+pub const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct Options {

@@ -1,5 +1,6 @@
 //! Reads a shard's state and history, and feeds them to the checker.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -90,25 +91,36 @@ pub async fn check_shard(
     let shard = source.get_shard();
     collect_blocks(client, shard, baseline.height, &mut blocks).await?;
     let Snapshot { status, balances, issuer_balance } = fetch_snapshot(client, shard).await?;
-    let first_indexes = (baseline.event_count..status.event_count).step_by(EVENT_PAGE_LENGTH);
-    let fetch_page = |first_index: u64| {
-        let length = EVENT_PAGE_LENGTH.min((status.event_count - first_index) as usize);
-        tokio::spawn(fetch_events(client.clone(), shard, first_index, length))
-    };
-    let mut pages =
-        futures::stream::iter(first_indexes).map(fetch_page).buffered(PREFETCH_PAGE_COUNT);
+    let indexes = baseline.event_count..status.event_count;
     let mut checker = ShardChecker::new(source, operations, baseline);
-    while let Some(page) = pages.next().await {
-        let events = page??;
-        block_in_place(|| checker.check_events(&events));
-    }
-    drop(pages);
+    replay_events(client, shard, indexes, |events| checker.check_events(events)).await?;
 
     let accounts = client.get_accounts(checker.get_frozen_accounts()).await?.into_iter().flatten();
     let frozen_accounts = accounts.filter(|account| account.frozen).map(|it| it.id).collect();
     let ShardStatus { summary, pairs, .. } = status;
     let state = FinalState { summary, pairs, balances, issuer_balance, frozen_accounts, blocks };
     Ok(block_in_place(|| checker.finish(&state)))
+}
+
+/// Passes the shard's events at `indexes` to `check_page`, in order.
+pub async fn replay_events(
+    client: &Client,
+    shard: ShardId,
+    indexes: Range<u64>,
+    mut check_page: impl FnMut(&[Event]),
+) -> anyhow::Result<()> {
+    let end_index = indexes.end;
+    let fetch_page = |first_index: u64| {
+        let length = EVENT_PAGE_LENGTH.min((end_index - first_index) as usize);
+        tokio::spawn(fetch_events(client.clone(), shard, first_index, length))
+    };
+    let first_indexes = futures::stream::iter(indexes.step_by(EVENT_PAGE_LENGTH));
+    let mut pages = first_indexes.map(fetch_page).buffered(PREFETCH_PAGE_COUNT);
+    while let Some(page) = pages.next().await {
+        let events = page??;
+        block_in_place(|| check_page(&events));
+    }
+    Ok(())
 }
 
 async fn fetch_events(

@@ -13,13 +13,14 @@ use futures::future::join_all;
 use tempfile::TempDir;
 use tokio::process::Command;
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::http_client::HttpClient;
-use crate::progress::print_status;
+use crate::progress::{print_duration, print_status};
 use crate::throttles::Throttles;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -28,6 +29,8 @@ pub struct Cluster {
     /// Absent for an existing cluster.
     pub(crate) nodes: Option<LocalCluster>,
     pub(crate) throttles: Arc<Throttles>,
+    /// Whether the local nodes run another executable, which may be of another version.
+    has_other_executable: bool,
     /// Declared last, so that the nodes have stopped before it is deleted.
     _data: Option<Data>,
 }
@@ -78,7 +81,10 @@ impl Cluster {
             Box::new(move |node, command| spawner.spawn_node(node, command)),
         )?;
         let config = nodes.get_client_config().clone();
-        let mut cluster = Self { config, nodes: Some(nodes), throttles, _data: Some(data) };
+        let has_other_executable =
+            fs::canonicalize(&executable).ok() != std::env::current_exe().ok();
+        let mut cluster =
+            Self { config, nodes: Some(nodes), throttles, has_other_executable, _data: Some(data) };
         cluster.wait_until_ready().await?;
         Ok(cluster)
     }
@@ -88,6 +94,7 @@ impl Cluster {
             config: ClientConfig::load(config_file)?,
             nodes: None,
             throttles: Arc::default(),
+            has_other_executable: false,
             _data: None,
         })
     }
@@ -97,14 +104,24 @@ impl Cluster {
         Ok(Client::connect(&self.config).await?)
     }
 
+    /// Like [`Self::connect`], but absent for nodes that may not speak this version's protocol.
+    pub(crate) async fn try_connect(&self) -> Option<Client> {
+        if self.has_other_executable {
+            return None;
+        }
+        timeout(CONNECT_TIMEOUT, self.connect()).await.ok()?.ok()
+    }
+
     /// Stops all nodes of a local cluster, so that they lose their caches, and starts them again.
-    pub(crate) async fn restart_nodes(&mut self) -> anyhow::Result<()> {
+    pub async fn restart_nodes(&mut self) -> anyhow::Result<()> {
         let Some(nodes) = &mut self.nodes else { return Ok(()) };
         print_status("Restarting the nodes");
-        let ids = 0..nodes.get_node_count() as NodeId;
+        let (ids, start) = (0..nodes.get_node_count() as NodeId, Instant::now());
         block_in_place(|| ids.clone().try_for_each(|node| nodes.stop_node(node)))?;
         ids.into_iter().try_for_each(|node| nodes.spawn_node(node))?;
-        self.wait_until_ready().await
+        self.wait_until_ready().await?;
+        print_duration("The restart", start);
+        Ok(())
     }
 
     async fn wait_until_ready(&mut self) -> anyhow::Result<()> {

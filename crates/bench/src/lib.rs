@@ -24,7 +24,7 @@ mod usage;
 pub use benchmark::{Benchmark, Options, Results};
 pub use cluster::{Cluster, LocalOptions};
 pub use history::write_history_rows;
-pub use interactive::{InteractiveBenchmark, run_prefill};
+pub use interactive::{InteractiveBenchmark, run_prefill, run_unchecked_load};
 pub use part::{Merger, Part, encode_tally};
 pub use progress::print_status;
 pub use runtime::{get_core_count, run_until_interrupted};

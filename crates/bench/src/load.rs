@@ -114,7 +114,7 @@ pub fn skip_overdue_transfers(source: &mut Source, now: Duration, is_blocked: bo
     source.skip_overdue_transfers(now, lag_max);
 }
 
-fn is_permanent(error: &ClientError) -> bool {
+pub fn is_permanent(error: &ClientError) -> bool {
     use RequestError::{Forbidden, Invalid, Unauthorized};
     matches!(error, ClientError::Request(Invalid(_) | Unauthorized | Forbidden { .. }))
 }

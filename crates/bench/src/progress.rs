@@ -59,3 +59,7 @@ fn format_drops(current: Progress, previous: Progress, interval_seconds: u64) ->
     };
     counts.into_iter().filter(|&(_, count)| count > 0).map(format_rate).collect()
 }
+
+pub fn print_duration(phase: &str, start: tokio::time::Instant) {
+    print_status(format_args!("{phase} took {:.1} s", start.elapsed().as_secs_f64()));
+}

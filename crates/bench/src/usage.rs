@@ -161,7 +161,7 @@ async fn fetch_statuses(
     join_all(nodes.iter().copied().map(&fetch_status)).await.into_iter().flatten().collect()
 }
 
-fn get_generator_cpu_ms() -> u64 {
+pub fn get_generator_cpu_ms() -> u64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     (time.tv_sec * 1000 + time.tv_nsec / 1_000_000) as u64
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bursa_protocol::{Amount, BATCH_LENGTH_MAX, LedgerConfig, NodeId, SUPPLY_MAX, ShardId};
 use serde::{Deserialize, Serialize};
+use toml::Value;
 
 pub const STREAM_COUNT_MAX: usize = 256;
 const BLOCK_COUNT_MAX: u64 = 1_000_000;
@@ -139,7 +140,7 @@ pub struct AccountSelection {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "toml::Value")]
+#[serde(try_from = "Value")]
 pub enum Shards {
     #[default]
     All,
@@ -229,6 +230,30 @@ impl Workload {
     pub fn parse(text: &str) -> Result<Self, WorkloadError> {
         let workload: Self =
             toml::from_str(text).map_err(|error| WorkloadError(error.to_string()))?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    /// Like [`Self::parse`], after applying each of `overlays`. An overlay's streams and read streams
+    /// are appended, and its other fields replace those of the file.
+    pub fn parse_with_overlays(text: &str, overlays: &[String]) -> Result<Self, WorkloadError> {
+        if overlays.is_empty() {
+            // Its errors have line numbers.
+            return Self::parse(text);
+        }
+        let convert_error = |error: toml::de::Error| WorkloadError(error.to_string());
+        let mut table: toml::Table = text.parse().map_err(convert_error)?;
+        for overlay in overlays {
+            for (key, value) in overlay.parse::<toml::Table>().map_err(convert_error)? {
+                match (table.get_mut(&key), value) {
+                    (Some(Value::Array(list)), Value::Array(added)) if key != "fault" => {
+                        list.extend(added)
+                    }
+                    (_, value) => drop(table.insert(key, value)),
+                }
+            }
+        }
+        let workload: Self = table.try_into().map_err(convert_error)?;
         workload.validate()?;
         Ok(workload)
     }
@@ -552,10 +577,10 @@ impl Default for RetryPolicy {
     }
 }
 
-impl TryFrom<toml::Value> for Shards {
+impl TryFrom<Value> for Shards {
     type Error = &'static str;
 
-    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+    fn try_from(value: Value) -> Result<Self, Self::Error> {
         if value.as_str() == Some("all") {
             return Ok(Self::All);
         }

@@ -299,3 +299,26 @@ fn an_overdue_resend_is_dropped_unless_its_outcome_is_unknown() {
         assert_eq!(source.is_done(), is_dropped);
     }
 }
+
+#[test]
+fn overlays_add_streams_and_replace_other_fields() {
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+    let read_file = |name: &str| std::fs::read_to_string(directory.join(name)).unwrap();
+    let text = read_file("interactive-payday.toml");
+    for entry in directory.join("overlays").read_dir().unwrap() {
+        let overlay = std::fs::read_to_string(entry.unwrap().path()).unwrap();
+        assert_ne!(
+            Workload::parse_with_overlays(&text, &[overlay]).unwrap(),
+            Workload::parse(&text).unwrap()
+        );
+    }
+    let overlays =
+        ["surge", "status-storm", "slow-disk"].map(|it| read_file(&format!("overlays/{it}.toml")));
+    let workload = Workload::parse_with_overlays(&text, &overlays).unwrap();
+    assert_eq!((workload.streams.len(), workload.read_streams.len()), (8, 2));
+    assert_eq!(workload.warmup_blocks, 50);
+    assert_eq!(Vec::from_iter(workload.faults.iter().map(|it| it.slowdown.delay_ms)), [200]);
+
+    let error = Workload::parse_with_overlays(&text, &["sede = 1".into()]).unwrap_err();
+    assert!(error.to_string().contains("unknown field `sede`"), "{error}");
+}

@@ -1,11 +1,12 @@
-//! Reads the histories and the final state through HTTP, and feeds them to the checker.
+//! Reads the histories and the final state, and feeds them to the checker.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use bursa_protocol::{BlockSummary, ISSUER_ACCOUNT, LedgerConfig, ShardId};
+use bursa_client::Client;
+use bursa_protocol::{AccountId, Amount, BlockSummary, ISSUER_ACCOUNT, LedgerConfig, ShardId};
 use bursa_workload::{
     FaultWindow, FinalState, InteractiveChecker, OperationLog, Promise, ReadPlan, ReadTallies,
     ShardCheck, ShardLog, SourceTally,
@@ -16,16 +17,19 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 use crate::api::{EventCursor, ShardView};
-use crate::check::SETTLE_TIMEOUT;
+use crate::check::{SETTLE_TIMEOUT, replay_events};
 use crate::http_client::HttpClient;
 
 /// Of one shard's balances. The API has no route for many accounts by id.
 const BALANCE_REQUEST_COUNT: usize = 32;
+const ACCOUNT_PAGE_LENGTH: usize = 4096;
 const SHARD_REQUEST_COUNT: usize = 64;
 
 /// What the checks of all shards share.
 pub struct CheckInput {
     pub client: Arc<HttpClient>,
+    /// If present, it reads the events and the balances, many times faster than JSON.
+    pub binary_client: Option<Client>,
     pub ledger: LedgerConfig,
     pub plan: Arc<ReadPlan>,
     pub logs: BTreeMap<ShardId, ShardLog>,
@@ -101,14 +105,24 @@ impl CheckInput {
         let mut checker =
             block_in_place(|| InteractiveChecker::new(&self.plan, &self.logs, &operations, shard));
         let mut cursor = EventCursor::default();
-        while let events = self.client.fetch_events(shard, &mut cursor).await?
-            && !events.is_empty()
-        {
-            block_in_place(|| checker.check_events(&events));
+        if let Some(client) = &self.binary_client {
+            cursor.event_count = client.get_shard_status(shard).await?.event_count;
+            replay_events(client, shard, 0..cursor.event_count, |it| checker.check_events(it))
+                .await?;
+        } else {
+            while let events = self.client.fetch_events(shard, &mut cursor).await?
+                && !events.is_empty()
+            {
+                block_in_place(|| checker.check_events(&events));
+            }
         }
         let state = self.fetch_final_state(blocks).await?;
+        let is_unchanged = match &self.binary_client {
+            Some(client) => client.get_shard_status(shard).await?.event_count == cursor.event_count,
+            None => self.client.fetch_events(shard, &mut cursor).await?.is_empty(),
+        };
         ensure!(
-            self.client.fetch_events(shard, &mut cursor).await?.is_empty(),
+            is_unchanged,
             "the history keeps changing; the check needs a cluster with no other clients"
         );
         block_in_place(|| {
@@ -124,17 +138,35 @@ impl CheckInput {
         let (summary, pairs) = (view.get_summary(), view.get_pairs());
         let mut state = FinalState { summary, pairs, blocks: log.blocks, ..FinalState::default() };
         let (shard, shard_count) = (u64::from(log.shard), u64::from(self.ledger.shard_count));
-        let mut accounts = stream::iter(0..view.account_count)
-            .map(|index| self.client.fetch_account(index * shard_count + shard))
-            .buffered(BALANCE_REQUEST_COUNT);
-        while let Some(account) = accounts.try_next().await.context("cannot read the balances")? {
-            state.balances.push(account.balance.0);
-            state.frozen_accounts.extend(account.frozen.then_some(account.id));
+        let ids: Vec<_> =
+            (0..view.account_count).map(|index| index * shard_count + shard).collect();
+        let accounts = self.fetch_accounts(&ids).await.context("cannot read the balances")?;
+        for (id, (balance, is_frozen)) in ids.into_iter().zip(accounts) {
+            state.balances.push(balance);
+            state.frozen_accounts.extend(is_frozen.then_some(id));
         }
         if shard == 0 {
             state.issuer_balance = self.client.fetch_account(ISSUER_ACCOUNT).await?.balance.0;
         }
         Ok(state)
+    }
+
+    /// Returns each account's balance, and whether it is frozen.
+    async fn fetch_accounts(&self, ids: &[AccountId]) -> anyhow::Result<Vec<(Amount, bool)>> {
+        let Some(client) = &self.binary_client else {
+            let requests =
+                stream::iter(ids.iter().copied()).map(|id| self.client.fetch_account(id));
+            let views = requests.buffered(BALANCE_REQUEST_COUNT);
+            return views.map_ok(|view| (view.balance.0, view.frozen)).try_collect().await;
+        };
+        let mut accounts = Vec::with_capacity(ids.len());
+        for page in ids.chunks(ACCOUNT_PAGE_LENGTH) {
+            for (id, account) in page.iter().zip(client.get_accounts(page.to_vec()).await?) {
+                let account = account.with_context(|| format!("account {id} does not exist"))?;
+                accounts.push((account.balance, account.frozen));
+            }
+        }
+        Ok(accounts)
     }
 }
 

@@ -1,6 +1,5 @@
 //! Divides an interactive load among threads, and collects their logs.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -80,7 +79,7 @@ impl Generator {
                 connection_count = connection_count.min(UNJUDGED_CONNECTION_COUNT_MAX);
             }
             let jobs = list_jobs(plan, reads, options.shards, group);
-            let threads = divide_jobs(jobs, workload.get_duration(), options.thread_count_max);
+            let threads = divide_jobs(jobs, options.thread_count_max);
             let connection_count = options.part.get_share(connection_count) as usize;
             let shares = divide_connections(connection_count, threads.len(), &options);
             let start_thread = async |(jobs, shares)| {
@@ -122,27 +121,41 @@ impl Generator {
     }
 }
 
-/// Returns the jobs of the read stream `group`, or all that are judged, each with its cost in requests.
+/// Returns the jobs of the read stream `group`, or all that are judged, each with its cost in requests
+/// per second while its stream runs.
 fn list_jobs(
     plan: &Plan,
     reads: &ReadPlan,
     shards: &[ShardId],
     group: Option<usize>,
-) -> Vec<(Job, u64)> {
+) -> Vec<(Job, f64)> {
     let workload = plan.get_workload();
     let get_group = |feed: &ReadFeed| match feed.origin {
         ReadOrigin::ReadStream(index) if !workload.read_streams[index].judged => Some(index),
         _ => None,
     };
+    let get_rate = |count: u64, origin| {
+        let block_count = match origin {
+            ReadOrigin::Stream(index) => {
+                workload.streams[index].end_block - workload.streams[index].start_block
+            }
+            ReadOrigin::ReadStream(index) => {
+                workload.read_streams[index].end_block - workload.read_streams[index].start_block
+            }
+        };
+        count as f64 / workload.get_block_time(block_count).as_secs_f64()
+    };
     let feeds = reads.get_feeds().iter().enumerate().filter(|(_, it)| get_group(it) == group);
-    let mut jobs: Vec<_> =
-        feeds.map(|(feed, it)| (Job::Reads { feed }, it.expected_count)).collect();
+    let mut jobs: Vec<_> = feeds
+        .map(|(feed, it)| (Job::Reads { feed }, get_rate(it.expected_count, it.origin)))
+        .collect();
     for (shard_index, &shard) in shards.iter().enumerate().filter(|_| group.is_none()) {
         for (stream, size) in workload.streams.iter().map(|it| it.request_size).enumerate() {
             let count = plan.get_stream_length(shard, stream);
             if let Some(size) = size.filter(|_| count > 0) {
                 let job = Job::Transfers { shard_index, stream, request_size: size as usize };
-                jobs.push((job, count.div_ceil(size.min(TRANSFERS_PER_REQUEST_COST))));
+                let cost = count.div_ceil(size.min(TRANSFERS_PER_REQUEST_COST));
+                jobs.push((job, get_rate(cost, ReadOrigin::Stream(stream))));
             }
         }
     }
@@ -150,18 +163,15 @@ fn list_jobs(
 }
 
 /// Gives each job, largest first, to the thread that has the least work.
-fn divide_jobs(
-    mut jobs: Vec<(Job, u64)>,
-    duration: Duration,
-    thread_count_max: usize,
-) -> Vec<Vec<Job>> {
-    let rate = jobs.iter().map(|(_, cost)| cost).sum::<u64>() as f64 / duration.as_secs_f64();
+fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<Vec<Job>> {
+    let rate: f64 = jobs.iter().map(|(_, cost)| cost).sum();
     let thread_count =
         ((rate / THREAD_REQUEST_RATE).ceil() as usize).min(thread_count_max).min(jobs.len());
-    let mut threads = vec![(0, Vec::new()); thread_count];
-    jobs.sort_by_key(|&(_, cost)| Reverse(cost));
+    let mut threads = vec![(0.0_f64, Vec::new()); thread_count];
+    jobs.sort_by(|left, right| right.1.total_cmp(&left.1));
     for (job, cost) in jobs {
-        let thread = threads.iter_mut().min_by_key(|(total, _)| *total).expect("a job has a cost");
+        let thread = threads.iter_mut().min_by(|left, right| left.0.total_cmp(&right.0));
+        let thread = thread.expect("a job has a cost");
         thread.0 += cost;
         thread.1.push(job);
     }

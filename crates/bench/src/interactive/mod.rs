@@ -1,5 +1,6 @@
-//! The phases of an interactive run: prefill, restart, load and check. They use only the HTTP API,
-//! unless a stream has no `request_size`, so they can measure nodes of another version.
+//! The phases of an interactive run: prefill, restart, load and check. They need only the HTTP API,
+//! unless a stream has no `request_size`, so they can measure nodes of another version. With nodes of
+//! this version, the prefill and the check move their bulk data through the binary protocol.
 
 mod check;
 mod connection;
@@ -10,6 +11,7 @@ mod readiness;
 #[cfg(test)]
 mod tests;
 mod timer;
+mod unchecked;
 mod worker;
 
 use std::cmp::Reverse;
@@ -30,35 +32,35 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::check::{BlockLog, CheckInput, check_cluster, fetch_shards, wait_until_idle};
 use self::connection::Endpoint;
 use self::generator::{Generator, GeneratorOptions};
-use self::prefill::settle_prefill;
+use self::prefill::{PrefillClient, settle_prefill};
 use self::readiness::Readiness;
+pub use self::unchecked::run_unchecked_load;
 use self::worker::WorkerLog;
 use crate::benchmark::*;
 use crate::clock::{Clock, get_unix_time};
+use crate::cluster::CONNECT_TIMEOUT;
 use crate::faults::{FaultInjector, LeaderLookup};
 use crate::http_client::HttpClient;
 use crate::json::StatementView;
 use crate::load::Sender;
-use crate::progress::{print_progress, print_status};
+use crate::progress::{print_duration, print_progress, print_status};
 use crate::usage::UsageMeter;
 use crate::{Cluster, Part, get_core_count, write_history_rows};
 
 /// Leaves time to draw the arrivals, which takes about 3 ns for each.
 const START_DELAY: Duration = Duration::from_secs(1);
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-
 const REPLICA_COUNT: usize = 3;
 
 pub struct InteractiveBenchmark<'a> {
     cluster: &'a mut Cluster,
     client: Arc<HttpClient>,
-    /// For streams without `request_size`, and for the usage of an existing cluster.
+    /// Absent for nodes of another version.
     binary_client: Option<Client>,
     workload: Workload,
     options: Options,
@@ -88,6 +90,7 @@ pub async fn run_prefill(
     let unix_ms = options.start_unix_ms.context("a separate prefill needs a start time")?;
     let client = Arc::new(HttpClient::new(&cluster.config, None)?);
     let (_, shards) = fetch_ledger(&client, workload, options.part).await?;
+    let client = PrefillClient { http: client, binary: cluster.try_connect().await };
     settle_prefill(&client, &Arc::new(Plan::for_prefill(workload, unix_ms)?), &shards).await
 }
 
@@ -126,10 +129,8 @@ impl<'a> InteractiveBenchmark<'a> {
                     .await
                     .context("a stream without request_size needs the binary protocol")?,
             )
-        } else if cluster.nodes.is_none() {
-            timeout(CONNECT_TIMEOUT, cluster.connect()).await.ok().and_then(Result::ok)
         } else {
-            None
+            cluster.try_connect().await
         };
         let workload = workload.clone();
         Ok(Self { cluster, client, binary_client, workload, options, ledger, shards, history })
@@ -166,9 +167,11 @@ impl<'a> InteractiveBenchmark<'a> {
             .map(|(it, first)| it.term.saturating_sub(first.term));
         usage.elections = term_counts.sum();
 
+        let check_start = Instant::now();
         print_status("Checking every transfer and read against the shards' histories");
         self.wait_for_histories(&mut load).await?;
         let (mut tally, event_count) = self.check_load(load, windows, logs).await?;
+        print_duration("The check", check_start);
         if self.binary_client.is_none() {
             usage.stored_records =
                 event_count * REPLICA_COUNT.min(self.cluster.config.endpoints.len()) as u64;
@@ -190,7 +193,13 @@ impl<'a> InteractiveBenchmark<'a> {
         let unix_ms = self.options.prefilled_unix_ms.unwrap_or(get_unix_time().as_millis() as u64);
         let plan = Arc::new(Plan::for_prefill(&self.workload, unix_ms)?);
         if self.options.prefilled_unix_ms.is_none() {
-            settle_prefill(&self.client, &plan, &self.shards).await?;
+            let client = PrefillClient {
+                http: Arc::clone(&self.client),
+                binary: self.binary_client.clone(),
+            };
+            let start = Instant::now();
+            settle_prefill(&client, &plan, &self.shards).await?;
+            print_duration("The prefill", start);
             self.cluster.restart_nodes().await?;
         }
         Ok(Some(plan))
@@ -232,13 +241,7 @@ impl<'a> InteractiveBenchmark<'a> {
         let clock = Clock::new(start_unix_ms);
         let plan = Arc::new(self.options.create_plan(&self.workload, start_unix_ms)?);
         let reads = Arc::new(ReadPlan::new(Arc::clone(&plan), prefill, &self.shards)?);
-        let create_sources = |&shard: &ShardId| {
-            Source::create_streams(&plan, shard)
-                .into_iter()
-                .map(|it| Arc::new(Mutex::new(it)))
-                .collect()
-        };
-        let sources = block_in_place(|| self.shards.par_iter().map(create_sources).collect());
+        let sources = create_sources(&plan, &self.shards);
         let create_log =
             |(&shard, first_height)| BlockLog { shard, first_height, blocks: Vec::new() };
         let blocks = self.shards.iter().zip(heights).map(create_log).collect();
@@ -358,8 +361,15 @@ impl<'a> InteractiveBenchmark<'a> {
 
         let limit = get_handover_limit(self.cluster, &plan, &windows);
         let client = Arc::clone(&self.client);
-        let input =
-            Arc::new(CheckInput { client, ledger: self.ledger, plan: reads, logs, windows });
+        let binary_client = self.binary_client.as_ref().map(|it| it.with_timeout(READ_TIMEOUT));
+        let input = Arc::new(CheckInput {
+            client,
+            binary_client,
+            ledger: self.ledger,
+            plan: reads,
+            logs,
+            windows,
+        });
         // The longest checks start first.
         blocks.sort_by_key(|log| Reverse(plan.get_transfer_count(log.shard)));
         let check_shard = async |log: BlockLog| {
@@ -387,6 +397,14 @@ impl<'a> InteractiveBenchmark<'a> {
         violations.iter().for_each(|(promise, evidence)| tally.add_violation(*promise, evidence));
         Ok((tally, event_count))
     }
+}
+
+/// The result is indexed like `shards`, and then by stream.
+fn create_sources(plan: &Arc<Plan>, shards: &[ShardId]) -> Vec<Vec<Arc<Mutex<Source>>>> {
+    let create_streams = |&shard: &ShardId| {
+        Source::create_streams(plan, shard).into_iter().map(|it| Arc::new(Mutex::new(it))).collect()
+    };
+    block_in_place(|| shards.par_iter().map(create_streams).collect())
 }
 
 /// Returns the cluster's configuration and the shards of `part`, if the cluster fits `workload`. The

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use bursa_protocol::{ShardId, Transfer, TransferResult};
+use bursa_client::{Client, ClientError, TransferOutcomes};
+use bursa_protocol::{ShardId, Transfer, TransferResult, Wait};
 use bursa_workload::{Plan, format_count};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::http_client::{HttpClient, HttpError};
+use crate::load::is_permanent;
 use crate::progress::print_status;
 
 const BATCH_LENGTH: u64 = 4000;
@@ -21,9 +23,32 @@ const RETRY_DELAY_MS_MIN: u32 = 20;
 /// The prefill fails if a batch settles no transfer for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
+#[derive(Clone)]
+pub struct PrefillClient {
+    pub http: Arc<HttpClient>,
+    /// Preferred, since JSON costs both ends more than the transfers do.
+    pub binary: Option<Client>,
+}
+
+impl PrefillClient {
+    async fn submit_transfers(
+        &self,
+        transfers: &[Transfer],
+    ) -> Result<TransferOutcomes, HttpError> {
+        let Some(client) = &self.binary else { return self.http.submit_transfers(transfers).await };
+        client.submit_transfers(transfers.to_vec(), Wait::Credited).await.map_err(|error| {
+            match error {
+                ClientError::Protocol(evidence) => HttpError::Contradiction(evidence),
+                error if is_permanent(&error) => HttpError::Permanent(error.into()),
+                _ => HttpError::Transient,
+            }
+        })
+    }
+}
+
 /// Returns once each transfer of `plan` from `shards` is credited or rejected.
 pub async fn settle_prefill(
-    client: &Arc<HttpClient>,
+    client: &PrefillClient,
     plan: &Arc<Plan>,
     shards: &[ShardId],
 ) -> anyhow::Result<()> {
@@ -36,7 +61,7 @@ pub async fn settle_prefill(
             if requests.len() == request_count_max {
                 requests.join_next().await.expect("a request is open")??;
             }
-            let (client, plan) = (Arc::clone(client), Arc::clone(plan));
+            let (client, plan) = (client.clone(), Arc::clone(plan));
             requests.spawn(async move {
                 let indexes = start..count.min(start + BATCH_LENGTH);
                 let transfers = indexes.map(|index| plan.get_stream_transfer(shard, 0, index));
@@ -50,7 +75,7 @@ pub async fn settle_prefill(
     Ok(())
 }
 
-async fn settle_batch(client: &HttpClient, mut transfers: Vec<Transfer>) -> anyhow::Result<()> {
+async fn settle_batch(client: &PrefillClient, mut transfers: Vec<Transfer>) -> anyhow::Result<()> {
     let (mut deadline, mut last_result) = (Instant::now() + STALL_TIMEOUT, None);
     while !transfers.is_empty() {
         ensure!(

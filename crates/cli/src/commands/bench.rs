@@ -23,6 +23,9 @@ pub struct Arguments {
     /// The workload file
     #[arg(required_unless_present = "merge")]
     workload: Option<PathBuf>,
+    /// A partial workload file. Its streams are added, and its other fields replace the workload's
+    #[arg(long = "overlay", value_name = "FILE", requires = "workload")]
+    overlays: Vec<PathBuf>,
     /// Multiplies the rate of every stream
     #[arg(long, default_value_t = 1.0)]
     scale: f64,
@@ -244,7 +247,11 @@ fn create_routing_parser() -> impl TypedValueParser<Value = Routing> {
 }
 
 fn load_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Workload> {
-    let mut workload = Workload::parse(&fs::read_to_string(path)?)?;
+    let read_overlay = |path: &PathBuf| {
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+    };
+    let overlays: Vec<_> = arguments.overlays.iter().map(read_overlay).collect::<Result<_, _>>()?;
+    let mut workload = Workload::parse_with_overlays(&fs::read_to_string(path)?, &overlays)?;
     workload.seed = arguments.seed.unwrap_or(workload.seed);
     workload.shard_count = arguments.shards.unwrap_or(workload.shard_count);
     workload.account_count = arguments.account_count.unwrap_or(workload.account_count);
