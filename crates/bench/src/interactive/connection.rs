@@ -4,9 +4,13 @@
 //! request needs (journal/interactive-benchmark.md).
 
 use std::cell::Cell;
-use std::io::Write;
+use std::future::poll_fn;
+use std::io::{self, Write};
+use std::mem::MaybeUninit;
+use std::pin::Pin;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::task::{self, Poll, ready};
 
 use anyhow::{Context, bail, ensure};
 use bursa_client::{ClientConfig, create_crypto_provider};
@@ -18,12 +22,14 @@ use http::{HeaderValue, Method, StatusCode, Uri};
 use httparse::Status;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
-/// Holds a statement page.
-const READ_BUFFER_BYTES: usize = 8 << 10;
+/// Holds a TLS record.
+const READ_BUFFER_BYTES: usize = 16 << 10;
+/// The method, the content length and the empty line.
+const HEAD_OVERHEAD_BYTES: usize = 48;
 const HEADER_COUNT_MAX: usize = 32;
 
 /// Of one HTTP/2 connection, unless the server allows fewer.
@@ -144,11 +150,9 @@ impl Connection {
             Self::Http2(connection) => return connection.exchange(endpoint, request).await,
         };
         let mut socket = slot.take().context("the connection is closed")?;
-        let mut buffer = encode_request(endpoint, request)?;
-        socket.write_all(&buffer).await?;
+        socket.write_all(&encode_request(endpoint, request)?).await?;
         socket.flush().await?;
-        buffer.clear();
-        let (response, is_reusable) = read_response(&mut socket, buffer).await?;
+        let (response, is_reusable) = read_response(&mut socket).await?;
         *slot = is_reusable.then_some(socket);
         Ok(response)
     }
@@ -212,18 +216,20 @@ fn create_tls_connector(
     Ok(Arc::new(tls).into())
 }
 
-/// The buffer is large enough to be reused for the response.
-fn encode_request(endpoint: &Endpoint, request: &HttpRequest) -> std::io::Result<Vec<u8>> {
-    let mut buffer = Vec::with_capacity(READ_BUFFER_BYTES);
+fn encode_request(endpoint: &Endpoint, request: &HttpRequest) -> io::Result<Vec<u8>> {
+    let body = request.body.as_deref().unwrap_or_default();
+    let mut buffer = Vec::with_capacity(
+        request.path.len() + endpoint.head_end.len() + HEAD_OVERHEAD_BYTES + body.len(),
+    );
     let method = if request.body.is_some() { "POST " } else { "GET " };
     for text in [method, &request.path, &endpoint.head_end] {
         buffer.extend_from_slice(text.as_bytes());
     }
-    if let Some(body) = &request.body {
+    if request.body.is_some() {
         write!(buffer, "content-length: {}\r\n", body.len())?;
     }
     buffer.extend_from_slice(b"\r\n");
-    buffer.extend_from_slice(request.body.as_deref().unwrap_or_default());
+    buffer.extend_from_slice(body);
     Ok(buffer)
 }
 
@@ -238,12 +244,10 @@ struct ResponseHead {
 /// Also returns whether the server keeps the connection open.
 async fn read_response(
     socket: &mut (impl AsyncRead + Unpin),
-    mut buffer: Vec<u8>,
 ) -> anyhow::Result<(HttpResponse, bool)> {
-    let mut read_more = async |buffer: &mut Vec<u8>| {
-        ensure!(socket.read_buf(buffer).await? > 0, "the server closed the connection");
-        Ok(())
-    };
+    let mut buffer = Vec::new();
+    let mut read_more =
+        async |buffer: &mut Vec<u8>| poll_fn(|context| poll_append(socket, buffer, context)).await;
     let ResponseHead { length: mut offset, status, content_length, is_reusable } = loop {
         read_more(&mut buffer).await?;
         if let Some(head) = parse_head(&buffer)? {
@@ -273,6 +277,22 @@ async fn read_response(
             Err(_) => bail!("the response has an invalid chunk size"),
         }
     }
+}
+
+/// Reads through the stack, so that a request that waits holds no buffer which would leave the cache.
+fn poll_append(
+    socket: &mut (impl AsyncRead + Unpin),
+    buffer: &mut Vec<u8>,
+    context: &mut task::Context<'_>,
+) -> Poll<io::Result<()>> {
+    let mut storage = [MaybeUninit::uninit(); READ_BUFFER_BYTES];
+    let mut received = ReadBuf::uninit(&mut storage);
+    ready!(Pin::new(socket).poll_read(context, &mut received))?;
+    buffer.extend_from_slice(received.filled());
+    Poll::Ready(match received.filled() {
+        [] => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(()),
+    })
 }
 
 /// Absent if the head is incomplete.
@@ -309,10 +329,10 @@ mod tests {
         for (text, expects_reuse) in responses {
             let (mut reader, mut writer) = tokio::io::duplex(1);
             tokio::spawn(async move { writer.write_all(text.as_bytes()).await });
-            let (response, is_reusable) = read_response(&mut reader, Vec::new()).await.unwrap();
+            let (response, is_reusable) = read_response(&mut reader).await.unwrap();
             assert_eq!((&response.body[..], is_reusable), (&b"hello"[..], expects_reuse));
             let mut truncated = &text.as_bytes()[..text.len() - 1];
-            assert!(read_response(&mut truncated, Vec::new()).await.is_err());
+            assert!(read_response(&mut truncated).await.is_err());
         }
     }
 }
