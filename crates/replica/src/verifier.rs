@@ -11,7 +11,9 @@ use rand::Rng;
 use crate::context::NodeContext;
 use crate::local_replica::LocalReplica;
 use crate::message::ShardMessage;
-use crate::raft_types::{GENESIS, Incarnation, IncarnationTable, LogPosition, ReplicaId, get_node};
+use crate::raft_types::{
+    GENESIS, Incarnation, IncarnationTable, LogPosition, ReplicaId, get_node, get_recovery_epoch,
+};
 use crate::recovery::StateLossEvidence;
 use crate::verification::{
     Comparison, ComparisonInput, Conclusion, IncarnationNotice, Placement, ReplicaReport, Verdict,
@@ -42,6 +44,8 @@ pub struct Verifier {
     /// The nodes that have shown a higher incarnation of this replica, and an unknown one of their own.
     objectors: BTreeSet<NodeId>,
     has_new_objection: bool,
+    /// The recovery epoch whose incarnations an empty replica has stored.
+    followed_epoch: u64,
     superseded_nodes: Vec<NodeId>,
 }
 
@@ -343,6 +347,15 @@ impl Verifier {
         }
     }
 
+    /// An empty replica follows a leader of any epoch. A recovery keeps the id of its replica and resets
+    /// its incarnation, so one from another epoch would fence that leader for good.
+    pub fn forget_incarnations_of_other_epoch(&mut self, replica: &mut LocalReplica, term: u64) {
+        let epoch = get_recovery_epoch(term);
+        if replica.is_empty() && mem::replace(&mut self.followed_epoch, epoch) != epoch {
+            replica.consensus.incarnations = IncarnationTable::default();
+        }
+    }
+
     /// Takes the `incarnations` of a message from `sender`. Returns whether they name the latest
     /// process of both the sender and this replica.
     pub fn admit_incarnations(
@@ -400,7 +413,9 @@ impl Verifier {
         notice: IncarnationNotice,
         context: &NodeContext,
     ) {
+        // The log of an empty replica names no epoch.
         if replica.consensus.state.is_active()
+            && !replica.is_empty()
             && notice.recovery_epoch == replica.consensus.get_recovery_epoch()
         {
             self.admit_incarnations(replica, notice.from, &notice.incarnations, context);

@@ -58,7 +58,11 @@ impl ShardExecutor {
                 result.map(|header| self.complete_recovery(header, context))
             }
             FileOutcome::Retention(result) => result.map(|id| self.complete_retention(id)),
-            FileOutcome::Deletion(result) => result.map(|()| self.replica.files.is_deleted = true),
+            FileOutcome::Deletion(result) => result.map(|()| {
+                self.replica.files.is_deleted = true;
+                // No poll follows, and a fence may have arrived during the job.
+                self.recovery.poll_fence_requests(&mut self.replica, context);
+            }),
         };
         if is_checkpoint || result.is_err() {
             self.replica.files.has_checkpoint_failed = is_checkpoint && result.is_err();

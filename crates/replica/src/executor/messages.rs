@@ -119,6 +119,7 @@ impl ShardExecutor {
             message.term,
             context,
         ) || !self.run_verifier(|verifier, replica| {
+            verifier.forget_incarnations_of_other_epoch(replica, message.term);
             verifier.admit_incarnations(replica, message.from, &message.incarnations, context)
         }) || !self.replica.check_raft_message(&message, context)
         {
@@ -157,6 +158,7 @@ impl ShardExecutor {
         {
             return;
         }
+        self.verifier.forget_incarnations_of_other_epoch(&mut self.replica, offer.term);
         if !self.leader_checker.confirm_leader(
             &mut self.replica,
             offer.from,

@@ -79,7 +79,7 @@ impl ShardRecovery {
         }
         let durable_sequence = replica.output.wal.get_durable_sequence(&context.wal);
         for request in std::mem::take(&mut self.fence_requests) {
-            if request.state_sequence <= durable_sequence {
+            if request.state_sequence <= durable_sequence || replica.is_deleted() {
                 replica.output.respond(request.id, Response::ShardFenced);
             } else if is_wal_failing(context) {
                 let error = create_write_error(context, "no space left for the WAL");

@@ -11,6 +11,7 @@ mod disks;
 mod drill_receipts;
 mod drills;
 mod duplicates;
+mod empty_replicas;
 mod failover;
 mod forks;
 mod health;
