@@ -288,6 +288,18 @@ impl Checker {
         })
     }
 
+    pub(super) fn is_statement_line(
+        &self,
+        account: AccountId,
+        Event { record, .. }: &Event,
+    ) -> bool {
+        use RecordKind::{Credit, Debit, Local, Repayment, Shortfall};
+        let is_fee_account = account == get_fee_account(self.model.get_shard(account));
+        let is_payer = matches!(record.kind, Local | Debit | Repayment) && record.from == account;
+        let is_payee = matches!(record.kind, Local | Credit | Shortfall) && record.to == account;
+        is_payer || is_payee || is_fee_account && record.fee > 0
+    }
+
     pub(super) fn is_statement(
         &self,
         account: AccountId,
@@ -296,15 +308,7 @@ impl Checker {
         events: &[Event],
         page: &StatementPage,
     ) -> bool {
-        use RecordKind::{Credit, Debit, Local, Repayment, Shortfall};
-        let is_fee_account = account == get_fee_account(self.model.get_shard(account));
-        let is_line = |Event { record, .. }: &&Event| {
-            let is_payer =
-                matches!(record.kind, Local | Debit | Repayment) && record.from == account;
-            let is_payee =
-                matches!(record.kind, Local | Credit | Shortfall) && record.to == account;
-            is_payer || is_payee || is_fee_account && record.fee > 0
-        };
+        let is_line = |event: &&Event| self.is_statement_line(account, event);
         let lines = events.iter().skip(cursor.event_index as usize).filter(is_line).take(limit);
         let closing_state =
             self.model.get_account_at(account, page.next_cursor.event_index as usize);

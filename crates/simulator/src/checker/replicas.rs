@@ -13,6 +13,9 @@ use super::model::AccountState;
 use crate::cluster::Cluster;
 use crate::violation::{Verdict, require, violate};
 
+/// The statements of this many accounts are read from each replica at the end of a run.
+const STATEMENT_ACCOUNT_COUNT_MAX: usize = 8;
+
 /// How far one replica has been checked.
 #[derive(Clone, Copy, Default)]
 pub struct ReplicaCursor {
@@ -158,15 +161,44 @@ impl Checker {
         Ok(())
     }
 
-    /// Compares every event of every running replica with the model.
+    /// Compares every event and some statements of every running replica with the model.
     pub fn check_full_history(&mut self, cluster: &Cluster) -> Verdict {
         for node in cluster.get_node_ids() {
             for shard in 0..self.model.config.shard_count {
                 if let Some(history) = cluster.get_history(node, shard) {
                     self.check_events(node, shard, &history, 0)?;
+                    self.check_statements(node, shard, &history)?;
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Each replica derives its own statement index, and clients may never have asked this one.
+    fn check_statements(&mut self, node: NodeId, shard: ShardId, history: &HistoryView) -> Verdict {
+        for account in self.model.get_accounts(shard).take(STATEMENT_ACCOUNT_COUNT_MAX) {
+            let events =
+                self.model.get_events(shard).iter().take(history.get_event_count() as usize);
+            let is_line = |event: &Event| self.is_statement_line(account, event);
+            let expected = Vec::from_iter(events.copied().filter(is_line));
+            for read_lines in
+                [HistoryView::get_account_events, HistoryView::get_last_account_events]
+            {
+                match read_lines(history, account, 0..u64::MAX, usize::MAX) {
+                    Ok(lines) => require!(
+                        lines == expected,
+                        "history",
+                        "node {node} has {lines:?} in account {account}, not {expected:?}"
+                    ),
+                    Err(StorageError::Damaged { file, .. })
+                        if self.is_damage_expected(node, &file) => {}
+                    Err(error) => {
+                        violate!("history", "node {node} cannot read account {account}: {error}")
+                    }
+                }
+            }
+        }
+        self.counters.add("checks/statements of a replica", 1);
         Ok(())
     }
 

@@ -233,6 +233,7 @@ impl Cluster {
             self.counters.add("paths/ids prefetched", status.id_index.lookups);
             self.counters.add("paths/id pages read", status.id_index.page_reads);
             self.counters.add("paths/id index bytes merged", status.id_index.merged_bytes);
+            self.counters.add("paths/statement index bytes", status.history.statement_index_bytes);
             self.counters.add("paths/pages repaired", counters.pages_repaired);
             self.counters.add("paths/log entries repaired", counters.entries_repaired);
             self.counters.add("paths/objects repaired", counters.objects_repaired);

@@ -9,7 +9,7 @@ use bursa_protocol::{
 use bursa_simulator::{Call, ClusterOptions, Harness, Stop, create_detailed_operation};
 use bursa_storage::{
     Disk, ObjectStore, StoreFault, get_segment_name, parse_id_index_name, parse_segment_name,
-    write_file,
+    parse_statement_index_name, write_file,
 };
 
 use crate::membership::update_map;
@@ -360,6 +360,75 @@ fn the_scrubber_finds_a_damaged_run_of_the_id_index() {
     scenario.advance(Duration::from_secs(5));
     scenario.cluster.get_disk(1).corrupt_file(&run, |bytes| bytes[10] ^= 1).unwrap();
     scenario.wait_until(|harness| !list_runs(harness).contains(&run));
+    scenario.assert_convergence();
+}
+
+fn list_statement_runs(harness: &Harness, node: NodeId) -> Vec<String> {
+    let mut files = harness.cluster.get_disk(node).list_files().unwrap();
+    files.retain(|file| parse_statement_index_name(file).is_some());
+    files
+}
+
+fn count_unindexed_segments(harness: &Harness) -> u64 {
+    let statuses = harness.get_node_statuses().into_iter().flatten();
+    statuses.map(|status| status.history.unindexed_segment_count).sum()
+}
+
+/// Returns the ids of the two newest lines of `account`, as `node` has them without the archive.
+fn read_newest_ids(harness: &Harness, node: NodeId, account: u64) -> Vec<TransferId> {
+    let history = harness.cluster.get_node(node).unwrap().get_history(0).unwrap();
+    let events = history.get_last_account_events(account, 0..u64::MAX, 2).unwrap();
+    events.iter().map(|event| event.record.id).collect()
+}
+
+#[test]
+fn every_replica_has_the_newest_lines_of_evicted_history_also_after_a_power_loss() {
+    let (mut scenario, transfers) = create_archived_scenario();
+    scenario.settle_new_transfers(2, 3, 330);
+    scenario.wait_until(|harness| count_segment_files(harness) == 0);
+    for node in 0..3 {
+        scenario.cluster.stop_node(node, Stop::PowerLoss);
+        scenario.cluster.start_node(node);
+        scenario
+            .wait_until(|harness| harness.is_healthy() && count_unindexed_segments(harness) == 0);
+        assert_eq!(read_newest_ids(&scenario, node, 1), [transfers[328].id, transfers[329].id]);
+    }
+    scenario.assert_convergence();
+}
+
+#[test]
+fn the_statement_index_waits_out_a_flood_unless_statements_are_read() {
+    let (mut scenario, _) = create_scenario(|_| {});
+    scenario.wait_until(|harness| count_unindexed_segments(harness) == 0);
+    // Even if they fall into two windows, one of those has more than four segments.
+    scenario.settle_new_transfers(2, 3, 32 * 11);
+    let runs = [0, 1].map(|node| list_statement_runs(&scenario, node));
+    scenario.settle_new_transfers(2, 3, 32 * 5);
+    assert_eq!([0, 1].map(|node| list_statement_runs(&scenario, node)), runs);
+
+    (0..4).for_each(|_| drop(read_newest_ids(&scenario, 0, 1)));
+    scenario.settle_new_transfers(2, 3, 32 * 10);
+    assert_ne!(list_statement_runs(&scenario, 0), runs[0]);
+    assert_eq!(list_statement_runs(&scenario, 1), runs[1]);
+    scenario.wait_until(|harness| count_unindexed_segments(harness) == 0);
+    scenario.assert_convergence();
+}
+
+#[test]
+fn a_read_finds_a_damaged_run_of_the_statement_index_and_the_replica_rebuilds_it() {
+    let (mut scenario, transfers) = create_scenario(|_| {});
+    scenario.settle_new_transfers(2, 3, 70);
+    scenario.wait_until(|harness| count_unindexed_segments(harness) == 0);
+    scenario.advance(Duration::from_secs(1));
+    let runs = list_statement_runs(&scenario, 1);
+    for run in &runs {
+        scenario.cluster.get_disk(1).corrupt_file(run, |bytes| bytes[10] ^= 1).unwrap();
+    }
+    assert_eq!(read_newest_ids(&scenario, 1, 1), [transfers[328].id, transfers[329].id]);
+    scenario.wait_until(|harness| {
+        let rebuilt = list_statement_runs(harness, 1);
+        !rebuilt.is_empty() && rebuilt.iter().all(|run| !runs.contains(run))
+    });
     scenario.assert_convergence();
 }
 
