@@ -109,6 +109,18 @@ impl HttpClient {
         probe.await == Some(StatusCode::OK)
     }
 
+    /// Returns the sum of the gauge `name` over all nodes. A node that lacks it or is down counts as 0.
+    pub async fn fetch_gauge_sum(&self, name: &str) -> f64 {
+        let fetch_value = async |(url, _): &(Url, _)| {
+            let request = self.client.get(url.join("/metrics").ok()?).bearer_auth(&self.token);
+            let text = request.send().await.ok()?.text().await.ok()?;
+            let lines = text.lines().filter_map(|line| line.strip_prefix(name));
+            let samples = lines.filter(|rest| rest.starts_with([' ', '{']));
+            Some(samples.filter_map(|it| it.rsplit(' ').next()?.parse::<f64>().ok()).sum::<f64>())
+        };
+        join_all(self.endpoints.iter().map(&fetch_value)).await.into_iter().flatten().sum()
+    }
+
     pub async fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
         let body = self.call(Method::GET, path, "").await?;
         parse_json(&body).with_context(|| format!("cannot parse the response to {path}"))

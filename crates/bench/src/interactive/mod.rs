@@ -197,9 +197,7 @@ impl<'a> InteractiveBenchmark<'a> {
                 http: Arc::clone(&self.client),
                 binary: self.binary_client.clone(),
             };
-            let start = Instant::now();
             settle_prefill(&client, &plan, &self.shards).await?;
-            print_duration("The prefill", start);
             self.cluster.restart_nodes().await?;
         }
         Ok(Some(plan))

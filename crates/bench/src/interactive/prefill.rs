@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::http_client::{HttpClient, HttpError};
 use crate::load::is_permanent;
-use crate::progress::print_status;
+use crate::progress::{print_duration, print_status};
 
 const BATCH_LENGTH: u64 = 4000;
 const REQUESTS_PER_SHARD: usize = 2;
@@ -20,7 +20,10 @@ const REQUEST_COUNT_MAX: usize = 256;
 
 const RETRY_DELAY_MS_MIN: u32 = 20;
 
-/// The prefill fails if a batch settles no transfer for this long.
+const UNINDEXED_GAUGE: &str = "bursa_unindexed_segments";
+const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The prefill fails if a batch or the indexing makes no progress for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
@@ -46,7 +49,8 @@ impl PrefillClient {
     }
 }
 
-/// Returns once each transfer of `plan` from `shards` is credited or rejected.
+/// Returns once each transfer of `plan` from `shards` is credited or rejected, and the nodes have
+/// indexed their histories.
 pub async fn settle_prefill(
     client: &PrefillClient,
     plan: &Arc<Plan>,
@@ -55,7 +59,7 @@ pub async fn settle_prefill(
     let counts: Vec<_> = shards.iter().map(|&shard| plan.get_transfer_count(shard)).collect();
     print_status(format_args!("Prefilling {} transfers", format_count(counts.iter().sum())));
     let request_count_max = REQUEST_COUNT_MAX.min(REQUESTS_PER_SHARD * shards.len());
-    let mut requests = JoinSet::new();
+    let (mut requests, start_time) = (JoinSet::new(), Instant::now());
     for start in (0..counts.iter().copied().max().unwrap_or(0)).step_by(BATCH_LENGTH as usize) {
         for (&shard, &count) in shards.iter().zip(&counts) {
             if requests.len() == request_count_max {
@@ -72,6 +76,27 @@ pub async fn settle_prefill(
     while let Some(result) = requests.join_next().await {
         result??;
     }
+    print_duration("The prefill", start_time);
+    wait_until_indexed(&client.http).await
+}
+
+/// A node defers its statement index during a flood of writes, such as the prefill.
+async fn wait_until_indexed(client: &HttpClient) -> anyhow::Result<()> {
+    let start_time = Instant::now();
+    let (mut count_min, mut deadline) = (f64::INFINITY, start_time + STALL_TIMEOUT);
+    while let count = client.fetch_gauge_sum(UNINDEXED_GAUGE).await
+        && count > 0.0
+    {
+        if count < count_min {
+            (count_min, deadline) = (count, Instant::now() + STALL_TIMEOUT);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{UNINDEXED_GAUGE} stays at {count} for {STALL_TIMEOUT:?}"
+        );
+        sleep(INDEX_POLL_INTERVAL).await;
+    }
+    print_duration("Indexing", start_time);
     Ok(())
 }
 
