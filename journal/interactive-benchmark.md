@@ -87,7 +87,7 @@ A review against the definition of the rate found both by reading.
 
 ## Not built
 
-`slow_disk` and `slow_link` need delays inside the node, and `replica_count` needs the map to have one. The workload parser refuses them by name.
+`replica_count` needs the map to have one. The workload parser refuses it by name.
 
 ## The baseline
 
@@ -104,3 +104,23 @@ That generator still skipped a node without a free connection, and those nodes h
 
 That shows no gain: the host withheld CPU time during both of 0.3.0's misses at 0.1. The generator took 41 to 65 µs per request, which at `--scale 2` would be over 19 cores.
 At 0.2 it lagged by 2.5 to 2.7 s in every run, and whether it or the nodes caused that was not measured.
+
+## A second attempt at the generator's cost
+
+The aim was 12 to 15 µs per request. **It was not reached in any measurement.** All are of the dev profile at a load average of 50 to 120 on 32 cores, with `request_costs --generator-only`: the frozen mix
+at 17,000 requests/s on 1,024 connections. The bare server's own cost shows how much the machine inflated them, since it took 17 µs on a quieter day.
+
+| µs per request, six alternated runs | HTTP/1.1 | HTTP/2 |
+|---|---|---|
+| Generator before | 35 to 51 | 50 to 65 |
+| Generator with no buffer per waiting request, and a wake-up every 0.5 ms | 34 to 55 | 50 to 77 |
+| Bare hyper server in the same runs | 36 to 85 | 51 to 93 |
+
+The profile is flat. With HTTP/1.1 on 8,192 connections, one allocator function had 5%, probably for the 8 KiB that each waiting request held, so responses are now read through the stack. With HTTP/2,
+`memmove` has 6% and HPACK 6%. Among the functions of JSON parsing, none has over 1.2%, so a faster parser for statements was not tried.
+
+Neither change gained anything beyond the noise, and they were not timed apart. The guess was that timers and wake-ups dominate in a VM, but a busy machine batches them anyway. The batching adds latency, so it was
+reverted; `7ce4e22` has it, for a comparison on a quiet machine.
+
+The final check did shrink. With nodes of the same executable it reads events and balances through the binary protocol. For 200,000 accounts and 2 million transfers it took 3.5 s instead of 22.9 s,
+in one run each. The prefill took 3.4 s instead of 1.3 s in the same pair, so no gain is shown there. Nodes of another executable still get only HTTP.
