@@ -81,6 +81,9 @@ impl Job {
 pub struct Completion(pub(crate) Box<Outcome>);
 
 pub(crate) enum Outcome {
+    WalSynced {
+        second_step: Job,
+    },
     /// On failure, `result` returns the records for a retry.
     WalWritten {
         wal: Box<Wal>,

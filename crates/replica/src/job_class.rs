@@ -4,8 +4,10 @@ use bursa_ledger::RequestId;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum JobClass {
-    /// On the commit path. At most one is outstanding.
-    Wal,
+    /// Both steps of an append, or one of them. On the commit path. At most one is outstanding.
+    Wal {
+        sync_count: u32,
+    },
     /// A large step of one shard, which blocks on nothing. At most one per shard is outstanding.
     Shard,
     Background,

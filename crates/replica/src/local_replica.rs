@@ -180,6 +180,13 @@ impl LocalReplica {
         self.consensus.is_ready_voter(&self.output.wal) && !self.is_catching_up()
     }
 
+    /// Whether the node's budget for bulk work, or a permit, may give the replica work without any input.
+    pub fn is_waiting_for_limits(&self) -> bool {
+        self.catch_up.receiver.is_some()
+            || self.maintainer.get_damaged_segment_count() > 0
+            || self.consensus.has_lagging_follower()
+    }
+
     /// Whether the replica is busy fetching or applying what it missed.
     pub fn is_catching_up(&self) -> bool {
         self.catch_up.receiver.is_some()

@@ -388,6 +388,11 @@ impl RoutedMessage {
 }
 
 impl Message {
+    pub fn is_acknowledgement(&self) -> bool {
+        matches!(self, Self::Shard { message: ShardMessage::Raft(message), .. }
+            if message.kind == RaftMessageKind::AppendResponse && !message.reject)
+    }
+
     pub fn get_lane(&self) -> Lane {
         match self {
             // Empty appends too, since they must not overtake the entries before them.

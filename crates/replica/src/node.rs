@@ -34,11 +34,12 @@ use self::wal_maintenance::WalMaintenance;
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
 use crate::message::Message;
-use crate::node_map::MapState;
+use crate::node_map::{MapState, MapSummary};
 use crate::node_services::NodeServices;
 use crate::pacer::Pacer;
 use crate::shard_input::ShardInput;
 
+use crate::shard_outcome::ShardOutcome;
 use crate::slot::ExecutorSlot;
 use crate::{Effect, Input};
 
@@ -56,6 +57,8 @@ pub struct Node {
     wal_maintenance: WalMaintenance,
     /// The next shard to propose, while a round is unfinished.
     round_cursor: Option<ShardId>,
+    /// The node's map at the last poll of the replicas.
+    polled_map: MapSummary,
     /// The nodes that share a shard with this one.
     raft_peers: BTreeSet<NodeId>,
     next_tick: Duration,
@@ -112,7 +115,11 @@ impl Node {
                 .unwrap_or(u64::MAX)
         };
         if now >= self.pacer.get_append_time(services.wal.get_pending_bytes())
-            && let Some(job) = services.wal.start_append(now, get_needed_position)
+            && let Some(job) = services.wal.start_append(
+                now,
+                self.pacer.get_append_interval(),
+                get_needed_position,
+            )
         {
             self.pacer.record_append(now);
             effects.push(Effect::Run(job));
@@ -230,7 +237,15 @@ impl Node {
     fn complete_job(&mut self, outcome: Outcome) {
         let services = &mut self.services;
         match outcome {
+            Outcome::WalSynced { second_step } => {
+                services.wal.record_sync();
+                services.update_wal_status();
+                services.effects.push(Effect::Run(second_step));
+                self.replicas.values_mut().for_each(ExecutorSlot::observe_wal_progress);
+            }
             Outcome::WalWritten { wal, result } => {
+                self.pacer.record_append_completion();
+                self.replicas.values_mut().for_each(ExecutorSlot::observe_wal_progress);
                 match services.wal.complete_append(wal, result, services.context.now.monotonic) {
                     Ok(byte_count) => {
                         services.counters.wal_writes += 1;
@@ -263,6 +278,10 @@ impl Node {
                     .ok();
             }
             Outcome::Shard { shard, outcome } => {
+                // The job may have held a permit.
+                if !matches!(outcome, ShardOutcome::Pipeline(_)) {
+                    self.request_polls();
+                }
                 self.dispatch(shard, ShardInput::Completion(outcome))
             }
             Outcome::StepDone { shard, executor } => self.complete_step(shard, executor),

@@ -52,10 +52,11 @@ impl NodeServices {
 
     /// Empties the output of the replica of `shard`.
     pub fn take_output(&mut self, shard: ShardId, output: &mut ReplicaOutput) {
-        for record in output.wal.take_records(self.wal.get_pending_sequence()) {
-            self.wal.push(record);
+        let records = output.wal.take_records(self.wal.get_pending_sequence());
+        if !records.is_empty() {
+            records.into_iter().for_each(|record| self.wal.push(record));
+            self.update_wal_status();
         }
-        self.update_wal_status();
         for action in output.actions.drain(..) {
             self.run_action(shard, action);
         }
@@ -83,6 +84,10 @@ impl NodeServices {
             }
             Action::AdoptMap(map, source) => self.adopt_map(&map, source),
             Action::AbandonReplicas => self.should_abandon_replicas = true,
+            Action::RecordProposal => {
+                self.wal.record_proposal();
+                self.counters.entries_proposed += 1;
+            }
             Action::StoreCommit(commit) => {
                 if let Some(store) = &self.context.options.runtime_store
                     && let Err(error) = store.write_commit(shard, commit)

@@ -11,6 +11,9 @@ use crate::{Effect, Lane, Packet};
 /// A packet is closed once it is this large, which keeps it far below `PACKET_BYTES_MAX`.
 const PACKET_BYTES_TARGET: usize = 4 << 20;
 
+/// Acknowledgements join a packet of entries only up to this size, since they wait for all of it.
+const SHARED_PACKET_BYTES_MAX: usize = 64 << 10;
+
 #[derive(Default)]
 pub struct Outbox {
     batches: BTreeMap<(NodeId, Lane), Batch>,
@@ -36,7 +39,25 @@ impl Outbox {
         self.batches.is_empty()
     }
 
+    /// Saves the control packets that hold only acknowledgements, where a data packet leaves anyway.
+    fn merge_acknowledgements(&mut self, is_full_flush: bool) {
+        // The control lane of a peer directly precedes its data lane.
+        let mut batches = self.batches.iter_mut().peekable();
+        while let Some((&(peer, lane), control)) = batches.next() {
+            if lane == Lane::Control
+                && let Some((_, data)) = batches.next_if(|(key, _)| **key == (peer, Lane::Data))
+                && (is_full_flush || data.is_urgent)
+                && control.messages.iter().all(Message::is_acknowledgement)
+                && data.messages.iter().map(Message::get_size_hint).sum::<usize>()
+                    <= SHARED_PACKET_BYTES_MAX
+            {
+                data.messages.append(&mut control.messages);
+            }
+        }
+    }
+
     pub fn flush(&mut self, is_full_flush: bool, mut emit: impl FnMut(NodeId, Effect)) {
+        self.merge_acknowledgements(is_full_flush);
         for ((peer, lane), batch) in
             self.batches.extract_if(.., |_, batch| is_full_flush || batch.is_urgent)
         {
@@ -52,5 +73,54 @@ impl Outbox {
                 emit(peer, Effect::Send { peer, lane, packet });
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::message::ShardMessage;
+    use crate::raft_types::RaftMessageKind::{Append, AppendResponse, Heartbeat};
+    use crate::raft_types::{EntryKind, GENESIS, LogEntry, RaftMessage, RaftMessageKind};
+
+    /// Returns the lane and the message count of each packet. Each message has an entry of the given size.
+    fn flush_messages(messages: &[(RaftMessageKind, usize)]) -> Vec<(Lane, usize)> {
+        let (mut outbox, mut packets) = (Outbox::default(), Vec::new());
+        for &(kind, entry_bytes) in messages {
+            let data = vec![0; entry_bytes].into();
+            let message = ShardMessage::Raft(RaftMessage {
+                kind,
+                from: 1,
+                to: 2,
+                term: 1,
+                log: GENESIS,
+                commit: GENESIS,
+                reject: false,
+                reject_hint: 0,
+                context: Bytes::new(),
+                entries: vec![LogEntry { position: GENESIS, kind: EntryKind::Ledger, data }],
+                incarnations: Default::default(),
+            });
+            let message = Message::Shard { shard: 0, message };
+            outbox.push(1, message.get_lane(), message, true);
+        }
+        outbox.flush(false, |_, effect| {
+            let Effect::Send { lane, packet, .. } = effect else { panic!("{effect:?}") };
+            packets.push((lane, packet.messages.len()));
+        });
+        assert!(outbox.is_empty());
+        packets
+    }
+
+    #[test]
+    fn only_acknowledgements_share_a_data_packet_and_only_a_small_one() {
+        let acknowledgement = (AppendResponse, 0);
+        assert_eq!(flush_messages(&[acknowledgement]), [(Lane::Control, 1)]);
+        assert_eq!(flush_messages(&[acknowledgement, (Append, 100)]), [(Lane::Data, 2)]);
+        let separate = [(Lane::Control, 1), (Lane::Data, 1)];
+        assert_eq!(flush_messages(&[(Heartbeat, 0), (Append, 100)]), separate);
+        assert_eq!(flush_messages(&[acknowledgement, (Append, SHARED_PACKET_BYTES_MAX)]), separate);
     }
 }

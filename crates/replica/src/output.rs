@@ -63,6 +63,8 @@ pub enum Action {
     AdoptMap(Arc<ClusterMap>, MapSource),
     /// Gives every replica of the node `ShardInput::Abandon`.
     AbandonReplicas,
+    /// The replica has written an entry that it sends once the WAL has synced it.
+    RecordProposal,
     /// Precedes the answers of a leader's entry, so that a killed process forgets no confirmed commit.
     StoreCommit(LogPosition),
     LearnLeader(LeaderHint),

@@ -1,9 +1,10 @@
-//! Decides when the node's leaders build entries.
+//! Decides when the node builds entries, appends to the WAL and sends.
 //!
-//! They all do so together, in a round, so that one WAL write and one packet per peer carry the
-//! entries of every shard. Frequent rounds cut latency; rare ones cut the cost per transfer. The
-//! interval follows the time that the core's thread is measured to be busy, so it suits fast and
-//! slow machines alike, and the rate of records. See journal/pacing.md.
+//! Its leaders build their entries together, in a round. One append holds those, and whatever its
+//! followers have received since the previous one. When it completes, one packet per peer carries the
+//! entries, the acknowledgements and the pair messages. Short intervals cut latency; long ones cut the
+//! cost per transfer. They follow the rate of records and the measured load of the core's thread, and
+//! are zero on an idle node. See journal/pacing.md.
 
 use std::time::Duration;
 
@@ -11,23 +12,27 @@ use crate::timing::TICK_INTERVAL;
 
 /// A round costs packets to and from every peer.
 const INTERVAL_PER_PEER: Duration = Duration::from_micros(400);
-const INTERVAL_MIN: Duration = Duration::from_millis(1);
+
+/// The resolution of the server's timers. A shorter wait would take this long, so it is omitted.
+const WAIT_MIN: Duration = Duration::from_millis(1);
 
 /// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
 /// understates them. The rate of records also keeps the intervals of all nodes alike.
-const RECORDS_PER_SECOND_LOW: f64 = 400_000.0;
+const RECORDS_PER_SECOND_NORMAL: f64 = 100_000.0;
+const INTERVAL_AT_NORMAL_RATE: Duration = Duration::from_micros(4500);
 const RECORDS_PER_SECOND_HIGH: f64 = 2_000_000.0;
 const INTERVAL_AT_HIGH_RATE: Duration = Duration::from_millis(32);
 
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 
-/// Up to this many peers, packets are too few to be worth delaying.
+/// Up to this many peers, each gets a packet after every append, and pair messages share those.
 const SMALL_PEER_COUNT: u32 = 8;
 
-/// Short rounds have no time to spare. Longer ones spend a third of the rest on gathering records,
-/// so that the rounds of several peers share an append and their acknowledgements a poll.
-const UNGATHERED_INTERVAL_MAX: Duration = Duration::from_millis(8);
+/// Records wait half a round for their append, up to this. From `LONG_INTERVAL_MIN` on, that wait grows
+/// by a third of the interval's excess.
+const SHORT_GATHERING_MAX: Duration = Duration::from_millis(4);
+const LONG_INTERVAL_MIN: Duration = Duration::from_millis(20);
 
 /// An append of this size amortizes its cost, and a hot shard is waiting for it.
 const FULL_APPEND_BYTES: usize = 384 << 10;
@@ -51,7 +56,7 @@ impl Pacer {
     pub fn new(fixed_interval: Option<Duration>, block_interval: Duration) -> Self {
         Self {
             fixed_interval,
-            interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(INTERVAL_MIN),
+            interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(WAIT_MIN),
             busy_permille: 0,
             records_per_second: 0.0,
             last_sample: (Duration::ZERO, 0),
@@ -83,25 +88,42 @@ impl Pacer {
     /// Returns the time in which the node can afford a packet to every peer. It grows without bound
     /// as the core thread runs out of idle time.
     fn get_packet_interval(&self) -> Duration {
-        let unloaded = (INTERVAL_PER_PEER * self.peer_count).max(INTERVAL_MIN);
-        unloaded * 1_000_000 / (1000 - self.busy_permille).max(1).pow(2)
+        let unloaded = INTERVAL_PER_PEER * self.peer_count;
+        let loaded = unloaded * 1_000_000 / (1000 - self.busy_permille).max(1).pow(2);
+        if self.is_small() { loaded - unloaded } else { loaded }
     }
 
+    fn is_small(&self) -> bool {
+        self.peer_count <= SMALL_PEER_COUNT
+    }
+
+    /// Up to the normal rate, the cost of the rounds and their latency both grow with its square root.
     fn get_rate_interval(&self) -> Duration {
-        let excess = (self.records_per_second - RECORDS_PER_SECOND_LOW).max(0.0);
-        INTERVAL_AT_HIGH_RATE.mul_f64(excess / (RECORDS_PER_SECOND_HIGH - RECORDS_PER_SECOND_LOW))
+        let normal_share = (self.records_per_second / RECORDS_PER_SECOND_NORMAL).min(1.0);
+        let excess = (self.records_per_second - RECORDS_PER_SECOND_NORMAL).max(0.0);
+        let high_share = excess / (RECORDS_PER_SECOND_HIGH - RECORDS_PER_SECOND_NORMAL);
+        INTERVAL_AT_NORMAL_RATE.mul_f64(normal_share.sqrt())
+            + (INTERVAL_AT_HIGH_RATE - INTERVAL_AT_NORMAL_RATE).mul_f64(high_share)
     }
 
+    /// Returns the least time between two rounds.
     pub fn get_interval(&self) -> Duration {
         // A relayed message takes two flushes, so more rounds would not speed it up.
-        let flush_count = if self.peer_count > SMALL_PEER_COUNT { 2 } else { 1 };
+        let flush_count = if self.is_small() { 1 } else { 2 };
         self.limit_interval(
             (self.get_packet_interval() * flush_count).max(self.get_rate_interval()),
         )
     }
 
     fn limit_interval(&self, interval: Duration) -> Duration {
-        self.fixed_interval.unwrap_or(interval.min(self.interval_max))
+        self.fixed_interval.unwrap_or(omit_short_wait(interval.min(self.interval_max)))
+    }
+
+    /// Returns the least time between two appends, unless the second is that of a round.
+    pub fn get_append_interval(&self) -> Duration {
+        let interval = self.get_interval();
+        let excess = interval.saturating_sub(LONG_INTERVAL_MIN);
+        omit_short_wait((interval / 2).min(SHORT_GATHERING_MAX) + excess / 3)
     }
 
     /// The round's append gathers nothing further, since its entries leave only after it.
@@ -116,14 +138,31 @@ impl Pacer {
     }
 
     pub fn record_append(&mut self, now: Duration) {
-        self.next_append = now + self.get_interval().saturating_sub(UNGATHERED_INTERVAL_MAX) / 3;
+        let interval = self.get_append_interval();
+        // An append shortly before a round would only delay that of the round.
+        let is_round_near = (now..now + interval * 3 / 2).contains(&self.next_round);
+        self.next_append = if is_round_near { self.next_round } else { now + interval };
+    }
+
+    /// The packets that a durable append releases take the waiting messages with them.
+    pub fn record_append_completion(&mut self) {
+        if self.is_small() {
+            self.next_flush = Duration::ZERO;
+        }
     }
 
     pub fn record_flush(&mut self, now: Duration) {
-        if self.peer_count > SMALL_PEER_COUNT {
-            self.next_flush = now + self.limit_interval(self.get_packet_interval());
-        }
+        self.next_flush = now
+            + match self.is_small() {
+                // The next append normally completes before this.
+                true => self.get_append_interval().min(SHORT_GATHERING_MAX) * 2,
+                false => self.limit_interval(self.get_packet_interval()),
+            };
     }
+}
+
+fn omit_short_wait(wait: Duration) -> Duration {
+    if wait < WAIT_MIN { Duration::ZERO } else { wait }
 }
 
 #[cfg(test)]
@@ -143,12 +182,26 @@ mod tests {
     #[test]
     fn the_interval_grows_with_each_cost_up_to_a_fifth_of_a_block() {
         let base = get_interval(5, 200, 0);
-        assert_eq!(get_interval(0, 0, 0), INTERVAL_MIN);
+        assert_eq!(get_interval(5, 100, 200), Duration::ZERO);
         assert!(get_interval(14, 200, 0) > base);
         assert!(get_interval(5, 400, 0) > base);
-        assert_eq!(get_interval(5, 200, 10_000), base);
-        assert_eq!(get_interval(5, 200, 121_000).as_millis(), 16);
+        assert_eq!(get_interval(5, 200, 100), base);
+        assert_eq!(get_interval(5, 200, 10_000).as_millis(), 4);
+        assert_eq!(get_interval(5, 200, 105_000).as_millis(), 18);
         assert_eq!(get_interval(5, 200, 1_000_000), INTERVAL_AT_HIGH_RATE);
         assert_eq!(get_interval(5, 1000, 0), Duration::from_millis(100));
+    }
+
+    #[test]
+    fn a_round_has_two_appends_and_the_second_does_not_delay_the_next_round() {
+        let millis = Duration::from_millis;
+        let mut pacer = Pacer::new(Some(millis(6)), millis(500));
+        pacer.record_round(millis(100));
+        assert_eq!(pacer.get_append_time(1), millis(100));
+        pacer.record_append(millis(100));
+        assert_eq!(pacer.get_append_time(1), millis(103));
+        assert_eq!(pacer.get_append_time(FULL_APPEND_BYTES), Duration::ZERO);
+        pacer.record_append(millis(104));
+        assert_eq!(pacer.get_append_time(1), pacer.next_round);
     }
 }

@@ -50,6 +50,8 @@ pub struct ShardPipeline {
     leader: Option<Box<Leader>>,
     early_input: EarlyInput,
     in_flight: VecDeque<EntryInFlight>,
+    /// From building the last applied entry to applying it.
+    commit_latency: Duration,
     /// Ledger requests that are not finished, with their times of arrival.
     open_requests: BTreeMap<RequestId, Duration>,
     tokens: TokenState,
@@ -88,6 +90,7 @@ impl ShardPipeline {
             leader: None,
             early_input: EarlyInput::default(),
             in_flight: VecDeque::new(),
+            commit_latency: Duration::ZERO,
             open_requests: BTreeMap::new(),
             tokens: TokenState::default(),
             id_prefetch: IdPrefetch::default(),

@@ -2,6 +2,9 @@
 //!
 //! A job owns the executor and a copy of the node's context, so it shares no mutable state with the
 //! node. The executor's inputs wait here meanwhile, and keep their order.
+//!
+//! The slot also remembers when its executor next has work, so that a poll of the node costs nothing
+//! for the replicas that have had no input.
 
 use std::mem;
 use std::sync::Arc;
@@ -19,6 +22,23 @@ use crate::{Job, JobClass};
 pub struct ExecutorSlot {
     state: State,
     pub last_proposal: Duration,
+    /// Something that the executor depends on has changed since its last poll.
+    is_poll_requested: bool,
+    /// Absent if the executor may have changed since it was computed.
+    schedule: Option<Schedule>,
+}
+
+/// What an executor does without further input.
+#[derive(Clone, Copy, Default)]
+pub struct Schedule {
+    pub poll_time: Option<Duration>,
+    /// The earliest time of a leader's next entry.
+    pub entry_time: Option<Duration>,
+    /// That entry does not wait for a round.
+    pub is_entry_full: bool,
+    pub is_entry_large: bool,
+    is_waiting_for_wal: bool,
+    is_waiting_for_limits: bool,
 }
 
 enum State {
@@ -28,7 +48,12 @@ enum State {
 
 impl ExecutorSlot {
     pub fn new(executor: ShardExecutor) -> Self {
-        Self { state: State::Idle(Box::new(executor)), last_proposal: Duration::ZERO }
+        Self {
+            state: State::Idle(Box::new(executor)),
+            last_proposal: Duration::ZERO,
+            is_poll_requested: true,
+            schedule: None,
+        }
     }
 
     /// Returns `None` while a job has the executor.
@@ -40,10 +65,40 @@ impl ExecutorSlot {
     }
 
     pub fn get_executor_mut(&mut self) -> Option<&mut ShardExecutor> {
+        self.schedule = None;
         match &mut self.state {
             State::Idle(executor) => Some(executor),
             State::Running { .. } => None,
         }
+    }
+
+    pub fn request_poll(&mut self) {
+        self.is_poll_requested = true;
+    }
+
+    pub fn observe_wal_progress(&mut self) {
+        self.is_poll_requested |= self.schedule.is_none_or(|it| it.is_waiting_for_wal);
+    }
+
+    /// Returns the executor if the caller must poll it.
+    pub fn begin_poll(&mut self, context: &NodeContext) -> Option<&mut ShardExecutor> {
+        let is_due = |schedule: Schedule| {
+            schedule.is_waiting_for_limits
+                || schedule.poll_time.is_some_and(|time| time <= context.get_time())
+        };
+        let has_work =
+            mem::take(&mut self.is_poll_requested) || is_due(self.update_schedule(context));
+        if has_work { self.get_executor_mut() } else { None }
+    }
+
+    pub fn update_schedule(&mut self, context: &NodeContext) -> Schedule {
+        *self.schedule.insert(self.get_schedule(context))
+    }
+
+    pub fn get_schedule(&self, context: &NodeContext) -> Schedule {
+        self.schedule.unwrap_or_else(|| {
+            self.get_executor().map_or_else(Schedule::default, |it| compute_schedule(it, context))
+        })
     }
 
     /// Returns the executor, unless `input` was queued for it.
@@ -52,6 +107,9 @@ impl ExecutorSlot {
         input: ShardInput,
         context: &NodeContext,
     ) -> Option<&mut ShardExecutor> {
+        // The most frequent input only adds to the next entry.
+        self.is_poll_requested |= !matches!(input, ShardInput::PairMessage { .. });
+        self.schedule = None;
         match &mut self.state {
             State::Idle(executor) => {
                 executor.handle(input, context);
@@ -72,6 +130,7 @@ impl ExecutorSlot {
         step: fn(&mut ShardExecutor, &NodeContext),
     ) -> Job {
         let summary = Box::new(self.get_summary(&context));
+        self.schedule = None;
         let running = State::Running { summary, inputs: Vec::new() };
         let State::Idle(mut executor) = mem::replace(&mut self.state, running) else {
             panic!("shard {shard} already has a running step");
@@ -84,6 +143,7 @@ impl ExecutorSlot {
 
     /// Returns the inputs that were queued. The caller must take the executor's output first.
     pub fn complete_job(&mut self, executor: Box<ShardExecutor>) -> Vec<ShardInput> {
+        (self.is_poll_requested, self.schedule) = (true, None);
         match mem::replace(&mut self.state, State::Idle(executor)) {
             State::Running { inputs, .. } => inputs,
             State::Idle(_) => panic!("a step completed that was not started"),
@@ -126,5 +186,18 @@ impl ExecutorSlot {
             State::Idle(executor) => executor.replica.get_needed_wal_position(),
             State::Running { summary, .. } => summary.needed_wal_position,
         }
+    }
+}
+
+fn compute_schedule(executor: &ShardExecutor, context: &NodeContext) -> Schedule {
+    let replica = &executor.replica;
+    let entry_time = replica.get_next_entry_time(context);
+    Schedule {
+        poll_time: executor.get_deadline(context),
+        entry_time,
+        is_entry_full: entry_time.is_some() && replica.has_full_entry(),
+        is_entry_large: context.is_large_step(replica.estimate_next_entry_bytes()),
+        is_waiting_for_wal: replica.output.wal.has_pending_records(),
+        is_waiting_for_limits: replica.is_waiting_for_limits(),
     }
 }

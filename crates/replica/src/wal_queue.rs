@@ -1,4 +1,7 @@
 //! Group commit: the records of all replicas gather here while the previous append runs.
+//!
+//! An append syncs its records, and then its end. The records are *synced* after the first step, which
+//! lets a leader send its entries, and *durable* after the second, which everything else waits for.
 
 use std::mem;
 use std::sync::Arc;
@@ -23,7 +26,10 @@ pub struct WalQueue {
     wal: Option<Box<Wal>>,
     pending: Vec<WalRecord>,
     pending_bytes: usize,
+    /// A leader waits to send one of the pending records.
+    has_awaited_record: bool,
     pending_sequence: AppendSequence,
+    synced_sequence: AppendSequence,
     durable_sequence: AppendSequence,
     durable_position: u64,
     file_start: u64,
@@ -41,6 +47,33 @@ pub struct WalQueue {
     retry_at: Option<Duration>,
 }
 
+/// The second step of an append.
+struct AppendEnd {
+    needed_position: u64,
+    replaces_files: bool,
+}
+
+impl AppendEnd {
+    fn run(self, mut wal: Box<Wal>) -> Outcome {
+        let result = match self.update_files(&mut wal) {
+            // The next append releases again, and the next scrub finds a damaged file.
+            Err(error) if error.is_disk_full() => Ok(()),
+            result => result.map_err(|error| (error, Vec::new())),
+        };
+        Outcome::WalWritten { wal, result }
+    }
+
+    fn update_files(self, wal: &mut Wal) -> Result<(), StorageError> {
+        // Otherwise damage to this append passes for a torn write after a power loss, and
+        // verification covers that on only one disk per shard (journal/continuity.md).
+        wal.record_end()?;
+        if self.replaces_files {
+            wal.replace_open_files()?;
+        }
+        wal.release(self.needed_position)
+    }
+}
+
 impl WalQueue {
     pub fn new(wal: Wal, damage_end: u64) -> Self {
         // Only an append ends the verdict, and a node without replicas would have none.
@@ -56,7 +89,9 @@ impl WalQueue {
             file_start: wal.get_file_start(),
             wal: Some(Box::new(wal)),
             pending_bytes: 0,
+            has_awaited_record: false,
             pending_sequence: 1,
+            synced_sequence: 0,
             durable_sequence: 0,
             busy_since: None,
             last_latency: Duration::ZERO,
@@ -69,6 +104,11 @@ impl WalQueue {
     pub fn push(&mut self, record: WalRecord) {
         self.pending_bytes += record.header.len() + record.body.len();
         self.pending.push(record);
+    }
+
+    /// Notes that a leader waits for the first sync of the pending records.
+    pub fn record_proposal(&mut self) {
+        self.has_awaited_record |= !self.pending.is_empty();
     }
 
     /// Returns the append that will hold the records that are pushed now.
@@ -111,6 +151,7 @@ impl WalQueue {
             expired_end: self.expired_end,
             position: self.durable_position,
             file_start: self.file_start,
+            synced_sequence: self.synced_sequence,
             durable_sequence: self.durable_sequence,
             last_latency: self.last_latency,
             longest_append: self.longest_append,
@@ -122,9 +163,13 @@ impl WalQueue {
 
     /// Starts an append if one is needed and none is running. The WAL is then released up to
     /// `get_needed_position()`, which may rely on the pending records being durable.
+    ///
+    /// Reporting the first sync costs a wake-up and a second packet per peer, so an append does that
+    /// only if the previous one took at least `split_latency_min`.
     pub fn start_append(
         &mut self,
         now: Duration,
+        split_latency_min: Duration,
         get_needed_position: impl FnOnce() -> u64,
     ) -> Option<Job> {
         if self.pending.is_empty() || self.retry_at.is_some_and(|time| now < time) {
@@ -132,31 +177,29 @@ impl WalQueue {
         }
         let mut wal = self.wal.take()?;
         let records = mem::take(&mut self.pending);
-        let needed_position = get_needed_position().min(self.durable_position);
-        let replaces_files = self.replacement_sequence.is_some();
+        let end = AppendEnd {
+            needed_position: get_needed_position().min(self.durable_position),
+            replaces_files: self.replacement_sequence.is_some(),
+        };
+        let is_split =
+            mem::take(&mut self.has_awaited_record) && self.last_latency >= split_latency_min;
         self.pending_bytes = 0;
         self.pending_sequence += 1;
         self.busy_since.get_or_insert(now);
-        Some(Job::new(JobClass::Wal, move || {
-            let maintain_files = |wal: &mut Wal| {
-                // Otherwise damage to this append passes for a torn write after a power loss, and
-                // verification covers that on only one disk per shard (journal/continuity.md).
-                wal.record_end()?;
-                if replaces_files {
-                    wal.replace_open_files()?;
-                }
-                wal.release(needed_position)
-            };
-            let result = match append_records(&mut wal, &records) {
-                Ok(()) => match maintain_files(&mut wal) {
-                    // The next append releases again, and the next scrub finds a damaged file.
-                    Err(error) if error.is_disk_full() => Ok(()),
-                    result => result.map_err(|error| (error, Vec::new())),
-                },
-                Err(error) => Err((error, records)),
-            };
-            Outcome::WalWritten { wal, result }
+        let class = JobClass::Wal { sync_count: if is_split { 1 } else { 2 } };
+        Some(Job::new(class, move || match append_records(&mut wal, &records) {
+            Ok(()) if is_split => {
+                let class = JobClass::Wal { sync_count: 1 };
+                Outcome::WalSynced { second_step: Job::new(class, move || end.run(wal)) }
+            }
+            Ok(()) => end.run(wal),
+            Err(error) => Outcome::WalWritten { wal, result: Err((error, records)) },
         }))
+    }
+
+    /// Takes the first step of the running append.
+    pub fn record_sync(&mut self) {
+        self.synced_sequence = self.pending_sequence - 1;
     }
 
     /// Returns the number of bytes written. An error is fatal, since after a failed sync nothing
@@ -170,7 +213,8 @@ impl WalQueue {
         let start = self.durable_position;
         match result {
             Ok(()) => {
-                self.durable_sequence = self.pending_sequence - 1;
+                self.record_sync();
+                self.durable_sequence = self.synced_sequence;
                 self.durable_position = wal.get_position();
                 self.file_start = wal.get_file_start();
                 self.layout = Arc::new(wal.get_layout());

@@ -23,6 +23,8 @@ pub struct WalStatus {
     pub damage_end: u64,
     /// Records below this position are too old to rely on.
     pub expired_end: u64,
+    /// The records of this append survive a power loss, but its end may not be recorded yet.
+    pub synced_sequence: AppendSequence,
     pub durable_sequence: AppendSequence,
     pub last_latency: Duration,
     /// Of those that have finished.

@@ -74,6 +74,18 @@ impl WalWriter {
         sequence <= self.durable_sequence
     }
 
+    /// Whether a record was not durable at the last call to [`Self::get_durable_sequence`], or is newer.
+    pub fn has_pending_records(&self) -> bool {
+        self.durable_sequence < self.last_sequence
+    }
+
+    /// Returns the sequence up to which all records are synced or durable.
+    pub fn get_synced_sequence(&self, status: &WalStatus) -> RecordSequence {
+        let synced =
+            self.appends.iter().take_while(|(append, _)| *append <= status.synced_sequence);
+        synced.last().map_or(self.durable_sequence, |&(_, sequence)| sequence)
+    }
+
     /// Returns the sequence up to which all records are durable.
     pub fn get_durable_sequence(&mut self, status: &WalStatus) -> RecordSequence {
         while let Some((_, sequence)) =

@@ -186,6 +186,11 @@ impl Cluster {
         cluster
     }
 
+    /// Whether any input waits for a node's CPU or for the link from the client.
+    pub fn has_queued_input(&self) -> bool {
+        self.machines.iter().any(|it| it.cpu.is_busy(self.now) || it.client_link.is_busy(self.now))
+    }
+
     pub fn get_time(&self) -> Duration {
         self.now
     }
@@ -373,16 +378,18 @@ impl Cluster {
             }
             Effect::Run(job) => {
                 let latency = match job.get_class() {
-                    JobClass::Wal => &self.options.wal_latency,
+                    JobClass::Wal { .. } => &self.options.wal_latency,
                     JobClass::Shard => &STEP_LATENCY,
                     _ => &self.options.job_latency,
                 };
                 let mut time = self.now + self.rng.random_range(latency.clone());
-                if job.get_class() == JobClass::Wal {
-                    time += self.machines[node as usize].append_delay;
-                }
                 if job.get_class() != JobClass::Shard {
                     time += self.draw_disk_delay(node);
+                }
+                if let JobClass::Wal { sync_count } = job.get_class() {
+                    // The delays are those of a whole append, which has two syncs.
+                    let delay = time - self.now + self.machines[node as usize].append_delay;
+                    time = self.now + delay * sync_count / 2;
                 }
                 if matches!(job.get_class(), JobClass::Read | JobClass::Bulk | JobClass::Prefetch) {
                     time += self.machines[node as usize].read_delay;

@@ -234,7 +234,10 @@ impl WorkloadRun {
         let (mut last_count, mut deadline) = (None, Duration::MAX);
         loop {
             self.run_for(step)?;
-            let (count, now) = (self.count_receipts_in_flight(), self.cluster.get_time());
+            // A node still executes the requests that their client has abandoned.
+            let count =
+                self.count_receipts_in_flight().filter(|_| !self.cluster.has_queued_input());
+            let now = self.cluster.get_time();
             if Some(count) != last_count {
                 (last_count, deadline) = (Some(count), now + timeout);
             }

@@ -22,8 +22,8 @@ pub struct LeaderOptions {
     /// The most credits in one entry.
     pub entry_credits_max: usize,
     pub entries_in_flight_max: usize,
-    /// An entry follows one in flight only once this many transfers and receipts are pending. For
-    /// fewer, a second entry costs more than it saves. See journal/pipeline.md.
+    /// An entry follows one in flight only once this many transfers and receipts are pending. The
+    /// rounds already bound the cost of entries, so a higher value only adds latency. See journal/pipeline.md.
     pub pipelined_records_min: usize,
 }
 
@@ -37,7 +37,7 @@ impl Default for LeaderOptions {
             entry_transfers_max: ENTRY_TRANSFERS_MAX,
             entry_credits_max: ENTRY_TRANSFERS_MAX,
             entries_in_flight_max: 8,
-            pipelined_records_min: 1 << 14,
+            pipelined_records_min: 1,
         }
     }
 }

@@ -177,6 +177,10 @@ impl ConsensusReplica {
             && !context.peers.get(get_node(member)).is_congested
     }
 
+    pub fn has_lagging_follower(&self) -> bool {
+        self.replication.flows.values().any(FollowerFlow::is_lagging)
+    }
+
     /// Whether entries commit without the followers that lag.
     fn has_prompt_majority(&self) -> bool {
         let voters = &self.raft.get_membership().voters;

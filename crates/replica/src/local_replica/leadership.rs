@@ -106,14 +106,14 @@ impl LocalReplica {
         self.pipeline.as_ref()?.get_leader()
     }
 
-    /// Returns when the leader builds its next entry, which may be in the past.
-    pub fn get_next_entry_time(
-        &self,
-        next_round: Duration,
-        context: &NodeContext,
-    ) -> Option<Duration> {
+    /// Returns the earliest time of the leader's next entry, which may be in the past.
+    pub fn get_next_entry_time(&self, context: &NodeContext) -> Option<Duration> {
         let pipeline = self.pipeline.as_ref().filter(|_| !self.consensus.raft.is_handing_over())?;
-        pipeline.get_next_entry_time(&self.machine.as_ref()?.ledger, next_round, context.now)
+        pipeline.get_next_entry_time(&self.machine.as_ref()?.ledger, context)
+    }
+
+    pub fn has_full_entry(&self) -> bool {
+        self.get_leader().is_some_and(Leader::has_full_entry)
     }
 
     /// Returns the size of an entry that takes as long to build as the next one may.

@@ -201,6 +201,7 @@ impl Node {
             history: Default::default(),
             wal_maintenance: Default::default(),
             round_cursor: None,
+            polled_map: Default::default(),
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,

@@ -18,7 +18,7 @@ use crate::node_services::NodeServices;
 use crate::pacer::Pacer;
 use crate::raft_types::draw_replica_id;
 use crate::shard_input::ShardInput;
-use crate::slot::ExecutorSlot;
+use crate::slot::{ExecutorSlot, Schedule};
 
 /// Bounds the time of one poll, and so the delay of heartbeats, under overload.
 const PROPOSED_BYTES_PER_POLL: usize = 1 << 20;
@@ -78,10 +78,19 @@ impl Node {
         }
     }
 
+    /// Must follow a change that any replica may be waiting for.
+    pub(super) fn request_polls(&mut self) {
+        self.replicas.values_mut().for_each(ExecutorSlot::request_poll);
+    }
+
     pub(super) fn poll_replicas(&mut self, now: Duration) {
+        let map = self.services.context.node_map.get_summary();
+        if mem::replace(&mut self.polled_map, map) != map {
+            self.request_polls();
+        }
         let (services, mut shared, mut applied_shards) = (&mut self.services, None, Vec::new());
         for (&shard, slot) in &mut self.replicas {
-            let Some(executor) = slot.get_executor_mut() else { continue };
+            let Some(executor) = slot.begin_poll(&services.context) else { continue };
             executor.poll_consensus(&services.context);
             if services
                 .context
@@ -125,14 +134,15 @@ impl Node {
         let (services, pacer, mut proposed_bytes) = (&mut self.services, &mut self.pacer, 0);
         let mut has_proposed = self.round_cursor.is_some();
         for (&shard, slot) in self.replicas.range_mut(self.round_cursor.take().unwrap_or(0)..) {
-            if get_next_entry_time(slot, pacer, &services.context).is_none_or(|time| time > now) {
+            let schedule = slot.update_schedule(&services.context);
+            if get_next_entry_time(slot, schedule, pacer).is_none_or(|time| time > now) {
                 continue;
             }
             if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
                 self.round_cursor = Some(shard);
                 return;
             }
-            let is_large = has_large_entry(slot, &services.context);
+            let is_large = schedule.is_entry_large;
             if is_large && applied_shards.contains(&shard) {
                 continue;
             }
@@ -161,28 +171,23 @@ impl Node {
         let context = &self.services.context;
         let slots = self.replicas.values();
         let deadlines = slots.flat_map(move |slot| {
-            let poll_time = slot.get_executor().and_then(|executor| executor.get_deadline(context));
-            get_next_entry_time(slot, &self.pacer, context).into_iter().chain(poll_time)
+            let schedule = slot.get_schedule(context);
+            get_next_entry_time(slot, schedule, &self.pacer).into_iter().chain(schedule.poll_time)
         });
         deadlines.chain(self.round_cursor.map(|_| Duration::ZERO))
     }
 }
 
 /// A leader that has missed a round with a large entry does not wait for the next one as well.
-fn get_next_entry_time(
-    slot: &ExecutorSlot,
-    pacer: &Pacer,
-    context: &NodeContext,
-) -> Option<Duration> {
-    let executor = slot.get_executor().filter(|executor| executor.replica.is_leading())?;
-    let is_late = slot.last_proposal < pacer.last_round && has_large_entry(slot, context);
-    let round = if is_late { pacer.last_round } else { pacer.next_round };
-    executor.replica.get_next_entry_time(round, context)
-}
-
-fn has_large_entry(slot: &ExecutorSlot, context: &NodeContext) -> bool {
-    slot.get_executor()
-        .is_some_and(|it| context.is_large_step(it.replica.estimate_next_entry_bytes()))
+fn get_next_entry_time(slot: &ExecutorSlot, schedule: Schedule, pacer: &Pacer) -> Option<Duration> {
+    let round = match schedule {
+        Schedule { is_entry_full: true, .. } => Duration::ZERO,
+        Schedule { is_entry_large: true, .. } if slot.last_proposal < pacer.last_round => {
+            pacer.last_round
+        }
+        _ => pacer.next_round,
+    };
+    Some(schedule.entry_time?.max(round))
 }
 
 fn start_job(

@@ -13,6 +13,8 @@ pub struct PendingReady {
     sequence: RecordSequence,
     number: u64,
     term: u64,
+    /// Of the log, once `sequence` is written.
+    last_index: u64,
     pub(super) messages: Vec<eraftpb::Message>,
 }
 
@@ -44,9 +46,10 @@ impl RaftGroup {
         get_validity: impl FnOnce(LogPosition) -> ReplicaValidity,
     ) -> Vec<OutgoingMessage> {
         let durable_sequence = wal.get_durable_sequence(status);
+        let synced_sequence = wal.get_synced_sequence(status);
         self.release_durable_readies(durable_sequence);
         if !self.node.has_ready() {
-            return self.take_messages();
+            return self.take_messages(synced_sequence);
         }
         let mut ready = self.node.ready();
         // A leader's heartbeats need not wait for its disk, but a sole voter leads before its term is
@@ -83,25 +86,39 @@ impl RaftGroup {
                 .extract_if(.., |message| message.msg_type == MessageType::MsgHeartbeatResponse);
             self.release_messages(responses.collect(), durable_sequence);
         }
-        let number = ready.number();
+        let (number, last_index) = (ready.number(), self.get_log().get_last().index);
         self.node.advance_append_async(ready);
         match self.pending_readies.back_mut() {
             Some(pending) if pending.sequence == sequence && messages.is_empty() => {
                 (pending.number, pending.term) = (number, term)
             }
-            _ => self.pending_readies.push_back(PendingReady { sequence, number, term, messages }),
+            _ => self.pending_readies.push_back(PendingReady {
+                sequence,
+                number,
+                term,
+                last_index,
+                messages,
+            }),
         }
         self.release_durable_readies(durable_sequence);
-        self.take_messages()
+        self.take_messages(synced_sequence)
     }
 
-    /// An entry leaves only once it is durable on its leader. A follower of three voters then knows
-    /// that its entries of the current term are on a majority, which a recovery relies on.
-    fn take_messages(&mut self) -> Vec<OutgoingMessage> {
-        let (term, persisted_index) = (self.get_term(), self.node.raft.raft_log.persisted);
+    /// An entry leaves only once it is synced on its leader. A follower of three voters then knows
+    /// that its entries of the current term are on a majority, which a recovery relies on. The leader
+    /// counts its own copy toward a commit only once that is durable.
+    fn take_messages(&mut self, synced_sequence: RecordSequence) -> Vec<OutgoingMessage> {
+        if self.held_appends.is_empty() {
+            return std::mem::take(&mut self.messages);
+        }
+        let term = self.get_term();
+        let synced_index = (self.pending_readies.iter())
+            .filter(|pending| pending.term == term && pending.sequence <= synced_sequence)
+            .map(|pending| pending.last_index)
+            .fold(self.node.raft.raft_log.persisted, u64::max);
         self.held_appends.retain(|append| append.term == term);
         let appends = (self.held_appends)
-            .extract_if(.., |append| append.index + append.entries.len() as u64 <= persisted_index);
+            .extract_if(.., |append| append.index + append.entries.len() as u64 <= synced_index);
         self.messages.extend(appends.filter_map(RaftMessage::from_raft).map(OutgoingMessage::Raft));
         std::mem::take(&mut self.messages)
     }

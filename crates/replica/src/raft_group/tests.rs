@@ -43,6 +43,15 @@ impl Follower {
         messages
     }
 
+    /// Completes only the first step of an append, and returns the messages.
+    fn sync_records(&mut self) -> Vec<RaftMessage> {
+        let mut messages = self.take_messages();
+        self.status.synced_sequence = self.status.durable_sequence + 1;
+        self.wal.take_records(self.status.synced_sequence);
+        messages.extend(self.take_messages());
+        messages
+    }
+
     fn grants_vote(&mut self, term: u64) -> bool {
         self.group.step(create_message(RaftMessageKind::Vote, 3, term));
         let is_grant = |message: &RaftMessage| {
@@ -276,6 +285,28 @@ fn a_leader_sends_heartbeats_at_once_and_an_entry_only_after_its_sync() {
     let messages = leader.sync();
     let entries = messages.iter().filter(|message| message.to == 2).flat_map(|it| &it.entries);
     assert_eq!(Vec::from_iter(entries.map(|entry| &entry.data[..])), [[7]]);
+}
+
+#[test]
+fn a_leader_sends_an_entry_after_the_first_sync_and_counts_its_own_copy_after_the_second() {
+    let mut leader = create_leader_with_unsynced_entry();
+    assert_eq!(list_kinds(leader.sync_records()), [RaftMessageKind::Append]);
+    let log = leader.group.get_last_position();
+    leader.group.step(RaftMessage { log, ..create_message(RaftMessageKind::AppendResponse, 2, 3) });
+    leader.take_messages();
+    assert_eq!(leader.group.get_commit_index(), log.index - 1);
+    leader.sync();
+    assert_eq!(leader.group.get_commit_index(), log.index);
+}
+
+#[test]
+fn a_follower_acknowledges_an_entry_only_after_the_second_sync() {
+    let mut follower = Follower::new();
+    let position = LogPosition { term: 2, index: 2 };
+    let entries = vec![LogEntry { position, kind: EntryKind::Ledger, data: vec![7].into() }];
+    follower.group.step(RaftMessage { entries, ..create_message(RaftMessageKind::Append, 2, 2) });
+    assert_eq!(follower.sync_records(), []);
+    assert_eq!(list_kinds(follower.sync()), [RaftMessageKind::AppendResponse]);
 }
 
 #[test]

@@ -4,11 +4,12 @@ use std::mem;
 use std::time::Duration;
 
 use bursa_ledger::{Ledger, Output, RequestId};
-use bursa_protocol::{Response, Time, TransferResult};
+use bursa_protocol::{Response, TransferResult};
 
 use super::reads::Read;
 use super::{PipelineContext, ShardPipeline};
 use crate::consensus_replica::CommitNotice;
+use crate::context::NodeContext;
 use crate::output::Action;
 use crate::state_machine::RecentIds;
 
@@ -17,6 +18,7 @@ pub const RECORD_BYTES: usize = 20;
 
 pub struct EntryInFlight {
     index: u64,
+    built_at: Duration,
     pub reads: Vec<(RequestId, Read)>,
 }
 
@@ -28,20 +30,20 @@ pub struct CompletedEntry {
 }
 
 impl ShardPipeline {
-    /// The result may be in the past. Only a full entry does not wait for `next_round`.
-    pub fn get_next_entry_time(
-        &self,
-        ledger: &Ledger,
-        next_round: Duration,
-        now: Time,
-    ) -> Option<Duration> {
+    /// The result may be in the past.
+    ///
+    /// The entries in flight are spread over a commit's latency. On a long link, a burst would otherwise
+    /// use up their limit, and later requests would wait for a whole round trip.
+    pub fn get_next_entry_time(&self, ledger: &Ledger, context: &NodeContext) -> Option<Duration> {
         let leader = self.get_leader().filter(|leader| leader.can_build_entry(ledger))?;
+        let spacing = self.commit_latency / context.options.leader.entries_in_flight_max as u32;
+        let earliest = self.in_flight.back().map_or(Duration::ZERO, |last| last.built_at + spacing);
         if leader.has_full_entry() {
             Some(Duration::ZERO)
-        } else if !self.waiting_reads.is_empty() || leader.has_work(now) {
-            Some(next_round)
+        } else if !self.waiting_reads.is_empty() || leader.has_work(context.now) {
+            Some(earliest)
         } else {
-            Some(leader.get_next_seal().max(next_round))
+            Some(leader.get_next_seal().max(earliest))
         }
     }
 
@@ -62,9 +64,12 @@ impl ShardPipeline {
         if !self.in_flight.is_empty() {
             context.output.count(|counters| counters.entries_pipelined += 1);
         }
-        self.in_flight
-            .push_back(EntryInFlight { index, reads: mem::take(&mut self.waiting_reads) });
-        context.output.count(|counters| counters.entries_proposed += 1);
+        self.in_flight.push_back(EntryInFlight {
+            index,
+            built_at: context.node.get_time(),
+            reads: mem::take(&mut self.waiting_reads),
+        });
+        context.output.push(Action::RecordProposal);
     }
 
     /// Releases what waited for the entry that was just applied.
@@ -76,6 +81,7 @@ impl ShardPipeline {
             context.output.respond(id, Response::ClusterMap(context.get_map().clone()));
         }
         let entry = self.in_flight.pop_front_if(|entry| entry.index == applied_index)?;
+        self.commit_latency = context.node.get_time() - entry.built_at;
         let mut notice = CommitNotice::Omitted;
         self.run_leader(context, |leader, ledger, output| {
             leader.complete_entry(ledger, output);

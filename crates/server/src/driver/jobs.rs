@@ -45,7 +45,7 @@ impl JobPools {
 
     pub fn submit_job(&self, job: Job, get_flow: impl FnOnce(u64) -> Flow) {
         let pool = match job.get_class() {
-            JobClass::Wal => &self.wal,
+            JobClass::Wal { .. } => &self.wal,
             JobClass::Shard => &self.workers,
             JobClass::Background => &self.background,
             JobClass::Read => &self.read,

@@ -61,6 +61,10 @@ impl CostModel {
 }
 
 impl SerialResource {
+    pub fn is_busy(&self, now: Duration) -> bool {
+        self.busy_until > now
+    }
+
     /// Returns when work of `duration` that arrives at `now` is done.
     pub fn schedule_work(&mut self, duration: Duration, now: Duration) -> Duration {
         self.busy_until = self.busy_until.max(now) + duration;

@@ -85,7 +85,7 @@ impl Machine {
 
     /// Returns `event` if the process can handle it now.
     pub fn defer_if_blocked(&mut self, event: Event) -> Option<Event> {
-        let is_write = matches!(&event, Event::Job { job, .. } if matches!(job.get_class(), JobClass::Wal | JobClass::Background));
+        let is_write = matches!(&event, Event::Job { job, .. } if matches!(job.get_class(), JobClass::Wal { .. } | JobClass::Background));
         match &mut self.process {
             Some(process) if process.is_paused || is_write && self.is_disk_stalled => {
                 process.deferred_events.push(event);

@@ -475,7 +475,7 @@ fn a_recovery_follows_an_epoch_that_was_taken_from_a_clock() {
 fn run_contested_election(scenario: &mut Scenario) -> [NodeId; 2] {
     let latency = scenario.cluster.network.latency.clone();
     for _ in 0..200 {
-        scenario.cluster.network.latency = Duration::from_millis(50)..=Duration::from_millis(200);
+        scenario.cluster.network.latency = Duration::from_millis(50)..=Duration::from_millis(350);
         if let Some(node) = scenario.cluster.find_leader(0) {
             scenario.cluster.stop_node(node, Stop::PowerLoss);
             scenario.cluster.start_node(node);

@@ -19,6 +19,7 @@ mod history;
 mod ids;
 mod injected_bugs;
 mod interrupted_recoveries;
+mod latency;
 mod membership;
 mod one_map;
 mod overload;
