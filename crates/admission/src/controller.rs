@@ -51,7 +51,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
     pub fn new(seed: u64) -> Self {
         let estimator = CapacityEstimator::default();
         Self {
-            capacity: estimator.get_capacity(Duration::ZERO),
+            capacity: estimator.get_capacity(),
             estimator,
             queued_count: 0,
             flow_counts: BTreeMap::new(),
@@ -134,7 +134,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         let lowered_capacity = self.capacity.saturating_sub(ticket.transfer_count * 3 / 4);
         self.release_request(ticket);
         let capacity_min = lowered_capacity.min(self.queued_count * 4 / 3);
-        self.capacity = self.estimator.get_capacity(now).max(capacity_min);
+        self.capacity = self.estimator.get_capacity().max(capacity_min);
     }
 
     /// Releases a request that has failed, so its delay says nothing about the queue.

@@ -4,11 +4,12 @@
 mod capacity;
 mod controller;
 mod payer_counts;
+mod recent_samples;
 mod statistics;
 mod ticket;
 mod window_max;
 
 pub use controller::{AdmissionController, AdmittedRequest};
 pub use payer_counts::{PayerCounts, PayerKey};
+pub use recent_samples::RecentSamples;
 pub use ticket::{IndexMap, Ticket};
-pub use window_max::WindowMax;

@@ -180,6 +180,20 @@ fn a_lasting_overload_keeps_the_shard_busy_with_a_short_queue() {
 }
 
 #[test]
+fn a_stall_does_not_shrink_the_window() {
+    let mut fixture = Fixture::new(FlowPolicy::default());
+    for latency_ms in [10, 10, 2000] {
+        let (ticket, _) = fixture.offer_transfers(&[HEAVY_PAYER; 4096], 0).unwrap();
+        assert_eq!(fixture.poll_tickets(), [(ticket, Verdict::Send)]);
+        fixture.advance_ms(latency_ms);
+        fixture.answer_ticket(ticket);
+    }
+    fixture.fill_with_heavy_payer();
+    // 4,096 transfers per 10 ms, for the target delay of 400 ms.
+    assert!(fixture.poll_tickets().len() >= 40);
+}
+
+#[test]
 fn a_latency_that_no_window_shortens_does_not_throttle_for_good() {
     let mut fixture = Fixture::new(FlowPolicy::default());
     let mut run_round_trip = |latency_ms| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_admission::WindowMax;
+use bursa_admission::RecentSamples;
 use bursa_protocol::limits::{BATCH_LENGTH_MAX, SHARD_TRANSFERS_MAX};
 
 pub const WINDOW_MAX: usize = SHARD_TRANSFERS_MAX / 2;
@@ -18,9 +18,6 @@ const TARGET_DELAY: Duration = Duration::from_millis(400);
 /// Added to each estimate, which makes competing clients converge on equal windows.
 const ESTIMATE_INCREMENT: usize = 2048;
 
-/// The best recent estimate counts, since only a standing queue delays every request.
-const ESTIMATE_DURATION: Duration = Duration::from_millis(250);
-
 /// The ceiling regains one transfer for this many that are answered.
 const GROWTH_DIVISOR: usize = 16;
 
@@ -29,9 +26,8 @@ const GROWTH_DIVISOR: usize = 16;
 #[derive(Debug)]
 pub struct Window {
     in_flight_count: usize,
-    estimates: WindowMax,
-    /// The best of `estimates` at the last answer, so that silence lowers nothing.
-    best_estimate: usize,
+    /// The best one counts, since only a standing queue delays every request.
+    estimates: RecentSamples,
     /// Stands for the round trip and the commit, which no window shortens.
     base_latency: Duration,
     /// Lowered when the node sheds.
@@ -53,8 +49,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             in_flight_count: 0,
-            estimates: WindowMax::new(ESTIMATE_DURATION),
-            best_estimate: WINDOW_INITIAL,
+            estimates: RecentSamples::default(),
             base_latency: Duration::MAX,
             ceiling: WINDOW_MAX,
             lowered_at: None,
@@ -64,7 +59,11 @@ impl Default for Window {
 
 impl Window {
     pub fn get_size(&self) -> usize {
-        self.best_estimate.clamp(WINDOW_MIN, self.ceiling)
+        let best_estimate = match self.estimates.get_max() {
+            0 => WINDOW_INITIAL,
+            estimate => estimate as usize,
+        };
+        best_estimate.clamp(WINDOW_MIN, self.ceiling)
     }
 
     /// A request is never split, so the last one may exceed the size.
@@ -95,8 +94,7 @@ impl Window {
         // By Little's law, this many transfers would have had the target delay.
         let factor = (self.base_latency + TARGET_DELAY).div_duration_f64(latency);
         let estimate = ((permit.in_flight_count as f64 * factor) as usize).min(WINDOW_MAX);
-        self.estimates.record_value((estimate + ESTIMATE_INCREMENT) as u64, now);
-        self.best_estimate = self.estimates.get_max(now) as usize;
+        self.estimates.record_sample((estimate + ESTIMATE_INCREMENT) as u64, now);
         self.ceiling =
             WINDOW_MAX.min(self.ceiling + permit.transfer_count.div_ceil(GROWTH_DIVISOR));
     }

@@ -108,11 +108,30 @@ fn a_flood_of_distinct_payers_leaves_room_for_another_connection() {
 }
 
 #[test]
-fn a_stalled_shard_still_takes_one_batch_and_a_quiet_one_a_burst() {
+fn nothing_is_shed_after_a_stall_of_a_half_loaded_shard() {
+    let mut shard = Shard::new(10_000);
+    for step in 0..600 {
+        assert_eq!(shard.submit(0, [HEAVY_PAYER; 5000]).len(), 5000, "step {step}");
+        if step == 300 {
+            shard.now += Duration::from_secs(2);
+            shard.run_step();
+            // What the client has held back meanwhile.
+            for _ in 0..10 {
+                assert_eq!(shard.submit(0, [HEAVY_PAYER; 10_000]).len(), 10_000);
+            }
+        }
+        shard.run_step();
+    }
+}
+
+#[test]
+fn a_slow_shard_still_takes_one_batch_and_a_quiet_one_a_burst() {
     let mut shard = Shard::new(BATCH_LENGTH_MAX as u32);
-    shard.submit(0, [HEAVY_PAYER]);
-    shard.now += Duration::from_secs(8);
-    shard.run_step();
+    for _ in 0..8 {
+        shard.submit(0, [HEAVY_PAYER]);
+        shard.now += Duration::from_secs(8);
+        shard.run_step();
+    }
     assert_eq!(shard.controller.capacity, CAPACITY_MIN);
     assert_eq!(shard.submit(0, [HEAVY_PAYER; BATCH_LENGTH_MAX]).len(), BATCH_LENGTH_MAX);
     assert_eq!(shard.submit(0, [HEAVY_PAYER; 100]), []);
