@@ -1,7 +1,7 @@
 //! Plans the moves that only change a shard's preferred leader.
 //!
-//! They even out the nodes' total load, followers included. So a node that follows several hot
-//! shards gives up its leaderships, which copies no data. See journal/placement.md.
+//! Hot leaders move apart. A cold leader moves only off a node that is slow or that leads too many
+//! shards, and only to one with less total load, followers included. See journal/placement.md.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,12 +30,18 @@ const STOP_MARGIN_PERCENT: u64 = 4;
 /// lower a node's load, so it would seem to have room.
 const SLOWDOWN_MARGIN_PERCENT: u64 = 20;
 
+/// Under load, leader counts are evened out once a move leaves its target with at most this share
+/// of the shards that its source led.
+const LEADER_COUNT_RATIO_PERCENT: usize = 75;
+
 struct Balancer<'a, 'b> {
     layout: &'a mut Layout<'b>,
     observation: &'a Observation,
     /// Indexed by node.
     node_loads: Vec<u64>,
     slowdown_percents: BTreeMap<NodeId, u64>,
+    /// Indexed by node. Present while an uneven load alone is no reason for a move.
+    leader_counts: Option<Vec<usize>>,
 }
 
 pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
@@ -48,7 +54,8 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let movable_shards = find_movable_shards(layout, observation);
     let is_movable = |shard: &ShardId| movable_shards.contains(shard);
 
-    // A handover delays its shard, so a hot leader moves only if the cold ones cannot make up for it.
+    // A handover delays its shard, so a hot leader moves only off a node whose load would be above
+    // the mean even without cold leaders.
     let mut balancer = Balancer::new(layout, observation);
     balancer.add_leader_loads(hot_shards);
     let cold_load: u64 = cold_shards.iter().map(|&it| balancer.get_leader_load(it)).sum();
@@ -61,15 +68,16 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
         }
     }
 
-    // An idle cluster gains nothing by adapting to a node that may be back soon.
     let is_idle = get_load(shards[0]) <= IDLE_LEADER_LOAD;
     let has_outage = !observation.silent_nodes.is_subset(&observation.dead_nodes);
-    if observation.are_cold_leaders_pinned || is_idle && has_outage {
+    // Moves that adapt to a node's outage would be undone at its return.
+    if observation.are_cold_leaders_pinned || has_outage {
         return;
     }
     // Only cold leaders leave a slow node, since an overloaded hot one would slow its next node too.
     if !is_idle {
         balancer.slowdown_percents.clone_from(&observation.slowdown_percents);
+        balancer.leader_counts = Some(balancer.count_leaders());
     }
     balancer.add_leader_loads(cold_shards);
     let mut shards: Vec<_> = cold_shards.iter().copied().filter(is_movable).collect();
@@ -103,7 +111,13 @@ impl<'a, 'b> Balancer<'a, 'b> {
                 node_loads[node as usize] += load;
             }
         }
-        Self { layout, observation, node_loads, slowdown_percents: BTreeMap::new() }
+        Self {
+            layout,
+            observation,
+            node_loads,
+            slowdown_percents: BTreeMap::new(),
+            leader_counts: None,
+        }
     }
 
     fn add_leader_loads(&mut self, shards: &[ShardId]) {
@@ -113,6 +127,13 @@ impl<'a, 'b> Balancer<'a, 'b> {
                 self.node_loads[node as usize] += self.get_leader_load(shard);
             }
         }
+    }
+
+    fn count_leaders(&self) -> Vec<usize> {
+        let mut counts = vec![0; self.layout.get_node_count()];
+        let get_leader = |shard| get_live_members(self.layout, shard, self.observation).next();
+        self.layout.get_shards().filter_map(get_leader).for_each(|it| counts[it as usize] += 1);
+        counts
     }
 
     fn get_leader_load(&self, shard: ShardId) -> u64 {
@@ -131,8 +152,19 @@ impl<'a, 'b> Balancer<'a, 'b> {
         let usage_limit = self.estimate_usage(members[0], 0) / 100 * (100 - margin_percent);
         let get_slowdown = |node| *self.observation.slowdown_percents.get(&node).unwrap_or(&0);
         let slowdown_limit = get_slowdown(members[0]) + SLOWDOWN_MARGIN_PERCENT;
+        let is_justified = |target: NodeId| {
+            let Some(counts) = &self.leader_counts else { return true };
+            let count_limit = match margin_percent {
+                START_MARGIN_PERCENT => {
+                    counts[members[0] as usize] * LEADER_COUNT_RATIO_PERCENT / 100
+                }
+                _ => counts[members[0] as usize].saturating_sub(1),
+            };
+            get_slowdown(members[0]) > get_slowdown(target) + SLOWDOWN_MARGIN_PERCENT
+                || counts[target as usize] < count_limit
+        };
         let successor = (1..members.len())
-            .filter(|&rank| self.layout.is_eligible(members[rank]))
+            .filter(|&rank| self.layout.is_eligible(members[rank]) && is_justified(members[rank]))
             .filter(|&rank| get_slowdown(members[rank]) <= slowdown_limit)
             .map(|rank| (self.estimate_usage(members[rank], load), rank))
             .min();
@@ -142,6 +174,10 @@ impl<'a, 'b> Balancer<'a, 'b> {
         let members = &mut self.layout.placement[shard as usize];
         self.node_loads[members[0] as usize] -= load;
         self.node_loads[members[rank] as usize] += load;
+        if let Some(counts) = &mut self.leader_counts {
+            counts[members[0] as usize] -= 1;
+            counts[members[rank] as usize] += 1;
+        }
         // The busy node becomes the last choice in an election too.
         members.swap(1, rank);
         members.rotate_left(1);

@@ -246,14 +246,14 @@ fn a_leader_does_not_move_on_the_first_report_of_a_burst() {
     let reported: BTreeSet<_> =
         (0..64).filter(|&shard| map.get_replica_nodes(shard)[0] == 0).take(2).collect();
     let mut observation = create_observation(&map);
-    reported.iter().for_each(|&shard| observation.load[shard as usize] = 5_000);
+    reported.iter().for_each(|&shard| observation.load[shard as usize] = 50_000);
     assert!(plan_placement(&map, &observation).is_some());
     observation.surging_shards = reported;
     assert_eq!(plan_placement(&map, &observation), None);
 }
 
-/// Returns the highest load of a node, where a leader costs seven times as much as a follower.
-fn get_peak_load(map: &ClusterMap, observation: &Observation) -> u64 {
+/// Returns the load of each node, where a leader costs seven times as much as a follower.
+fn get_node_loads(map: &ClusterMap, observation: &Observation) -> Vec<u64> {
     let mut loads = vec![0; map.nodes.len()];
     for (nodes, load) in map.placement.iter().zip(&observation.load) {
         let live_nodes = nodes.iter().filter(|node| !observation.silent_nodes.contains(node));
@@ -261,7 +261,16 @@ fn get_peak_load(map: &ClusterMap, observation: &Observation) -> u64 {
             loads[node as usize] += factor * load;
         }
     }
-    loads.into_iter().max().unwrap()
+    loads
+}
+
+fn count_moved_cold_leaders(
+    old: &ClusterMap,
+    new: &ClusterMap,
+    observation: &Observation,
+) -> usize {
+    let has_moved = |&shard: &usize| old.placement[shard][0] != new.placement[shard][0];
+    (0..64).filter(|&shard| observation.load[shard] <= 100_000).filter(has_moved).count()
 }
 
 /// Two nodes hold replicas of the same four hot shards.
@@ -274,12 +283,21 @@ fn create_skewed_observation(map: &ClusterMap) -> Observation {
 }
 
 #[test]
-fn the_followers_of_hot_shards_give_up_their_leaderships() {
+fn the_followers_of_hot_shards_give_up_cold_leaderships_only_if_they_are_slow() {
     let mut map = create_map(64, 6, 0);
-    let observation = create_skewed_observation(&map);
-    let peak_load = get_peak_load(&map, &observation);
+    let mut observation = create_skewed_observation(&map);
+    let initial_map = map.clone();
     assert_eq!(converge_placement(&mut map, &observation), 0);
-    assert!(get_peak_load(&map, &observation) < peak_load * 85 / 100);
+    assert_eq!(count_moved_cold_leaders(&initial_map, &map, &observation), 0);
+
+    let get_slow_load = |map: &ClusterMap, observation: &Observation| {
+        let loads = get_node_loads(map, observation);
+        loads[0].max(loads[1])
+    };
+    let peak_load = get_slow_load(&initial_map, &observation);
+    observation.slowdown_percents = [(0, 40), (1, 40)].into();
+    assert_eq!(converge_placement(&mut map, &observation), 0);
+    assert!(get_slow_load(&map, &observation) < peak_load * 85 / 100);
 
     let idle = create_observation(&map);
     assert_eq!(converge_placement(&mut map, &idle), 0);
@@ -287,7 +305,7 @@ fn the_followers_of_hot_shards_give_up_their_leaderships() {
 }
 
 #[test]
-fn the_nodes_that_replace_a_silent_leader_give_up_other_leaderships() {
+fn an_outage_moves_no_cold_leader() {
     let mut map = create_map(64, 6, 0);
     let mut observation = create_skewed_observation(&map);
     converge_placement(&mut map, &observation);
@@ -297,9 +315,18 @@ fn the_nodes_that_replace_a_silent_leader_give_up_other_leaderships() {
     map.get_assigned_shards(node).for_each(|it| observation.is_converged[it as usize] = false);
     let idle = Observation { load: vec![0; 64], ..observation.clone() };
     assert_eq!(plan_placement(&map, &idle), None);
-    let peak_load = get_peak_load(&map, &observation);
+    let initial_map = map.clone();
     assert_eq!(converge_placement(&mut map, &observation), 0);
-    assert!(get_peak_load(&map, &observation) < peak_load);
+    assert_eq!(count_moved_cold_leaders(&initial_map, &map, &observation), 0);
+}
+
+#[test]
+fn a_node_without_leaderships_gets_some_under_load() {
+    let mut map = create_map(64, 6, 0);
+    map.placement.iter_mut().filter(|nodes| nodes[0] == 0).for_each(|nodes| nodes.rotate_left(1));
+    let observation = Observation { load: vec![100_000; 64], ..create_observation(&map) };
+    assert_eq!(converge_placement(&mut map, &observation), 0);
+    assert!(get_imbalance(&map, 1) <= 3);
 }
 
 #[test]
@@ -331,7 +358,7 @@ fn a_slow_node_gives_up_leaderships_only_under_load() {
 }
 
 #[test]
-fn any_two_hot_shards_leave_the_nodes_about_equally_loaded() {
+fn any_two_hot_shards_get_different_leaders_and_move_no_cold_one() {
     let initial_map = create_map(64, 6, 0);
     for (first, second) in (0..64).flat_map(|second| (0..second).map(move |first| (first, second)))
     {
@@ -339,7 +366,8 @@ fn any_two_hot_shards_leave_the_nodes_about_equally_loaded() {
         observation.load.fill(100_000);
         (observation.load[first], observation.load[second]) = (1_300_000, 1_300_000);
         converge_placement(&mut map, &observation);
-        let mean_load = observation.load.iter().sum::<u64>() * (7 + 1 + 1) / 6;
-        assert!(get_peak_load(&map, &observation) < mean_load * 115 / 100, "{first}, {second}");
+        assert_ne!(map.placement[first][0], map.placement[second][0], "{first}, {second}");
+        let moved_count = count_moved_cold_leaders(&initial_map, &map, &observation);
+        assert_eq!(moved_count, 0, "{first}, {second}");
     }
 }

@@ -31,7 +31,8 @@ pub struct Controller {
     /// Per shard: its placement, and the first map version that was seen with it. The map's version
     /// also rises with every token, which outdates no report.
     placements: Vec<(Vec<NodeId>, u64)>,
-    settled_at: Duration,
+    /// Absent before the first plan. The term may have begun with a move, and has no averages yet.
+    settled_at: Option<Duration>,
     highest_map_version: u64,
 }
 
@@ -78,7 +79,7 @@ impl Controller {
             nodes: BTreeMap::new(),
             shards: vec![None; map.placement.len()],
             placements: map.placement.iter().map(|nodes| (nodes.clone(), map.version)).collect(),
-            settled_at: Duration::ZERO,
+            settled_at: None,
             highest_map_version: 0,
         }
     }
@@ -124,6 +125,7 @@ impl Controller {
     /// Returns the successor of `map`, if the placement should change or a removal can complete.
     pub fn plan_map(&mut self, map: &ClusterMap, context: &NodeContext) -> Option<ClusterMap> {
         let now = context.get_time();
+        let settled_at = *self.settled_at.get_or_insert(now + SETTLING_DURATION);
         self.nodes.retain(|&node, _| map.is_member(node));
         for (node, _) in map.get_members() {
             self.nodes
@@ -166,7 +168,7 @@ impl Controller {
                 .iter()
                 .map(|(&id, it)| (id, it.slowdown_percent))
                 .collect(),
-            are_cold_leaders_pinned: is_overloaded || now < self.settled_at,
+            are_cold_leaders_pinned: is_overloaded || now < settled_at,
             is_converged: recent_reports.zip(&self.placements).map(is_converged).collect(),
             load: (self.shards.iter())
                 .map(|shard| shard.map_or(0, |shard| shard.estimate_rate(now)))
@@ -184,7 +186,7 @@ impl Controller {
             return Some(map);
         }
         let placement = plan_placement(map, &observation)?;
-        self.settled_at = now + SETTLING_DURATION;
+        self.settled_at = Some(now + SETTLING_DURATION);
         Some(ClusterMap { version: map.version + 1, placement, ..map.clone() })
     }
 
