@@ -50,6 +50,7 @@ mod retained;
 mod retention_log;
 mod router;
 mod scrub_pacer;
+mod segment_stagger;
 mod shard_input;
 mod shard_outcome;
 mod shard_pipeline;

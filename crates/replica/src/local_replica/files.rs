@@ -11,6 +11,7 @@ use crate::JobClass;
 use crate::context::NodeContext;
 use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
 use crate::raft_types::{LogPosition, Membership};
+use crate::segment_stagger::SegmentStagger;
 use crate::shard_outcome::{FileOutcome, ShardOutcome};
 use crate::snapshot::{SnapshotHeader, write_snapshot};
 use crate::snapshot_name::get_snapshot_name;
@@ -25,6 +26,7 @@ pub struct Files {
     pub has_checkpoint_failed: bool,
     pub is_snapshot_damaged: bool,
     pub is_deleted: bool,
+    stagger: SegmentStagger,
 }
 
 impl Files {
@@ -36,6 +38,7 @@ impl Files {
             has_checkpoint_failed: false,
             is_snapshot_damaged: false,
             is_deleted: false,
+            stagger: SegmentStagger::default(),
         }
     }
 
@@ -93,7 +96,8 @@ impl LocalReplica {
             || self.start_export(context)
         {
             // The job is running.
-        } else if (!self.files.is_checkpoint_requested || self.files.has_checkpoint_failed)
+        } else if (self.files.has_checkpoint_failed
+            || !self.files.is_checkpoint_requested && self.is_segment_write_due(context))
             && let Some(writer) =
                 self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
         {
@@ -101,6 +105,17 @@ impl LocalReplica {
         } else if self.files.is_checkpoint_requested {
             self.start_checkpoint(context);
         }
+    }
+
+    fn is_segment_write_due(&mut self, context: &NodeContext) -> bool {
+        self.machine.as_ref().is_some_and(|machine| {
+            self.files.stagger.is_write_due(
+                (self.shard, context.node),
+                machine.history.get_unwritten_count(),
+                context.options.history.segment_length as u64,
+                context.get_time(),
+            )
+        })
     }
 
     pub fn complete_checkpoint(&mut self, header: &SnapshotHeader) {
