@@ -14,6 +14,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use super::failed_reads::FailedReads;
+use super::rounds::Rounds;
+use super::shared_reads::SharedReads;
 use crate::client::parse_response;
 use crate::{Client, ClientError, DEFAULT_TIMEOUT};
 
@@ -35,6 +37,8 @@ pub struct FeedHeads {
     pub changes: watch::Sender<()>,
     /// Apart from `changes`, so that other readers' confirmations wake no idle reader.
     pub confirmations: watch::Sender<()>,
+    pub rounds: Rounds,
+    pub shared_reads: SharedReads,
 }
 
 pub struct HeadTable {
@@ -61,7 +65,7 @@ pub struct ShardHead {
 pub struct Observation {
     pub head: FeedHead,
     pub sent_at: Instant,
-    received_at: Instant,
+    pub received_at: Instant,
 }
 
 impl FeedHeads {
@@ -71,6 +75,8 @@ impl FeedHeads {
             state: Mutex::new(HeadTable { shards, denial: None, used_at: Instant::now() }),
             changes: watch::Sender::new(()),
             confirmations: watch::Sender::new(()),
+            rounds: Rounds::default(),
+            shared_reads: SharedReads::default(),
         }
     }
 
@@ -132,14 +138,20 @@ pub fn is_denial(error: &ClientError) -> bool {
     matches!(error, ClientError::Request(Unauthorized | Forbidden { .. } | AccountForbidden(_)))
 }
 
-/// Ends once the head has moved, or no reader waits.
+/// Ends once no reader waits, or the head has moved and no reader waits for a round.
 async fn run_watch(client: Client, shard: ShardId) {
     let heads = &*client.feed_heads;
-    let known_head = heads.lock_table().shards[shard as usize].get_head();
+    let mut known_head = heads.lock_table().shards[shard as usize].get_head();
     let result = loop {
-        match observe_head(&client, shard, known_head).await {
-            Ok(head) if Some(head) == known_head && heads.changes.receiver_count() > 0 => {}
-            result => break result,
+        let result = observe_head(&client, shard, known_head).await;
+        match (&result, heads.rounds.get_interval()) {
+            _ if heads.changes.receiver_count() == 0 => break result,
+            (&Ok(head), _) if Some(head) == known_head => {}
+            (&Ok(head), Some(interval)) => {
+                known_head = Some(head);
+                sleep(interval / 4).await;
+            }
+            _ => break result,
         }
     };
     let entry = &mut heads.lock_table().shards[shard as usize];

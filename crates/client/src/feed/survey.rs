@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::ShardId;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use super::create_mismatch_error;
 use super::cursor::FeedCursor;
@@ -19,6 +19,8 @@ pub struct Survey {
     /// The shards that have unread events, and how many.
     pub backlogs: Vec<(ShardId, u64)>,
     pub unavailable_shards: Vec<ShardId>,
+    /// The events of the backlogs were committed before this time.
+    pub observed_at: Option<Instant>,
     /// The shards whose head was not observed since the reader's call began.
     unconfirmed_shards: Vec<ShardId>,
     /// When the newest of their confirmations began.
@@ -54,17 +56,19 @@ impl Surveyor<'_> {
         let heads = &self.client.feed_heads;
         let (mut changes, mut confirmations) =
             (heads.changes.subscribe(), heads.confirmations.subscribe());
-        if wait.is_zero() {
-            let backlogs = self.survey_shards(Action::None)?.backlogs;
-            if backlogs.iter().map(|&(_, backlog)| backlog).sum::<u64>() >= self.limit.into() {
-                // The watches bring the other shards' new events into the next pages.
-                let survey = self.survey_shards(Action::Watch)?;
-                if !survey.backlogs.is_empty() {
-                    return Ok(survey);
-                }
+        if wait.is_zero() && self.has_full_page(Action::None)? {
+            // The watches bring the other shards' new events into the next pages.
+            let survey = self.survey_shards(Action::Watch)?;
+            if !survey.backlogs.is_empty() {
+                return Ok(survey);
             }
         }
         let deadline = self.called_at + wait;
+        if let Some(round) = heads.rounds.get_next_round(self.called_at).filter(|_| !wait.is_zero())
+            && !self.has_full_page(Action::Watch)?
+        {
+            sleep_until(round.min(deadline)).await;
+        }
         while Instant::now() < deadline {
             let survey = self.survey_shards(Action::Watch)?;
             if !survey.backlogs.is_empty() {
@@ -108,6 +112,11 @@ impl Surveyor<'_> {
         }
     }
 
+    fn has_full_page(&self, action: Action) -> Result<bool, ClientError> {
+        let backlogs = self.survey_shards(action)?.backlogs;
+        Ok(backlogs.iter().map(|&(_, backlog)| backlog).sum::<u64>() >= self.limit.into())
+    }
+
     fn survey_shards(&self, action: Action) -> Result<Survey, ClientError> {
         let Self { client, cursor, called_at, limit } = *self;
         let (mut table, mut survey, now) =
@@ -146,6 +155,8 @@ impl Surveyor<'_> {
                 survey.unavailable_shards.push(shard);
             } else if backlog > 0 {
                 survey.backlogs.push((shard, backlog));
+                let received_at = entry.observation.map(|observation| observation.received_at);
+                survey.observed_at = survey.observed_at.max(received_at);
             }
         }
         Ok(survey)
