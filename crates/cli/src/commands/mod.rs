@@ -32,6 +32,8 @@ mod trace;
 mod transfer;
 mod up;
 
+use std::pin::{Pin, pin};
+
 use tokio::runtime::Runtime;
 
 use crate::exit::Exit;
@@ -145,6 +147,9 @@ fn run_on(
     runtime: Runtime,
     command: impl Future<Output = anyhow::Result<Exit>>,
 ) -> anyhow::Result<Exit> {
+    // `block_on` instantiates a future three times, with every `async fn` below it. Behind `dyn`,
+    // each command is compiled once (journal/build-time.md).
+    let command: Pin<&mut dyn Future<Output = _>> = pin!(command);
     let result = runtime.block_on(command);
     // A name lookup that hangs must not delay the exit.
     runtime.shutdown_background();
