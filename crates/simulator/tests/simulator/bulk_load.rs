@@ -120,8 +120,9 @@ fn near_peak_load_transfers_are_on_time_beside_a_short_catch_up() {
 }
 
 #[test]
-#[should_panic(expected = "the catch-up delays another shard")]
-fn known_issue_near_peak_load_a_catch_up_delays_the_transfers_of_another_shard() {
-    let fraction = measure_on_time_fraction(2000);
-    assert!(fraction >= 0.99, "the catch-up delays another shard: {fraction} are on time");
+fn near_peak_load_transfers_are_on_time_beside_a_long_catch_up() {
+    for history_batch_count in [2000, 2500, 4000] {
+        let fraction = measure_on_time_fraction(history_batch_count);
+        assert!(fraction >= 0.99, "the catch-up delays another shard: {fraction} are on time");
+    }
 }
