@@ -4,9 +4,11 @@
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use bursa_budget::ConnectionMemory;
 use bursa_client::Client;
+use bursa_gateway::RequestClass;
 use bursa_protocol::{Caller, ClusterMap, Scope, TokenInfo};
 
 use crate::budget::get_memory;
@@ -40,9 +42,29 @@ impl<const REQUIRED: usize, const ADMITS_MINT: bool> FromRequestParts<Gateway>
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
-        let (digest, map) = gateway.authenticator.authenticate(&parts.headers).await?;
+        Self::authorize(gateway, &parts.headers, get_memory(&parts.extensions)).await
+    }
+}
+
+impl<const REQUIRED: usize, const ADMITS_MINT: bool> Access<REQUIRED, ADMITS_MINT> {
+    /// Like [`Self::authorize`], for a read that is shed while the thread is overloaded.
+    pub async fn authorize_read(
+        gateway: &Gateway,
+        headers: &HeaderMap,
+        memory: Arc<ConnectionMemory>,
+    ) -> Result<Self, Problem> {
+        let access = Self::authorize(gateway, headers, memory).await?;
+        gateway.shedder.admit_request(RequestClass::Read, &access.memory)?;
+        Ok(access)
+    }
+
+    pub async fn authorize(
+        gateway: &Gateway,
+        headers: &HeaderMap,
+        memory: Arc<ConnectionMemory>,
+    ) -> Result<Self, Problem> {
+        let (digest, map) = gateway.authenticator.authenticate(headers).await?;
         let token = map.find_token(&digest).expect("the token was found in this map");
-        let memory = get_memory(&parts.extensions);
         memory.set_client(&digest);
         if let Some(&required) = Scope::ALL.get(REQUIRED)
             && !(ADMITS_MINT && token.scope == Scope::Mint)

@@ -53,7 +53,7 @@ impl Authenticator {
         let mut map = self.client.get_map();
         // A revocation is permanent, but a token that the map lacks may be newer than the map.
         if !is_listed(&map) {
-            let is_current = self.refresh_map().await;
+            let is_current = Box::pin(self.refresh_map()).await;
             map = self.client.get_map();
             if !is_current && !is_listed(&map) {
                 return Err(Problem::unavailable(

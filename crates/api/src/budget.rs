@@ -48,7 +48,20 @@ struct Charged;
 
 struct ChargedBytes<T> {
     bytes: T,
-    _reservation: Reservation,
+    reservation: Reservation,
+}
+
+impl<T: AsRef<[u8]> + Send + 'static> ChargedBytes<T> {
+    fn wrap(bytes: T, reservation: Reservation) -> Bytes {
+        reservation.get_connection().download.add_message();
+        Bytes::from_owner(Self { bytes, reservation })
+    }
+}
+
+impl<T> Drop for ChargedBytes<T> {
+    fn drop(&mut self) {
+        self.reservation.get_connection().download.remove_message();
+    }
 }
 
 impl<T: AsRef<[u8]>> AsRef<[u8]> for ChargedBytes<T> {
@@ -146,7 +159,7 @@ impl<T: Send + 'static> ReservedPage<T> {
             encode(content, &mut bytes);
             bytes.shrink_to_fit();
             reservation.resize(bytes.capacity());
-            Bytes::from_owner(ChargedBytes { bytes, _reservation: reservation })
+            ChargedBytes::wrap(bytes, reservation)
         };
         // A tiny page must not wait for the encoders.
         if capacity <= 128 * RECORD_BYTES { job() } else { encoders.run_job(job).await }
@@ -181,10 +194,10 @@ pub(crate) async fn charge_response(
         Method::GET => memory.try_reserve(MemoryClass::Page, length),
         _ => Some(memory.force_reserve(length)),
     };
-    let Some(_reservation) = reservation else { return create_shortage_problem().into_response() };
+    let Some(reservation) = reservation else { return create_shortage_problem().into_response() };
     let (parts, body) = response.into_parts();
     let bytes = axum::body::to_bytes(body, length).await.expect("the body is in memory");
-    Response::from_parts(parts, Body::from(Bytes::from_owner(ChargedBytes { bytes, _reservation })))
+    Response::from_parts(parts, Body::from(ChargedBytes::wrap(bytes, reservation)))
 }
 
 #[cfg(test)]

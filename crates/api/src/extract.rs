@@ -50,10 +50,16 @@ impl<T: DeserializeOwned + Send + 'static, S: Sync> FromRequest<S> for Json<T> {
 
     async fn from_request(request: Request, _: &S) -> Result<Self, Problem> {
         let memory = get_memory(request.extensions());
-        let (body, mut reservation) = read_body(request.into_body(), &memory).await?;
+        Self::read(request.into_body(), &memory).await
+    }
+}
+
+impl<T: DeserializeOwned + Send + 'static> Json<T> {
+    pub async fn read(body: Body, memory: &Arc<ConnectionMemory>) -> Result<Self, Problem> {
+        let (body, mut reservation) = read_body(body, memory).await?;
         let value_count = 1 + memchr::memchr_iter(b',', &body).count().min(VALUE_COUNT_MAX);
         reservation
-            .merge(reserve_memory(&memory, MemoryClass::Request, value_count * VALUE_BYTES).await?);
+            .merge(reserve_memory(memory, MemoryClass::Request, value_count * VALUE_BYTES).await?);
         let is_small = body.len() <= INLINE_PARSE_BYTES_MAX;
         let parse = move || Ok(Self(parse_body(&body)?, reservation));
         if is_small {

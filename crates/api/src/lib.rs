@@ -18,6 +18,7 @@ mod openapi;
 mod problem;
 mod routes;
 mod schemas;
+mod shedding;
 mod transfer_input;
 mod undeclared;
 
@@ -27,15 +28,13 @@ use std::sync::atomic::AtomicBool;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::handler::Handler;
 use axum::http::header::CACHE_CONTROL;
 use axum::http::{HeaderValue, Method, StatusCode};
 use axum::middleware::from_fn_with_state;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bursa_budget::{ConnectionMemory, Encoders};
 use bursa_client::Client;
 use bursa_protocol::NodeId;
-use futures::FutureExt;
 use tower_service::Service;
 
 pub use crate::authenticator::Authenticator;
@@ -44,7 +43,9 @@ pub use crate::lease::TokenLease;
 use crate::merger::Merger;
 use crate::monitor::Monitor;
 pub use crate::problem::Problem;
+use crate::routes::DirectRoute;
 pub use crate::routes::{FeedEvent, FeedView, create_feed_events};
+use crate::shedding::ThreadShedder;
 use crate::undeclared::{Declarations, refuse_undeclared_input};
 
 pub struct ApiState {
@@ -58,12 +59,25 @@ pub struct ApiState {
     pub token_lease: Arc<TokenLease>,
 }
 
-/// The state that all handlers share.
-type Gateway = Arc<GatewayState>;
+/// The state that the handlers of one thread share.
+type Gateway = Arc<ThreadState>;
 
-struct GatewayState {
+struct ThreadState {
     /// No shard checks its requests. Handlers use the client of their `Access` instead.
     node_client: Client,
+    shedder: Arc<ThreadShedder>,
+    node_state: Arc<NodeState>,
+}
+
+impl std::ops::Deref for ThreadState {
+    type Target = NodeState;
+
+    fn deref(&self) -> &NodeState {
+        &self.node_state
+    }
+}
+
+struct NodeState {
     authenticator: Authenticator,
     merger: Arc<Merger>,
     batch_gate: Arc<batch_gate::BatchGate>,
@@ -82,24 +96,43 @@ pub struct Api {
 }
 
 impl Api {
-    pub fn new(state: ApiState, extra_routes: Router) -> Self {
+    /// Returns one instance per element of `thread_clients`, each for the use of one thread.
+    pub fn create_instances(
+        state: ApiState,
+        thread_clients: Vec<Client>,
+        extra_routes: &Router,
+    ) -> Vec<Self> {
         let (router, document) = routes::create_routes().split_for_parts();
         let document = openapi::complete_document(document);
-        let gateway = Arc::new(GatewayState {
+        let node_state = Arc::new(NodeState {
             authenticator: Authenticator::new(&state.client),
             merger: Arc::default(),
             batch_gate: Arc::default(),
             long_polls: long_polls::LongPolls::default(),
             monitor: Monitor::new(&state.client, state.node),
             is_removed: state.is_removed,
-            node_client: state.client,
             encoders: state.encoders,
             token_lease: state.token_lease,
             openapi_json: document.to_string().into(),
         });
-        let layer_state = (Arc::clone(&gateway), Arc::new(Declarations::new(&document)));
+        let declarations = Arc::new(Declarations::new(&document));
+        let create_instance = |node_client| {
+            let (shedder, node_state) = (ThreadShedder::new(), Arc::clone(&node_state));
+            let gateway = Arc::new(ThreadState { node_client, shedder, node_state });
+            let router = Self::complete_router(router.clone(), &gateway, &declarations);
+            Self { router: router.merge(extra_routes.clone()), gateway }
+        };
+        thread_clients.into_iter().map(create_instance).collect()
+    }
+
+    fn complete_router(
+        router: Router<Gateway>,
+        gateway: &Gateway,
+        declarations: &Arc<Declarations>,
+    ) -> Router {
+        let layer_state = (Arc::clone(gateway), Arc::clone(declarations));
         let router = router.route_layer(from_fn_with_state(layer_state, refuse_undeclared_input));
-        let router = dashboard::add_routes(router)
+        dashboard::add_routes(router)
             .fallback(async || {
                 Problem::not_found("path", "no such route; /openapi.json lists them")
             })
@@ -109,34 +142,33 @@ impl Api {
                     format!("{method} is not allowed here"),
                 )
             })
-            .with_state(Arc::clone(&gateway))
-            .merge(extra_routes);
-        Self { router, gateway }
+            .with_state(Arc::clone(gateway))
     }
 
     pub fn get_shard_count(&self) -> u32 {
         self.gateway.node_client.get_shard_count()
     }
 
-    /// Calls the handler of transfers directly, because the router adds 4% to the CPU time of a
-    /// single transfer (journal/http-gateway.md). A layer on the router would not apply to them.
+    /// A layer on the router would not apply to a [`DirectRoute`].
     pub fn serve_request(
         &self,
         mut request: Request,
         memory: Arc<ConnectionMemory>,
     ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        request.extensions_mut().insert(Arc::clone(&memory));
-        let method = request.method().clone();
-        let response = if method == Method::POST && request.uri().path() == routes::TRANSFERS_PATH {
-            Handler::call(routes::submit_transfers, request, Arc::clone(&self.gateway))
-                .map(Ok::<_, Infallible>)
-                .left_future()
-        } else {
-            // A router is always ready.
-            self.router.clone().call(request).right_future()
-        };
+        let Self { mut router, gateway } = self.clone();
         async move {
-            let mut response = budget::charge_response(response.await?, method, &memory).await;
+            let method = request.method().clone();
+            let response = match DirectRoute::find(&request) {
+                Some(route) => {
+                    route.serve_request(gateway, request, Arc::clone(&memory)).await.into_response()
+                }
+                None => {
+                    request.extensions_mut().insert(Arc::clone(&memory));
+                    // A router is always ready.
+                    Box::pin(router.call(request)).await?
+                }
+            };
+            let mut response = budget::charge_response(response, method, &memory).await;
             // A cached response would be readable without its token.
             let no_store = HeaderValue::from_static("no-store");
             response.headers_mut().entry(CACHE_CONTROL).or_insert(no_store);

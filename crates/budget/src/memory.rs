@@ -237,6 +237,10 @@ impl ConnectionMemory {
 }
 
 impl Reservation {
+    pub fn get_connection(&self) -> &ConnectionMemory {
+        &self.connection
+    }
+
     pub fn get_bytes(&self) -> usize {
         self.bytes.iter().sum()
     }

@@ -9,29 +9,56 @@ use tokio::time::Instant;
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_BYTES: usize = 256 << 10;
 
-/// Runs while a partly moved message waits for the peer. Holds the start and the bytes since.
+/// Runs while a partly moved message waits for the peer.
 #[derive(Default)]
-pub struct StallTimer(Mutex<Option<(Instant, usize)>>);
+pub struct StallTimer(Mutex<TimerState>);
+
+#[derive(Default)]
+struct TimerState {
+    /// The start, and the bytes since.
+    wait: Option<(Instant, usize)>,
+    message_count: usize,
+}
 
 impl StallTimer {
     /// Has no effect on a running timer.
     pub fn start_waiting(&self) {
-        self.0.lock().get_or_insert_with(|| (Instant::now(), 0));
+        self.0.lock().wait.get_or_insert_with(|| (Instant::now(), 0));
+    }
+
+    /// Keeps the timer running until [`Self::remove_message`], even if the socket never blocks. An
+    /// HTTP/2 client can hold a response back by flow control alone.
+    pub fn add_message(&self) {
+        self.0.lock().message_count += 1;
+        self.start_waiting();
+    }
+
+    pub fn remove_message(&self) {
+        let mut state = self.0.lock();
+        state.message_count -= 1;
+        if state.message_count == 0 {
+            state.wait = None;
+        }
     }
 
     pub fn record_progress(&self, bytes: usize) {
-        self.0.lock().take_if(|(_, moved_bytes)| {
-            *moved_bytes += bytes;
-            *moved_bytes >= PROGRESS_BYTES
-        });
+        let mut state = self.0.lock();
+        let Some((_, moved_bytes)) = &mut state.wait else { return };
+        *moved_bytes += bytes;
+        if *moved_bytes >= PROGRESS_BYTES {
+            state.wait = (state.message_count > 0).then(|| (Instant::now(), 0));
+        }
     }
 
     pub fn stop_waiting(&self) {
-        *self.0.lock() = None;
+        let mut state = self.0.lock();
+        if state.message_count == 0 {
+            state.wait = None;
+        }
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.0.lock().is_some_and(|(started_at, _)| started_at.elapsed() >= STALL_TIMEOUT)
+        self.0.lock().wait.is_some_and(|(started_at, _)| started_at.elapsed() >= STALL_TIMEOUT)
     }
 }
 

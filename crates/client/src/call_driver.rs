@@ -56,6 +56,7 @@ pub async fn run_observed_call(
     on_empty_response: &(dyn Fn() + Sync),
 ) -> Result<(), ClientError> {
     let flow = client.get_flow(shard)?;
+    let _open_request = client.replica_reader.as_ref().map(|reader| reader.pacer.open_request());
     let options = CallOptions {
         wait,
         resend_count,
@@ -97,15 +98,16 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
                     None => self.deferral.notified().await,
                 }
             };
-            tokio::select! {
-                           biased;
-                           Some(result) = attempts.next() => match result {
-                               Err(error) if !self.update_call(|call| call.is_done()) => {
-            return self.end_after_error(error); }
-                               _ => {}
-                           },
-                           () = wait_until_due => {}
-                       }
+            let result = tokio::select! {
+                biased;
+                Some(result) = attempts.next() => result,
+                () = wait_until_due => continue,
+            };
+            if let Err(error) = result
+                && !self.update_call(|call| call.is_done())
+            {
+                return self.end_after_error(error);
+            }
         }
     }
 

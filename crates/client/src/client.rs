@@ -3,6 +3,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_client_core::{Admission, FlowPolicy};
+use bursa_gateway::is_batchable;
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, LedgerOperation, NodeId, Operation, Request,
     Response, ShardId, ops,
@@ -14,8 +15,10 @@ use crate::cancel::CancelCache;
 use crate::feed::FeedHeads;
 use crate::flow::Flow;
 use crate::http_connector::HttpConnector;
+use crate::pool::Pool;
+use crate::replica_reader::{BATCHED_READ_TIME_MAX, ReplicaReader};
 use crate::router::Router;
-use crate::{ClientConfig, ClientError, Connector, Currency, WriteLog};
+use crate::{ClientConfig, ClientError, Connector, Currency, Pacer, WriteLog};
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -26,6 +29,8 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 #[derive(Clone)]
 pub struct Client {
     pub(crate) router: Arc<Router>,
+    /// Present in the gateway of a node.
+    pub(crate) replica_reader: Option<Arc<ReplicaReader>>,
     pub(crate) cancel_cache: Arc<CancelCache>,
     /// Indexed by shard.
     flows: Arc<[Flow]>,
@@ -49,7 +54,8 @@ impl Client {
         Self {
             flows: create_flows(&map, FlowPolicy::default()),
             feed_heads: Arc::new(FeedHeads::new(map.placement.len())),
-            router: Arc::new(Router::new(map, connector)),
+            router: Arc::new(Router::new(Pool::new(map, connector))),
+            replica_reader: None,
             cancel_cache: Arc::default(),
             token_write_lock: Arc::default(),
             timeout: DEFAULT_TIMEOUT,
@@ -57,6 +63,19 @@ impl Client {
             caller: None,
             write_log: None,
         }
+    }
+
+    /// Returns a clone with its own connections, for one thread of the gateway of `node`. It sends
+    /// its callers' small reads in batches, to any replica. `connector` should use `pacer` too.
+    pub fn for_gateway_thread(
+        &self,
+        node: NodeId,
+        connector: Arc<dyn Connector>,
+        pacer: Arc<Pacer>,
+    ) -> Self {
+        let router = Arc::new(Router::new(self.router.pool.with_connector(connector)));
+        let replica_reader = Some(Arc::new(ReplicaReader::new(node, Arc::clone(&router), pacer)));
+        Self { router, replica_reader, ..self.clone() }
     }
 
     /// Returns a clone whose calls give up after `timeout`, resends included.
@@ -195,7 +214,31 @@ impl Client {
         hold_time: Duration,
         log: &WriteLog,
     ) -> Result<Response, ClientError> {
-        let mut attempts = Attempts::new(self, shard, self.get_deadline(), log)?;
+        let deadline = self.get_deadline();
+        if let (Some(reader), Some(caller)) = (&self.replica_reader, self.caller)
+            && self.timeout >= BATCHED_READ_TIME_MAX
+            && is_batchable(&operation)
+        {
+            self.validate_shard(shard)?;
+            match reader.read(caller, shard, &operation).await {
+                Some(Response::Failed(error)) => return Err(error.into()),
+                Some(response) => return Ok(response),
+                None => {}
+            }
+        }
+        // This future is large, and most reads of a gateway never need it.
+        Box::pin(self.run_leader_attempts(shard, operation, hold_time, deadline, log)).await
+    }
+
+    async fn run_leader_attempts(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+        hold_time: Duration,
+        deadline: Instant,
+        log: &WriteLog,
+    ) -> Result<Response, ClientError> {
+        let mut attempts = Attempts::new(self, shard, deadline, log)?;
         attempts.hold_time = hold_time;
         loop {
             let mut last_response = None;

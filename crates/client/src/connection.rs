@@ -2,18 +2,19 @@
 
 use std::io;
 use std::pin::pin;
-use std::time::Duration;
+use std::sync::Arc;
 
 use bursa_protocol::wire::{self, RESPONSE_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
-use bursa_protocol::{NodeId, NodeInfo};
+use bursa_protocol::{NodeId, NodeInfo, Request};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 use tokio_util::codec::LengthDelimitedCodec;
 
+use crate::Pacer;
 use crate::write_queue::WriteQueue;
 
 /// Frames queued in each direction. A full queue makes senders wait.
@@ -24,9 +25,6 @@ const WRITE_BYTES_TARGET: usize = 256 << 10;
 
 /// A write of this size amortizes its system call, so pacing does not apply to it.
 const UNPACED_BYTES_MIN: usize = 4 << 10;
-
-/// Small writes that a quiet connection makes before pacing delays one.
-const BURST_WRITE_COUNT: u32 = 16;
 
 /// Opens connections to nodes.
 pub trait Connector: Send + Sync {
@@ -43,21 +41,21 @@ pub struct Connection {
 impl Connection {
     /// Frames `stream` on a new task, which ends when the stream or the connection is closed.
     pub fn from_stream(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
-        Self::with_pacing(stream, Duration::ZERO)
+        Self::with_pacer(stream, Arc::default())
     }
 
-    /// Like [`Self::from_stream`], but makes at most one small write per `write_interval` on
-    /// average. Requests that arrive faster share a write, which saves CPU time at both ends.
-    pub fn with_pacing(
+    /// Like [`Self::from_stream`], but small writes wait for `pacer`. Requests then share a write,
+    /// which saves CPU time at both ends.
+    pub fn with_pacer(
         stream: impl AsyncRead + AsyncWrite + Send + 'static,
-        write_interval: Duration,
+        pacer: Arc<Pacer>,
     ) -> Self {
         let (requests, request_receiver) = mpsc::channel(QUEUE_LENGTH_MAX);
         let (response_sender, responses) = mpsc::channel(QUEUE_LENGTH_MAX);
         tokio::spawn(async move {
             let (reader, writer) = tokio::io::split(stream);
             tokio::select! {
-                _ = write_requests(writer, request_receiver, write_interval) => {}
+                _ = write_requests(writer, request_receiver, &pacer) => {}
                 () = read_responses(reader, &response_sender) => {}
                 () = response_sender.closed() => {}
             }
@@ -69,19 +67,20 @@ impl Connection {
 async fn write_requests(
     mut writer: impl AsyncWrite + Unpin,
     mut requests: mpsc::Receiver<RequestFrame>,
-    write_interval: Duration,
+    pacer: &Pacer,
 ) -> io::Result<()> {
     let (mut queue, mut buffer) = (WriteQueue::default(), Vec::new());
-    let mut bucket = TokenBucket { refill_interval: write_interval, full_at: Instant::now() };
     loop {
-        if queue.is_empty() {
+        let mut is_due = !queue.is_empty();
+        if !is_due {
             let Some(frame) = requests.recv().await else { return Ok(()) };
+            is_due = is_paced(&frame);
             queue.push_frame(frame, Instant::now());
         }
         buffer.clear();
-        encode_queued_frames(&mut requests, &mut queue, &mut buffer);
-        if buffer.len() < UNPACED_BYTES_MIN {
-            bucket.take_token().await;
+        is_due |= encode_queued_frames(&mut requests, &mut queue, &mut buffer);
+        if !is_due && buffer.len() < UNPACED_BYTES_MIN {
+            pacer.wait_for_flush().await;
             encode_queued_frames(&mut requests, &mut queue, &mut buffer);
         }
         let mut write = pin!(async {
@@ -101,35 +100,26 @@ async fn write_requests(
     }
 }
 
+/// A batch of reads has waited for the pacer already.
+fn is_paced(frame: &RequestFrame) -> bool {
+    matches!(frame.request, Request::Reads(_))
+}
+
+/// Returns whether it has received a frame that must not wait.
 fn encode_queued_frames(
     requests: &mut mpsc::Receiver<RequestFrame>,
     queue: &mut WriteQueue,
     buffer: &mut Vec<u8>,
-) {
-    let now = Instant::now();
+) -> bool {
+    let (now, mut is_due) = (Instant::now(), false);
     while !queue.is_full()
         && let Ok(frame) = requests.try_recv()
     {
+        is_due |= is_paced(&frame);
         queue.push_frame(frame, now);
     }
     queue.encode_frames(buffer, WRITE_BYTES_TARGET, now);
-}
-
-/// Holds up to `BURST_WRITE_COUNT` tokens.
-struct TokenBucket {
-    refill_interval: Duration,
-    full_at: Instant,
-}
-
-impl TokenBucket {
-    async fn take_token(&mut self) {
-        let now = Instant::now();
-        let fill_time = self.refill_interval * BURST_WRITE_COUNT;
-        self.full_at = self.full_at.max(now) + self.refill_interval;
-        if self.full_at > now + fill_time {
-            sleep_until(self.full_at - fill_time).await;
-        }
-    }
+    is_due
 }
 
 async fn read_responses(reader: impl AsyncRead + Unpin, responses: &mpsc::Sender<ResponseFrame>) {
@@ -171,12 +161,15 @@ async fn read_responses(reader: impl AsyncRead + Unpin, responses: &mpsc::Sender
 
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::{LedgerOperation, Operation, Request};
+    use std::time::Duration;
+
+    use bursa_protocol::{LedgerOperation, Operation};
     use tokio::io::{AsyncReadExt, DuplexStream, duplex};
 
     use super::*;
 
-    const WRITE_INTERVAL: Duration = Duration::from_millis(10);
+    const BUSY_REQUEST_COUNT: usize = 80;
+    const BUSY_DELAY: Duration = Duration::from_millis(2);
 
     struct Fixture {
         connection: Connection,
@@ -184,9 +177,9 @@ mod tests {
     }
 
     impl Fixture {
-        fn new(write_interval: Duration) -> Self {
+        fn new(pacer: &Arc<Pacer>) -> Self {
             let (stream, node) = duplex(WRITE_BYTES_TARGET);
-            Self { connection: Connection::with_pacing(stream, write_interval), node }
+            Self { connection: Connection::with_pacer(stream, Arc::clone(pacer)), node }
         }
 
         /// Returns the size of the frame, which exceeds `account_count` bytes.
@@ -214,23 +207,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_small_writes_beyond_a_burst_are_delayed() {
-        let mut fixture = Fixture::new(WRITE_INTERVAL);
-        for _ in 0..2 {
-            assert_eq!(fixture.measure_delay(BURST_WRITE_COUNT, 1).await, Duration::ZERO);
-            assert_eq!(fixture.measure_delay(3, UNPACED_BYTES_MIN).await, Duration::ZERO);
-            assert_eq!(fixture.measure_delay(3, 1).await, 3 * WRITE_INTERVAL);
-            tokio::time::sleep(100 * WRITE_INTERVAL).await;
-        }
-        assert_eq!(Fixture::new(Duration::ZERO).measure_delay(100, 1).await, Duration::ZERO);
+    async fn only_the_small_writes_of_a_busy_thread_are_delayed() {
+        let pacer = Arc::<Pacer>::default();
+        let mut fixture = Fixture::new(&pacer);
+        assert_eq!(fixture.measure_delay(100, 1).await, Duration::ZERO);
+        let _open_requests = [(); BUSY_REQUEST_COUNT].map(|()| pacer.open_request());
+        assert_eq!(fixture.measure_delay(3, UNPACED_BYTES_MIN).await, Duration::ZERO);
+        assert_eq!(fixture.measure_delay(3, 1).await, 3 * BUSY_DELAY);
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_request_joins_a_delayed_write() {
-        let mut fixture = Fixture::new(WRITE_INTERVAL);
-        fixture.measure_delay(BURST_WRITE_COUNT, 1).await;
+        let pacer = Arc::<Pacer>::default();
+        let mut fixture = Fixture::new(&pacer);
+        let _open_requests = [(); BUSY_REQUEST_COUNT].map(|()| pacer.open_request());
         let first_bytes = fixture.send_request(1).await;
-        tokio::time::sleep(WRITE_INTERVAL / 2).await;
+        tokio::time::sleep(BUSY_DELAY / 2).await;
         let second_bytes = fixture.send_request(2).await;
         assert_eq!(fixture.read_byte_count().await, first_bytes + second_bytes);
     }

@@ -30,7 +30,7 @@ const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const STANDBY_LINK_INDEX: u32 = LARGE_BATCH_LINK_COUNT + 1;
 
 pub struct Pool {
-    map: RwLock<Arc<ClusterMap>>,
+    map: Arc<RwLock<Arc<ClusterMap>>>,
     connector: Arc<dyn Connector>,
     links: RwLock<HashMap<LinkKey, Link>>,
 }
@@ -49,7 +49,12 @@ struct ConnectFailure {
 
 impl Pool {
     pub fn new(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
-        Self { map: RwLock::new(map), connector, links: RwLock::default() }
+        Self { map: Arc::new(RwLock::new(map)), connector, links: RwLock::default() }
+    }
+
+    /// Returns a pool that shares only the cached map with this one.
+    pub fn with_connector(&self, connector: Arc<dyn Connector>) -> Self {
+        Self { map: Arc::clone(&self.map), connector, links: RwLock::default() }
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    ClusterMap, LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId,
+    LedgerOperation, NodeId, Operation, Request, RequestError, Response, ShardId,
 };
 use foldhash::HashMap;
 use futures::future::{BoxFuture, Shared, WeakShared};
@@ -20,8 +20,8 @@ use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::ClientError;
 use crate::pool::Pool;
-use crate::{ClientError, Connector};
 
 /// A request that is outstanding for this long has its leader verified.
 pub const STALL_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,16 +63,16 @@ enum SearchState {
 }
 
 impl Router {
-    pub fn new(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
+    pub fn new(pool: Pool) -> Self {
         let now = Instant::now();
         let create_route = |nodes: &Vec<NodeId>| Route {
             leader: watch::Sender::new(nodes.first().copied()),
             search: Mutex::new(SearchState::Idle { next_verification: now }),
             outage_probes: Mutex::default(),
         };
-        let routes = map.placement.iter().map(create_route).collect();
+        let routes = pool.get_map().placement.iter().map(create_route).collect();
         Self {
-            pool: Pool::new(map, connector),
+            pool,
             routes,
             next_map_refresh: Mutex::new(now),
             hint_source_offset: rand::random(),

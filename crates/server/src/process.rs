@@ -12,11 +12,13 @@ use bursa_budget::{Encoders, MemoryBudget};
 use bursa_replica::{Node, NodeConfig, NodeOptions};
 use bursa_storage::StorageError;
 use tokio::net::TcpListener;
-use tokio::runtime::{self, Runtime};
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
-use crate::clients::{ClientLimits, HttpServer, Sessions, start_gateway};
+use crate::clients::{
+    ClientLimits, ClientThreads, HttpServer, Sessions, get_default_thread_count, start_gateway,
+};
 use crate::connection_table::ConnectionTable;
 use crate::descriptors::ConnectionLimits;
 use crate::driver::{Clock, Driver, Event, Inbox, JobPools};
@@ -86,21 +88,22 @@ fn serve_node(
     let peer_threads = tuning.peer_threads.unwrap_or(1);
     let members = directory.initial_map.get_members();
     let host_node_count = members.filter(|(_, member)| member.host == info.host).count();
-    let client_threads = tuning
-        .client_threads
-        .unwrap_or(get_client_thread_count(core_count, host_node_count) as u64);
-    let peers = Port::open("core", peer_threads, &directory, info.peer_port)?;
-    let clients = Port::open("client", client_threads, &directory, info.client_port)?;
-    let client_runtime = clients.runtime;
-    ignore_hangups(client_runtime)?;
+    let default_thread_count = get_default_thread_count(core_count, host_node_count);
+    let thread_count = tuning.client_threads.map_or(default_thread_count, |count| count as usize);
+    let core_runtime = start_runtime("core", peer_threads as usize)?.handle();
+    let peers = Port::open(core_runtime, &directory, info.peer_port)?;
+    let client_threads = Arc::new(ClientThreads::start(thread_count)?);
+    let client_runtime = client_threads.get_runtimes()[0].clone();
+    let clients = Port::open(&client_runtime, &directory, info.client_port)?;
+    ignore_hangups(&client_runtime)?;
     let usage = Arc::new(UsageMonitor::new(get_state_directory(node_directory)));
-    let process = Process { directory, tls, usage, core_count, host_node_count };
+    let process = Process { directory, tls, usage, client_threads, core_count, host_node_count };
     let node = process.start_node(peers, clients, recover)?;
     client_runtime.block_on(node.wait_for_shutdown())
 }
 
 /// Log rotation and a closed terminal send SIGHUP, whose default action would kill the node.
-fn ignore_hangups(runtime: &Runtime) -> io::Result<()> {
+fn ignore_hangups(runtime: &Handle) -> io::Result<()> {
     let _context = runtime.enter();
     let mut hangups = signal(SignalKind::hangup())?;
     runtime.spawn(async move {
@@ -111,30 +114,18 @@ fn ignore_hangups(runtime: &Runtime) -> io::Result<()> {
     Ok(())
 }
 
-/// A node takes a quarter of the cores, and the nodes of one host together about half. More client
-/// threads delay the threads that commit (journal/http-gateway.md).
-fn get_client_thread_count(core_count: usize, host_node_count: usize) -> usize {
-    core_count.div_ceil(2 * host_node_count.max(2)).min(16)
-}
-
 /// A listener with the runtime that serves it. Peers and clients have separate threads, so that
 /// no client load can delay a heartbeat.
 struct Port {
-    runtime: &'static Runtime,
+    runtime: Handle,
     listener: TcpListener,
 }
 
 impl Port {
-    fn open(
-        name: &str,
-        thread_count: u64,
-        directory: &NodeDirectory,
-        port: u16,
-    ) -> anyhow::Result<Self> {
-        let runtime = start_runtime(name, thread_count as usize)?;
+    fn open(runtime: &Handle, directory: &NodeDirectory, port: u16) -> anyhow::Result<Self> {
         let _context = runtime.enter();
         let listener = bind_listener((directory.settings.listen_address, port).into())?;
-        Ok(Self { runtime, listener })
+        Ok(Self { runtime: runtime.clone(), listener })
     }
 }
 
@@ -148,6 +139,7 @@ struct Process {
     directory: NodeDirectory,
     tls: Tls,
     usage: Arc<UsageMonitor>,
+    client_threads: Arc<ClientThreads>,
     core_count: usize,
     /// The nodes that share this machine.
     host_node_count: usize,
@@ -189,8 +181,8 @@ impl Process {
             bulk_runtime,
         ));
         let limits = ConnectionLimits::for_process(map.borrow().get_members().count());
-        let encoders =
-            Encoders::start(clients.runtime.metrics().num_workers().min(ENCODER_COUNT_MAX))?;
+        let thread_count = self.client_threads.get_runtimes().len();
+        let encoders = Encoders::start(thread_count.min(ENCODER_COUNT_MAX))?;
         let transfer_bytes =
             CLIENT_BUDGET_BYTES.max((memory_bytes / TRANSFER_MEMORY_DIVISOR) as usize);
         let budget = MemoryBudget::with_transfer_capacity(CLIENT_BUDGET_BYTES, transfer_bytes);
@@ -198,7 +190,7 @@ impl Process {
         spawn_thread("usage", move || usage.run_scans())?;
 
         let jobs = JobPools::start(self.core_count, worker_count, &inbox)?;
-        let links = Links::new(network.clone(), peers.runtime.handle().clone());
+        let links = Links::new(network.clone(), peers.runtime.clone());
         let (confirmation_sender, map_confirmation) = oneshot::channel();
         let driver =
             Driver::new(core, clock, inbox.clone(), jobs, links, map_sender, confirmation_sender);
@@ -222,20 +214,20 @@ impl Process {
             client_connection_limit = limits.client_count,
             "node started"
         );
-        let client_runtime = clients.runtime.handle().clone();
         peers.runtime.spawn(serve_peers(
             peers.listener,
             network.clone(),
             sessions.clone(),
             ConnectionTable::new(limits.peer_handshake_count),
-            client_runtime,
+            Arc::clone(&self.client_threads),
         ));
         // A node that lost its state has only its first map, whose tokens may have been revoked.
         let _ = map_confirmation.blocking_recv();
         let _context = clients.runtime.enter();
+        let gateway = start_gateway(node, &network, &sessions, map, thread_count);
         let api = ApiState {
             is_removed: Arc::clone(&network.dialer.is_removed),
-            client: start_gateway(node, network, sessions.clone(), map),
+            client: gateway.client,
             node,
             encoders,
             token_lease,
@@ -245,7 +237,9 @@ impl Process {
             connections: ConnectionTable::new(limits.client_count),
             http_budget: MemoryBudget::new(CLIENT_BUDGET_BYTES),
         };
-        let http = HttpServer::start(clients.listener, client_tls, api, sessions, limits);
+        let runtimes = self.client_threads.get_runtimes().iter().cloned();
+        let threads = runtimes.zip(gateway.thread_clients).collect();
+        let http = HttpServer::start(clients.listener, client_tls, api, threads, sessions, limits);
         Ok(RunningNode { inbox, http, failure })
     }
 

@@ -45,6 +45,11 @@ pub async fn accept_connection(listener: &TcpListener) -> (TcpStream, SocketAddr
     }
 }
 
+/// Registers `stream` with the current runtime, so that its events wake no other thread.
+pub fn adopt_stream(stream: TcpStream) -> io::Result<TcpStream> {
+    TcpStream::from_std(stream.into_std()?)
+}
+
 /// Makes the kernel close the connection once sent data is unacknowledged for `silence_timeout`.
 /// That detects a silent peer at no cost in packets, long before TCP would give up.
 pub fn configure_stream(stream: &TcpStream, silence_timeout: Duration) -> io::Result<()> {

@@ -28,6 +28,9 @@ pub struct Tls {
     pub peer_connector: TlsConnector,
 }
 
+/// The ALPN names, most preferred first.
+const HTTP_PROTOCOLS: &[&[u8]] = &[b"h2", b"http/1.1", b"http/1.0"];
+
 /// The library ranks these equally, so the client's order decides between them.
 const PREFERRED_GROUPS: [NamedGroup; 2] = [NamedGroup::X25519, NamedGroup::secp256r1];
 
@@ -104,7 +107,7 @@ impl Tls {
         let provider = Arc::new(create_crypto_provider());
         let mut preferred_provider = create_crypto_provider();
         preferred_provider.kx_groups.retain(|group| PREFERRED_GROUPS.contains(&group.name()));
-        let create_config = |provider, verifier| -> anyhow::Result<Arc<ServerConfig>> {
+        let create_config = |provider, verifier, protocols: &[&[u8]]| -> anyhow::Result<Arc<_>> {
             let mut config = ServerConfig::builder_with_details(provider, clock.clone())
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier)
@@ -113,16 +116,22 @@ impl Tls {
             // Connections are long-lived, so resumption would only add a packet.
             config.send_tls13_tickets = 0;
             config.ignore_client_order = true;
+            config.alpn_protocols = protocols.iter().map(|name| name.to_vec()).collect();
             Ok(Arc::new(config))
         };
         let peer_verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider));
         let no_verifier = WebPkiClientVerifier::no_client_auth();
         let client_port = ClientPortTls {
-            preferred_config: create_config(preferred_provider.into(), Arc::clone(&no_verifier))?,
-            fallback_config: create_config(Arc::clone(&provider), no_verifier)?,
+            preferred_config: create_config(
+                preferred_provider.into(),
+                Arc::clone(&no_verifier),
+                HTTP_PROTOCOLS,
+            )?,
+            fallback_config: create_config(Arc::clone(&provider), no_verifier, HTTP_PROTOCOLS)?,
         };
-        let peer_acceptor = create_config(Arc::clone(&provider), peer_verifier.build()?)?.into();
+        let peer_acceptor =
+            create_config(Arc::clone(&provider), peer_verifier.build()?, &[])?.into();
         let connector_config = ClientConfig::builder_with_details(provider, clock)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)

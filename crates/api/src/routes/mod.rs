@@ -3,6 +3,7 @@
 mod accounts;
 mod closures;
 mod cluster;
+mod direct;
 pub(crate) mod events;
 mod feed;
 mod holds;
@@ -18,8 +19,9 @@ use bursa_protocol::{PAGE_LENGTH_MAX, ShardId};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub(crate) use self::direct::DirectRoute;
 pub use self::feed::{FeedEvent, FeedView, create_feed_events};
-pub(crate) use self::transfers::{TRANSFERS_PATH, submit_transfers, validate_ordinary_account};
+pub(crate) use self::transfers::validate_ordinary_account;
 use crate::{Gateway, Problem};
 
 const DEFAULT_PAGE_LENGTH: u32 = 1000;

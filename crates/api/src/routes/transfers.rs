@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::HttpBody;
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{Request, State};
 use axum::http::header::{CONTENT_TYPE, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{ClientError, Trace, TraceStage, TransferOutcomes};
+use bursa_gateway::RequestClass;
 use bursa_protocol::{
     AccountId, Details, HoldAction, HoldResult, RequestError, ShardId, TransferResult,
     UnknownReason, Wait, format_account, get_account_name,
@@ -179,15 +180,19 @@ pub(super) async fn submit_batch<
     request: Request,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
+    let mut permit = None;
     if request.body().size_hint().upper().is_some_and(|bytes| bytes < GATED_BODY_BYTES_MIN) {
-        return settle_batch(access, gateway, action, wait, request, validate).await;
+        gateway.shedder.admit_request(RequestClass::Write, &access.memory)?;
+    } else {
+        let acquired = gateway.batch_gate.acquire_permit(access.get_token().digest).await;
+        permit = Some(acquired.ok_or_else(|| {
+            Problem::unavailable("the node is overloaded by batches that their clients abandon")
+        })?);
     }
-    let permit = gateway.batch_gate.acquire_permit(access.get_token().digest).await;
-    let permit = permit.ok_or_else(|| {
-        Problem::unavailable("the node is overloaded by batches that their clients abandon")
-    })?;
     let response = settle_batch(access, gateway, action, wait, request, validate).await;
-    permit.record_answer();
+    if let Some(permit) = permit {
+        permit.record_answer();
+    }
     response
 }
 
@@ -199,7 +204,8 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
     request: Request,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
-    let Json(batch, mut reservation) = Json::<Body>::from_request(request, gateway).await?;
+    let Json(batch, mut reservation) =
+        Json::<Body>::read(request.into_body(), &access.memory).await?;
     let batch = validate(batch)?.into();
     // Each shard checks this too, but only for its part of the batch.
     let token = access.get_token();
@@ -219,7 +225,9 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
             let key = (token.digest, action, wait);
             gateway.merger.submit_transfers(&client, key, transfers, &reservation).await
         }
-        ValidBatch::Detailed(transfers) => client.submit_detailed_transfers(transfers, wait).await,
+        ValidBatch::Detailed(transfers) => {
+            Box::pin(client.submit_detailed_transfers(transfers, wait)).await
+        }
     };
     let outcomes = outcomes.map_err(|error| match error {
         // A 4xx would promise that the batch changed nothing on the other shards either.
@@ -252,9 +260,9 @@ pub(crate) fn validate_ordinary_account(
 pub(super) struct TransferPath {
     /// The payer's account. That of a mint is `issuer`.
     #[param(value_type = AnyAccount)]
-    id: AccountParameter,
+    pub id: AccountParameter,
     /// The transfer's id.
-    uuid: Uuid,
+    pub uuid: Uuid,
 }
 
 impl TransferPath {

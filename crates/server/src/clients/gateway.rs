@@ -2,9 +2,8 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bursa_client::{Client, Connection, Connector};
+use bursa_client::{Client, Connection, Connector, Pacer};
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo};
 use futures::future::BoxFuture;
 use tokio::sync::watch;
@@ -12,26 +11,39 @@ use tokio::sync::watch;
 use super::{Principal, Sessions};
 use crate::peer::Network;
 
-/// Without pacing, nearly every forwarded request costs a TLS record, two system calls and a
-/// wake-up at the leader (journal/http-gateway.md).
-const WRITE_INTERVAL: Duration = Duration::from_micros(500);
+/// Its clients share their cluster map, their windows and their caches.
+pub struct Gateway {
+    /// For the node's own requests.
+    pub client: Client,
+    /// One per client thread, each with its own connections.
+    pub thread_clients: Vec<Client>,
+}
 
-/// Returns a client that follows `map`. Must be called within the client runtime.
+/// Returns a gateway that follows `map`. Must be called within a client runtime.
 pub fn start_gateway(
     node: NodeId,
-    network: Arc<Network>,
-    sessions: Arc<Sessions>,
+    network: &Arc<Network>,
+    sessions: &Arc<Sessions>,
     mut map: watch::Receiver<Arc<ClusterMap>>,
-) -> Client {
-    let connector = Arc::new(GatewayConnector { node, network, sessions });
-    let client = Client::with_connector(Arc::clone(&map.borrow_and_update()), connector);
-    let follower = client.clone();
+    thread_count: usize,
+) -> Gateway {
+    let create_connector = |pacer| {
+        let (network, sessions) = (Arc::clone(network), Arc::clone(sessions));
+        Arc::new(GatewayConnector { node, network, sessions, pacer })
+    };
+    let initial_map = Arc::clone(&map.borrow_and_update());
+    let template = Client::with_connector(initial_map, create_connector(Arc::default()));
+    let create_thread_client = |_| {
+        let pacer = Arc::<Pacer>::default();
+        template.for_gateway_thread(node, create_connector(Arc::clone(&pacer)), pacer)
+    };
+    let thread_clients = Vec::from_iter((0..thread_count).map(create_thread_client));
     tokio::spawn(async move {
         while map.changed().await.is_ok() {
-            follower.set_map(Arc::clone(&map.borrow_and_update()));
+            template.set_map(Arc::clone(&map.borrow_and_update()));
         }
     });
-    client
+    Gateway { client: thread_clients[0].clone(), thread_clients }
 }
 
 /// Connects to the local node in-process, and to others through their peer ports.
@@ -39,6 +51,7 @@ struct GatewayConnector {
     node: NodeId,
     network: Arc<Network>,
     sessions: Arc<Sessions>,
+    pacer: Arc<Pacer>,
 }
 
 impl Connector for GatewayConnector {
@@ -48,9 +61,10 @@ impl Connector for GatewayConnector {
             return Box::pin(async move { Ok(sessions.connect_locally(Principal::Node(node))) });
         }
         let (network, info) = (Arc::clone(&self.network), info.clone());
+        let pacer = Arc::clone(&self.pacer);
         Box::pin(async move {
             let stream = network.dial_gateway(node, &info).await?;
-            Ok(Connection::with_pacing(stream, WRITE_INTERVAL))
+            Ok(Connection::with_pacer(stream, pacer))
         })
     }
 }

@@ -1,25 +1,20 @@
 //! The client port: the HTTP API, and the upgrade to the binary protocol.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, Version, header};
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use bursa_api::{Api, ApiState, Authenticator, Problem};
 use bursa_budget::MemoryBudget;
+use bursa_client::Client;
 use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL};
-use futures::TryFutureExt;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use rustls::server::Acceptor;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio::io::BufReader;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -27,27 +22,19 @@ use tokio::time::timeout;
 use tokio_rustls::LazyConfigAcceptor;
 
 use super::handshake_queue::HandshakeQueue;
-use super::request_body::{BodyHeaders, RequestBody};
+use super::http_connection::serve_http;
 use super::socket::ClientSocket;
 use super::{Principal, Sessions};
 use crate::connection_table::{Connection, ConnectionTable};
-use crate::socket::{accept_connection, configure_client_stream};
+use crate::socket::{accept_connection, adopt_stream, configure_client_stream};
 use crate::tls::ClientPortTls;
 
-/// The buffers of one connection, which no budget covers. The first holds one TLS record, and the
-/// last limits the size of a request's head.
+/// The buffers of one connection, which no budget covers. The first holds one TLS record.
 const TLS_READ_BUFFER_BYTES: usize = 17 << 10;
 const TLS_WRITE_BUFFER_BYTES: usize = 64 << 10;
-const HTTP_BUFFER_BYTES: usize = 32 << 10;
-
-/// With more shards, a cursor of the event feed may need a head of twice that size.
-const SHORT_CURSOR_SHARD_COUNT_MAX: u32 = 2048;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const TLS_HANDSHAKES_PER_THREAD: usize = 4;
-
-/// Covers the idle time before a request too.
-const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Drops a client that is unreachable or does not read.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -73,11 +60,12 @@ pub struct ClientLimits {
 }
 
 impl HttpServer {
-    /// Must be called within the client runtime.
+    /// Must be called within a client runtime. `threads` has each thread's runtime and gateway client.
     pub fn start(
         listener: TcpListener,
         tls: Option<ClientPortTls>,
         api: ApiState,
+        threads: Vec<(Handle, Client)>,
         sessions: Arc<Sessions>,
         limits: ClientLimits,
     ) -> Self {
@@ -87,9 +75,11 @@ impl HttpServer {
         let authenticator = Arc::new(Authenticator::new(&api.client));
         let state = UpgradeState { authenticator, sessions };
         let upgrade = get(upgrade_connection).with_state(state);
-        let api = Api::new(api, Router::new().route(UPGRADE_PATH, upgrade));
+        let (runtimes, clients): (Vec<_>, _) = threads.into_iter().unzip();
+        let apis = Api::create_instances(api, clients, &Router::new().route(UPGRADE_PATH, upgrade));
+        let threads = runtimes.into_iter().zip(apis).collect();
         let (shutdown, mut receiver) = watch::channel(());
-        let accept_loop = accept_connections(listener, tls, api, limits, receiver.clone());
+        let accept_loop = accept_connections(listener, tls, threads, limits, receiver.clone());
         tokio::spawn(async move {
             tokio::select! {
                 () = accept_loop => {}
@@ -110,13 +100,13 @@ impl HttpServer {
 async fn accept_connections(
     listener: TcpListener,
     tls: Option<ClientPortTls>,
-    api: Api,
+    threads: Vec<(Handle, Api)>,
     limits: ClientLimits,
     shutdown: watch::Receiver<()>,
 ) {
-    let turn_count = TLS_HANDSHAKES_PER_THREAD * Handle::current().metrics().num_workers();
+    let turn_count = TLS_HANDSHAKES_PER_THREAD * threads.len();
     let tls = tls.map(|tls| (tls, HandshakeQueue::start(turn_count)));
-    loop {
+    for (runtime, api) in threads.iter().cycle() {
         let (stream, address) = accept_connection(&listener).await;
         if let Err(error) = configure_client_stream(&stream, SILENCE_TIMEOUT) {
             tracing::debug!(%address, %error, "cannot configure a client connection");
@@ -124,10 +114,12 @@ async fn accept_connections(
         }
         let slot = limits.connections.admit_connection(limits.http_budget.add_connection()).await;
         let connection = Arc::clone(&slot.connection);
-        let socket = ClientSocket::new(stream, slot);
         let (tls, api, shutdown) = (tls.clone(), api.clone(), shutdown.clone());
-        tokio::spawn(async move {
-            let serve = serve_socket(socket, &connection, tls, api, shutdown);
+        runtime.spawn(async move {
+            let serve = async {
+                let socket = ClientSocket::new(adopt_stream(stream)?, slot);
+                serve_socket(socket, &connection, tls, api, shutdown).await
+            };
             match connection.run_until_evicted(serve).await {
                 None => tracing::debug!(%address, "client connection evicted"),
                 Some(Err(error)) => tracing::debug!(%address, %error, "client connection failed"),
@@ -158,45 +150,6 @@ async fn serve_socket(
     let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
     stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES));
     serve_http(stream, connection, api, shutdown).await
-}
-
-async fn serve_http(
-    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    connection: &Arc<Connection>,
-    api: Api,
-    mut shutdown: watch::Receiver<()>,
-) -> anyhow::Result<()> {
-    let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
-    let head_bytes_max = HTTP_BUFFER_BYTES << u32::from(has_long_cursors);
-    let service = service_fn(move |request: Request<_>| {
-        if request.version() < Version::HTTP_11 {
-            connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
-        }
-        let body_headers = BodyHeaders::new(&request);
-        let mut request = request.map(|body| Body::new(RequestBody::new(body, connection)));
-        if request.uri().path() == UPGRADE_PATH {
-            request.extensions_mut().insert(Arc::clone(connection));
-        }
-        api.serve_request(request, connection.get_memory())
-            .map_ok(move |response| body_headers.mark_response(response))
-    });
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-        .max_buf_size(head_bytes_max)
-        // The buffer's limit applies only to a head that is incomplete after a read.
-        .max_header_size(head_bytes_max)
-        // Otherwise hyper may copy a body, and release its reservation before it is sent.
-        .writev(true)
-        .serve_connection(TokioIo::new(stream), service)
-        .with_upgrades();
-    let mut connection = pin!(connection);
-    tokio::select! {
-        biased;
-        result = &mut connection => return Ok(result?),
-        _ = shutdown.changed() => connection.as_mut().graceful_shutdown(),
-    }
-    Ok(connection.await?)
 }
 
 async fn upgrade_connection(

@@ -4,12 +4,15 @@ mod frame_header;
 mod gateway;
 mod handshake_queue;
 mod http;
+mod http_connection;
 mod reply_writer;
 mod request_body;
 mod request_reader;
 mod session;
 mod socket;
+mod threads;
 
 pub use gateway::start_gateway;
 pub use http::{ClientLimits, HttpServer};
 pub use session::{Principal, Sessions};
+pub use threads::{ClientThreads, get_default_thread_count};

@@ -7,11 +7,10 @@ use std::time::{Duration, Instant};
 use bursa_protocol::NodeId;
 use bursa_replica::{Input, Lane, PACKET_BYTES_MAX};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 
 use super::handshake::IncomingStream;
 use super::{Network, Purpose, is_removed};
-use crate::clients::{Principal, Sessions};
+use crate::clients::{ClientThreads, Principal, Sessions};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
 use crate::driver::Event;
 use crate::frames::FrameReader;
@@ -24,15 +23,15 @@ const PACKET_OVERHEAD_BYTES: usize = 256;
 const PARTIAL_PACKET_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `handshakes` limits the connections that have not authenticated yet.
-/// Gateway connections are served on `client_runtime`, so that they cannot delay packets.
+/// Gateway connections are served on `client_threads`, so that they cannot delay packets.
 pub async fn serve_peers(
     listener: TcpListener,
     network: Arc<Network>,
     sessions: Arc<Sessions>,
     handshakes: Arc<ConnectionTable>,
-    client_runtime: Handle,
+    client_threads: Arc<ClientThreads>,
 ) {
-    let acceptor = Arc::new(Acceptor { network, sessions, client_runtime });
+    let acceptor = Arc::new(Acceptor { network, sessions, client_threads });
     loop {
         let (socket, address) = accept_connection(&listener).await;
         let slot =
@@ -53,7 +52,7 @@ pub async fn serve_peers(
 struct Acceptor {
     network: Arc<Network>,
     sessions: Arc<Sessions>,
-    client_runtime: Handle,
+    client_threads: Arc<ClientThreads>,
 }
 
 impl Acceptor {
@@ -64,7 +63,7 @@ impl Acceptor {
     ) -> io::Result<()> {
         let handshake =
             handshake_slot.connection.run_until_evicted(self.network.accept_peer(socket));
-        let (peer, process_id, purpose, stream) =
+        let (peer, process_id, purpose, mut stream) =
             handshake.await.ok_or(io::ErrorKind::ConnectionAborted)??;
         let memory = handshake_slot.connection.get_memory();
         drop(handshake_slot);
@@ -81,15 +80,20 @@ impl Acceptor {
             Purpose::IdentityCheck => Ok(()),
             Purpose::Tunnel => {
                 let network = Arc::clone(&self.network);
-                self.client_runtime
-                    .spawn(async move { network.serve_tunnel(peer, stream).await })
-                    .await?
+                let tunnel = async move {
+                    stream.get_mut().0.get_mut().move_to_current_runtime()?;
+                    network.serve_tunnel(peer, stream).await
+                };
+                self.client_threads.select_peer_runtime().spawn(tunnel).await?
             }
             Purpose::Gateway => {
-                let session =
-                    Arc::clone(&self.sessions).serve_stream(Principal::Node(peer), memory, stream);
-                self.client_runtime.spawn(session);
-                Ok(())
+                let sessions = Arc::clone(&self.sessions);
+                let session = async move {
+                    stream.get_mut().0.get_mut().move_to_current_runtime()?;
+                    sessions.serve_stream(Principal::Node(peer), memory, stream).await;
+                    Ok(())
+                };
+                self.client_threads.select_peer_runtime().spawn(session).await?
             }
         }
     }

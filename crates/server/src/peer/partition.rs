@@ -71,6 +71,12 @@ impl PeerSocket {
         Self { socket: Some(socket), partition: Arc::clone(partition), abort_signal: None }
     }
 
+    /// See [`crate::socket::adopt_stream`]. After an error the socket must be dropped.
+    pub fn move_to_current_runtime(&mut self) -> io::Result<()> {
+        self.socket = self.socket.take().map(crate::socket::adopt_stream).transpose()?;
+        Ok(())
+    }
+
     /// Makes each read fail once `signal` has completed.
     pub fn set_abort_signal(&mut self, signal: BoxFuture<'static, ()>) {
         self.abort_signal = Some(maybe_done(signal));

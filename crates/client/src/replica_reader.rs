@@ -1,0 +1,143 @@
+//! Runs a gateway thread's [`ReadBatcher`] over the thread's connections.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bursa_gateway::{OutgoingBatch, READ_ATTEMPT_COUNT_MAX, ReadBatcher, ReadRoute};
+use bursa_protocol::{Caller, NodeId, Operation, Request, RequestError, Response, ShardId};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use crate::Pacer;
+use crate::router::Router;
+
+/// A node drops the reads that it has not answered by then.
+const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A call with a shorter timeout does not use batches, since a read in one has no timer of its own.
+pub const BATCHED_READ_TIME_MAX: Duration =
+    BATCH_TIMEOUT.saturating_mul(READ_ATTEMPT_COUNT_MAX as u32 + 1);
+
+/// A peer that has answered nothing for this long loses its batches to the other replicas.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(120);
+
+/// With more open requests, a read that a node has shed is not resent.
+const RESEND_OPEN_COUNT_MAX: u32 = 256;
+
+type Waiter = oneshot::Sender<Response>;
+
+pub struct ReplicaReader {
+    local_node: NodeId,
+    router: Arc<Router>,
+    pub pacer: Arc<Pacer>,
+    batcher: Mutex<ReadBatcher<Waiter>>,
+}
+
+impl ReplicaReader {
+    pub fn new(local_node: NodeId, router: Arc<Router>, pacer: Arc<Pacer>) -> Self {
+        Self { local_node, router, pacer, batcher: Mutex::new(ReadBatcher::new(local_node)) }
+    }
+
+    /// Returns `None` if the read must go to the shard's leader by itself.
+    pub async fn read(
+        self: &Arc<Self>,
+        caller: Caller,
+        shard: ShardId,
+        operation: &Operation,
+    ) -> Option<Response> {
+        let _open_request = self.pacer.open_request();
+        let mut route = ReadRoute::default();
+        for _ in 0..READ_ATTEMPT_COUNT_MAX {
+            let queued_at = self.pacer.get_time();
+            let (node, response) = self.queue_read(route, (caller, shard, operation.clone()));
+            let leader = match response.await {
+                Ok(Response::Failed(RequestError::NotLeader { leader })) => leader,
+                Ok(Response::Failed(RequestError::Unavailable(_))) | Err(_) => None,
+                Ok(Response::Failed(RequestError::Overloaded))
+                    if self.pacer.get_open_count() <= RESEND_OPEN_COUNT_MAX =>
+                {
+                    None
+                }
+                // Another replica may have an intact copy.
+                Ok(Response::Failed(RequestError::HistoryUnavailable(_))) => return None,
+                Ok(response) => return Some(response),
+            };
+            let now = self.pacer.get_time();
+            route = self.batcher.lock().record_refusal((node, shard), leader, now - queued_at, now);
+        }
+        None
+    }
+
+    fn queue_read(
+        self: &Arc<Self>,
+        route: ReadRoute,
+        read @ (_, shard, _): (Caller, ShardId, Operation),
+    ) -> (NodeId, oneshot::Receiver<Response>) {
+        let (waiter, response) = oneshot::channel();
+        let mut batcher = self.batcher.lock();
+        if batcher.is_empty() {
+            tokio::spawn(Arc::clone(self).flush_batches());
+        }
+        let map = self.router.pool.get_map();
+        let node = batcher.select_node(shard, map.get_replica_nodes(shard), route);
+        batcher.push_read(node, read, waiter);
+        (node, response)
+    }
+
+    async fn flush_batches(self: Arc<Self>) {
+        self.pacer.wait_for_flush().await;
+        let batches = self.batcher.lock().take_batches(self.pacer.get_time());
+        for batch in batches {
+            tokio::spawn(Arc::clone(&self).run_batch(batch));
+        }
+    }
+
+    /// The reads whose waiters it drops are resent.
+    async fn run_batch(self: Arc<Self>, outgoing: OutgoingBatch<Waiter>) {
+        let OutgoingBatch { node, batch, waiters, .. } = outgoing;
+        let mut waiters = Vec::from_iter(waiters.into_iter().map(Some));
+        let deadline = Instant::now() + BATCH_TIMEOUT;
+        let exchange = async {
+            let request = Request::Reads(batch);
+            let mut responses =
+                self.router.pool.send_request(node, request, Some(deadline)).await.ok()?;
+            loop {
+                let reads = match responses.receive_response().await? {
+                    Response::Reads(reads) => reads,
+                    failure @ Response::Failed(RequestError::Overloaded) => {
+                        let open_waiters = waiters.iter_mut().filter_map(Option::take);
+                        open_waiters.for_each(|waiter| drop(waiter.send(failure.clone())));
+                        return Some(());
+                    }
+                    // Any other failure is not about the single reads.
+                    _ => return None,
+                };
+                for (index, response) in reads.results {
+                    // The client may have disconnected.
+                    drop(waiters.get_mut(index as usize)?.take()?.send(response));
+                }
+                if reads.is_last {
+                    return Some(());
+                }
+            }
+        };
+        let mut exchange = std::pin::pin!(exchange);
+        let has_failed = loop {
+            match timeout(SILENCE_TIMEOUT, &mut exchange).await {
+                Ok(result) => break result.is_none(),
+                Err(_) if self.is_silent(node) => break true,
+                Err(_) if Instant::now() >= deadline => break false,
+                Err(_) => {}
+            }
+        };
+        if has_failed {
+            self.batcher.lock().record_node_failure(node, self.pacer.get_time());
+        }
+    }
+
+    fn is_silent(&self, node: NodeId) -> bool {
+        let last_response = self.router.pool.get_last_response_time(node);
+        node != self.local_node && last_response.is_none_or(|it| it.elapsed() >= SILENCE_TIMEOUT)
+    }
+}

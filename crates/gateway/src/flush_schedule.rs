@@ -1,0 +1,45 @@
+//! Delays small writes to peers, so that many requests share one system call and one wake-up.
+
+use std::time::Duration;
+
+/// The number of open requests is their rate times their latency. So this delay stays a small part
+/// of the latency, and a few clients that wait for each answer are not delayed at all.
+const DELAY_PER_OPEN_REQUEST: Duration = Duration::from_micros(25);
+
+/// Timers have no finer resolution.
+const DELAY_MIN: Duration = Duration::from_millis(1);
+const DELAY_MAX: Duration = Duration::from_millis(5);
+
+/// All connections of a thread flush together, so that the thread wakes once for them.
+#[derive(Debug, Default)]
+pub struct FlushSchedule {
+    next_flush: Duration,
+}
+
+impl FlushSchedule {
+    /// Returns `None` if a request that is queued at `now` should not wait.
+    pub fn get_flush_time(&mut self, open_count: u32, now: Duration) -> Option<Duration> {
+        let delay = DELAY_MAX.min(DELAY_PER_OPEN_REQUEST * open_count);
+        if delay < DELAY_MIN {
+            return None;
+        }
+        if self.next_flush <= now {
+            self.next_flush = now + delay;
+        }
+        Some(self.next_flush)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_busy_thread_waits_and_its_requests_share_a_flush() {
+        let (mut schedule, ms) = (FlushSchedule::default(), Duration::from_millis);
+        assert_eq!(schedule.get_flush_time(16, ms(10)), None);
+        assert_eq!(schedule.get_flush_time(80, ms(10)), Some(ms(12)));
+        assert_eq!(schedule.get_flush_time(160, ms(11)), Some(ms(12)));
+        assert_eq!(schedule.get_flush_time(100_000, ms(12)), Some(ms(12) + DELAY_MAX));
+    }
+}

@@ -1,0 +1,116 @@
+//! HTTP/1 or HTTP/2 on one client connection, whichever its first bytes are.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::{StatusCode, Version};
+use axum::response::IntoResponse;
+use bursa_api::{Api, Problem};
+use bursa_protocol::wire::UPGRADE_PATH;
+use futures::{FutureExt, TryFutureExt, future};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::watch;
+
+use super::request_body::{BodyHeaders, RequestBody};
+use crate::connection_table::Connection;
+
+/// Limits the size of a request's head. No budget covers it.
+const HTTP_BUFFER_BYTES: usize = 32 << 10;
+
+/// With more shards, a cursor of the event feed may need a head of twice that size.
+const SHORT_CURSOR_SHARD_COUNT_MAX: u32 = 2048;
+
+/// Covers the idle time before a request too.
+const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(60);
+
+const STREAM_COUNT_MAX: u32 = 256;
+
+/// The bytes of request bodies that no handler has read yet. No budget covers them.
+const CONNECTION_WINDOW_BYTES: u32 = 512 << 10;
+const STREAM_WINDOW_BYTES: u32 = 128 << 10;
+
+pub async fn serve_http(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    connection: &Arc<Connection>,
+    api: Api,
+    mut shutdown: watch::Receiver<()>,
+) -> anyhow::Result<()> {
+    let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
+    let head_bytes_max = HTTP_BUFFER_BYTES << u32::from(has_long_cursors);
+    let builder = create_builder(head_bytes_max);
+    let has_recent_request = &AtomicBool::new(false);
+    let service = service_fn(move |request: Request<_>| {
+        has_recent_request.store(true, Ordering::Relaxed);
+        if request.version() < Version::HTTP_11 {
+            connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
+        }
+        let body_headers = BodyHeaders::new(&request);
+        let mut request = request.map(|body| Body::new(RequestBody::new(body, connection)));
+        if request.uri().path() == UPGRADE_PATH {
+            request.extensions_mut().insert(Arc::clone(connection));
+        }
+        match check_head(&request, head_bytes_max) {
+            Ok(()) => api.serve_request(request, connection.get_memory()).left_future(),
+            Err(problem) => future::ok(problem.into_response()).right_future(),
+        }
+        .map_ok(move |response| body_headers.mark_response(response))
+    });
+    // hyper's own timeout covers neither the first bytes nor HTTP/2.
+    let wait_until_idle = async {
+        loop {
+            tokio::time::sleep(REQUEST_HEAD_TIMEOUT).await;
+            if !has_recent_request.swap(false, Ordering::Relaxed) {
+                return;
+            }
+        }
+    };
+    let mut connection =
+        pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+    tokio::select! {
+        biased;
+        result = &mut connection => return result.map_err(anyhow::Error::from_boxed),
+        _ = shutdown.changed() => {}
+        () = wait_until_idle => {}
+    }
+    connection.as_mut().graceful_shutdown();
+    connection.await.map_err(anyhow::Error::from_boxed)
+}
+
+/// The limit of HTTP/1's buffer applies only to a head that is incomplete after a read.
+fn check_head<B>(request: &Request<B>, bytes_max: usize) -> Result<(), Problem> {
+    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let lines = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
+    if target_bytes + lines.sum::<usize>() <= bytes_max {
+        return Ok(());
+    }
+    let detail = format!("the request's head is longer than the limit of {bytes_max} bytes");
+    Err(Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail))
+}
+
+fn create_builder(head_bytes_max: usize) -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_HEAD_TIMEOUT)
+        .max_buf_size(head_bytes_max)
+        // Otherwise hyper may copy a body, and release its reservation before it is sent.
+        .writev(true);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        // Ends a connection whose client ignores the request to close it.
+        .keep_alive_interval(REQUEST_HEAD_TIMEOUT)
+        .max_concurrent_streams(STREAM_COUNT_MAX)
+        .max_header_list_size(head_bytes_max as u32)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES);
+    builder
+}
