@@ -283,9 +283,12 @@ With that fix, 5,000 directed seeds from 21300000 passed, and so did the ordinar
 
 ### 100,000 seeds at `63e12e7`
 
-Two of 30000000..30100000 fail, both on liveness after a recovery. They are open, and only their traces were read.
+Two of 30000000..30100000 failed, both on liveness after a recovery, and both at a replica that had yet to get a snapshot. Each passes at `ad76348` with its fix.
 
-| Seed | Trace |
-|---|---|
-| 30015251 | Node 3 logs the fence of shard 2, of which its status then lists no replica, and never answers it. The other three replicas stay fenced. |
-| 30064345 | Node 1's replica of shard 0 is in term 10 of the old epoch, without a snapshot. It is still `Recovering` 70 s after the recovery, and the shard serves with two. |
+| Seed | Report | Cause |
+|---|---|---|
+| 30015251 | A node never answers the fence | The fence arrived while a job deleted the replica, and was dropped with it. The end of that job now answers it. |
+| 30064345 | A replica stays `Recovering` in the old epoch | It had stored the survivor's incarnation from the old leader. A recovery resets that to zero, so it took the new leader for an earlier process. An empty replica now keeps the incarnations of one epoch only. |
+
+Keeping the survivor's incarnation across a recovery would not do, since a rolled-back survivor has a lower one than its peers know. My first test of
+the second passed without the fix: the shard's preferred leader took over, under a new id.
