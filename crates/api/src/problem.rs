@@ -100,6 +100,7 @@ impl From<ClientError> for Problem {
             ClientError::Request(RequestError::VersionConflict) => {
                 return Self::for_field(StatusCode::CONFLICT, "map_version", error);
             }
+            ClientError::Request(RequestError::VersionInactive { .. }) => StatusCode::CONFLICT,
             ClientError::NotPayer(_) | ClientError::IssuerIsPayee(_) => {
                 return Self::for_field(StatusCode::CONFLICT, "id", error);
             }

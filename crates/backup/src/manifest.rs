@@ -4,7 +4,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{
-    ArchiveConfig, Audit, AuditCapture, ClusterMap, LedgerConfig, ShardBackup, TokenInfo,
+    ArchiveConfig, Audit, AuditCapture, ClusterMap, ClusterVersion, LedgerConfig, ShardBackup,
+    TokenInfo, VersionRange,
 };
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -21,6 +22,9 @@ pub struct Manifest {
     /// command's clock and the shards' latest, so one clock that is ahead cannot reorder the ids.
     pub cut_unix_ms: u64,
     pub cluster_id: Uuid,
+    /// Only a binary that has this version reads the backup.
+    #[serde(default)]
+    pub cluster_version: ClusterVersion,
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,
     /// The valid tokens. Only their digests are stored.
@@ -48,6 +52,7 @@ impl Manifest {
             id: create_id(cut_unix_ms),
             cut_unix_ms,
             cluster_id: map.cluster_id,
+            cluster_version: map.cluster_version,
             ledger: map.ledger,
             currency_decimals: map.currency_decimals,
             tokens: map.tokens.iter().filter(|token| !token.is_revoked).cloned().collect(),
@@ -64,9 +69,13 @@ impl Manifest {
     }
 
     pub(crate) fn decode(contents: &[u8]) -> anyhow::Result<Self> {
-        let format = serde_json::from_slice::<serde_json::Value>(contents)?["format"].clone();
+        let fields: serde_json::Value = serde_json::from_slice(contents)?;
+        if let Ok(version) = ClusterVersion::deserialize(&fields["cluster_version"]) {
+            VersionRange::SUPPORTED.check_floor(version)?;
+        }
+        let format = &fields["format"];
         ensure!(
-            (1..=FORMAT).any(|known| format == known),
+            (1..=FORMAT).any(|known| *format == known),
             "it has format {format}, but this version reads formats 1 to {FORMAT}"
         );
         let manifest: Self = serde_json::from_slice(contents)?;

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bursa_protocol::wire::{self, RESPONSE_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
-use bursa_protocol::{NodeId, NodeInfo, Request};
+use bursa_protocol::{NodeId, NodeInfo, Request, RequestError, Response};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -138,14 +138,14 @@ async fn read_responses(reader: impl AsyncRead + Unpin, responses: &mpsc::Sender
             payload = payloads.next() => {
                 let Some(Ok(payload)) = payload else { return };
                 match wire::decode_fragment(&payload) {
-                    None => wire::decode_value(&payload),
+                    None => decode_response(&payload),
                     Some(_) if fragments.len() > RESPONSE_FRAME_BYTES_MAX => return,
                     Some((fragment, is_last)) => {
                         fragments.extend_from_slice(fragment);
                         // Decoding a large response here would delay the small ones behind it.
                         if is_last {
                             let payload = std::mem::take(&mut fragments);
-                            decoders.spawn_blocking(move || wire::decode_value(&payload));
+                            decoders.spawn_blocking(move || decode_response(&payload));
                         }
                         continue;
                     }
@@ -157,6 +157,16 @@ async fn read_responses(reader: impl AsyncRead + Unpin, responses: &mpsc::Sender
             return;
         }
     }
+}
+
+/// A response that only a later client knows fails its request, and no other. The request may have had
+/// its effect.
+fn decode_response(payload: &[u8]) -> Result<ResponseFrame, wire::DecodeError> {
+    wire::decode_value(payload).or_else(|error| {
+        let message = format!("the client may be too old for the node's response: {error}");
+        let response = Response::Failed(RequestError::Unavailable(message));
+        Ok(ResponseFrame { tag: wire::take_value(&mut &*payload)?, response })
+    })
 }
 
 #[cfg(test)]
@@ -214,6 +224,19 @@ mod tests {
         let _open_requests = [(); BUSY_REQUEST_COUNT].map(|()| pacer.open_request());
         assert_eq!(fixture.measure_delay(3, UNPACED_BYTES_MIN).await, Duration::ZERO);
         assert_eq!(fixture.measure_delay(3, 1).await, 3 * BUSY_DELAY);
+    }
+
+    #[tokio::test]
+    async fn an_unknown_response_fails_only_its_request() {
+        let mut fixture = Fixture::new(&Arc::default());
+        let known = ResponseFrame { tag: 6, response: Response::ShardFenced };
+        let mut bytes = Vec::new();
+        wire::encode_frame(&(5_u64, 1000_u32), &mut bytes);
+        wire::encode_frame(&known, &mut bytes);
+        fixture.node.write_all(&bytes).await.unwrap();
+        let ResponseFrame { tag, response } = fixture.connection.responses.recv().await.unwrap();
+        assert!(matches!((tag, response), (5, Response::Failed(RequestError::Unavailable(_)))));
+        assert_eq!(fixture.connection.responses.recv().await, Some(known));
     }
 
     #[tokio::test(start_paused = true)]

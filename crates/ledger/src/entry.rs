@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
-use bursa_protocol::{AccountId, Amount, DetailList, Details, RecordBatch, RecordKind, ShardId};
+use bursa_protocol::{
+    AccountId, Amount, ClusterVersion, DetailList, Details, RecordBatch, RecordKind, ShardId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::closures::ClosureStep;
@@ -29,7 +31,7 @@ pub const NO_DIGEST: u64 = 0;
 pub const SECTION_LENGTH_MAX: usize = 1 << 21;
 
 /// An entry applies in this order: `audit_epoch`, `height_updates`, `pair_updates`, transfers,
-/// credits, `account_updates`, `seal`.
+/// credits, `account_updates`, `seal`, `cluster_version`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Header {
     /// The digest of the state that the leader built the entry against, or [`NO_DIGEST`].
@@ -49,6 +51,9 @@ pub struct Header {
     /// An entry has them in a section of their own.
     #[serde(skip)]
     pub height_updates: Vec<(ShardId, HeightUpdate)>,
+    /// Makes the entry a version barrier: the entries after it are of this version. Also a section.
+    #[serde(skip)]
+    pub cluster_version: Option<ClusterVersion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -131,6 +136,7 @@ pub type IncomingDetails = Vec<(ShardId, u64, Details)>;
 enum EntrySection<'a> {
     Details { transfers: Cow<'a, DetailList>, receipts: Cow<'a, IncomingDetails> },
     HeightUpdates(Cow<'a, [(ShardId, HeightUpdate)]>),
+    ClusterVersion(ClusterVersion),
 }
 
 pub fn encode_entry(
@@ -162,6 +168,9 @@ pub fn encode_entry(
             &mut output,
         );
     }
+    if let Some(version) = header.cluster_version {
+        encode_value(&EntrySection::ClusterVersion(version), &mut output);
+    }
     output
 }
 
@@ -190,6 +199,7 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     while !input.is_empty() {
         match take_value(&mut input)? {
             EntrySection::HeightUpdates(updates) => header.height_updates = updates.into_owned(),
+            EntrySection::ClusterVersion(version) => header.cluster_version = Some(version),
             EntrySection::Details { transfers, receipts } => {
                 (transfer_details, receipt_details) =
                     (transfers.into_owned(), receipts.into_owned());

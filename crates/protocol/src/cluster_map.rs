@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::bounded::{decode_batch, decode_list};
 use crate::{
-    ArchiveConfig, ClusterVersion, LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId, TokenInfo,
+    ArchiveConfig, ClusterVersion, Extensions, LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId,
+    TokenInfo,
 };
 
 /// The shard whose log orders changes to the [`ClusterMap`].
@@ -35,14 +36,21 @@ pub struct ClusterMap {
     /// The time of the cut of the last backup that succeeded.
     #[serde(default)]
     pub last_backup_unix_ms: Option<u64>,
+    /// Follows `target_cluster_version` once every member has stored that as its fence.
     #[serde(default)]
     pub cluster_version: ClusterVersion,
+    /// Raised by `finalize-upgrade`. No binary that lacks it may run from then on.
+    #[serde(default)]
+    pub target_cluster_version: ClusterVersion,
     /// The version that the latest recovery of its shard gave the map, or 0.
     #[serde(default)]
     pub recovered_version: u64,
     /// The `recovered_version` of the map that this recovery continued.
     #[serde(default)]
     pub previous_recovered_version: u64,
+    /// The fields that later cluster versions add.
+    #[serde(default)]
+    pub extensions: Extensions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,8 +94,10 @@ impl ClusterMap {
             archive: None,
             last_backup_unix_ms: None,
             cluster_version: ClusterVersion::LATEST,
+            target_cluster_version: ClusterVersion::LATEST,
             recovered_version: 0,
             previous_recovered_version: 0,
+            extensions: Extensions::default(),
         }
     }
 
@@ -119,14 +129,7 @@ impl ClusterMap {
         {
             return Err("cluster_id, ledger and currency_decimals cannot change".into());
         }
-        if !(previous.cluster_version..=ClusterVersion::LATEST).contains(&self.cluster_version) {
-            return Err(format!(
-                "cluster_version is {}, but must be from {} to {}",
-                self.cluster_version.0,
-                previous.cluster_version.0,
-                ClusterVersion::LATEST.0
-            ));
-        }
+        self.validate_version_change(previous)?;
         if !(previous.nodes.len()..=NODE_COUNT_MAX).contains(&self.nodes.len()) {
             return Err(format!("nodes can only grow, to at most {NODE_COUNT_MAX} entries"));
         }

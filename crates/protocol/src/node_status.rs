@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, LogEnd, NodeId, PairStatus, RetainedId, ShardId, ShardSummary};
+use crate::{
+    Amount, ClusterVersion, Extensions, LogEnd, NodeId, NodeVersions, PairStatus, RetainedId,
+    ShardId, ShardSummary,
+};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -32,6 +35,11 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// By shard, the highest term that the node has heard of. A restart keeps its recovery epoch.
     pub announced_terms: Vec<u64>,
+    pub versions: NodeVersions,
+    /// The active version, according to the node's map.
+    pub cluster_version: ClusterVersion,
+    /// The fields that later binaries add.
+    pub extensions: Extensions,
 }
 
 /// The histories of all of a node's replicas.

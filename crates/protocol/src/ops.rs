@@ -16,9 +16,23 @@ pub mod transfers;
 pub(crate) mod variants;
 
 pub use self::cost::*;
+use crate::{ClusterVersion, RequestError, Response, TokenInfo};
 #[cfg(doc)]
 use crate::{HistoryQuery, LedgerOperation};
-use crate::{RequestError, Response, TokenInfo};
+
+/// The tags below belong to [`ClusterVersion::FIRST`].
+const FIRST_LATER_TAG: u32 = 64;
+
+/// `since` has the version that the operation's definition states, if any.
+const fn get_required_version(tag: u32, since: &[u8]) -> ClusterVersion {
+    match (tag >= FIRST_LATER_TAG, since) {
+        (false, []) => ClusterVersion::FIRST,
+        (true, &[version]) if version > ClusterVersion::FIRST.0 => ClusterVersion(version),
+        _ => {
+            panic!("a new operation needs a tag of at least 64, and `since` with a version above 7")
+        }
+    }
+}
 
 /// One kind of request to a shard. No item has a default, so a new kind is never taken for a read:
 ///

@@ -24,7 +24,8 @@ impl ClusterMap {
             + self.nodes.len()
             + self.nodes.iter().filter(|node| node.state.has_removal()).count()
             + self.archive.as_ref().map_or(0, ArchiveConfig::get_store_count)
-            + self.cluster_version.0 as usize;
+            + usize::from(self.cluster_version.0)
+            + usize::from(self.target_cluster_version.0);
         let mut encoded = Vec::new();
         encode_value(self, &mut encoded);
         let checksum = crc32fast::hash(&encoded);
@@ -54,6 +55,7 @@ impl ClusterMap {
             (own, other) => own.clone().or_else(|| other.clone()),
         };
         map.cluster_version = self.cluster_version.max(other.cluster_version);
+        map.target_cluster_version = self.target_cluster_version.max(other.target_cluster_version);
         (map != *self).then_some(map)
     }
 

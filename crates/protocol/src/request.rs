@@ -171,6 +171,12 @@ pub enum RequestError {
     HistoryUnavailable(String),
     #[error("account {0} was frozen or unfrozen since that freeze_version")]
     FreezeVersionConflict(AccountId),
+    /// The request changed nothing.
+    #[error(
+        "the request needs cluster version {required}, but version {active} is active; upgrade \
+         every node, and run `bursa cluster finalize-upgrade`"
+    )]
+    VersionInactive { required: ClusterVersion, active: ClusterVersion },
 }
 
 impl LedgerOperation {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, RecoverySummary, ShardId, TransferResult};
+use crate::{Amount, ClusterVersion, RecoverySummary, ShardId, TransferResult};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShardSummary {
@@ -26,6 +26,8 @@ pub struct ShardSummary {
     pub debit_count: u64,
     pub credit_count: u64,
     pub rejected_count: u64,
+    /// The version that the shard's log has activated.
+    pub cluster_version: ClusterVersion,
 }
 
 /// Both directions between the reporting shard and `peer`, as the reporting shard knows them.

@@ -12,7 +12,14 @@ use serde::{Deserialize, Serialize};
 use crate::{Request, Response};
 
 pub const UPGRADE_PATH: &str = "/v1/binary";
+/// Later cluster versions only append requests, responses and errors to it.
 pub const UPGRADE_PROTOCOL: &str = "bursa/5";
+
+/// Whether the value of an `Upgrade` header lists [`UPGRADE_PROTOCOL`]. A later client offers it
+/// after its own protocol.
+pub fn offers_protocol(header: &[u8]) -> bool {
+    header.split(|&byte| byte == b',').any(|name| name.trim_ascii() == UPGRADE_PROTOCOL.as_bytes())
+}
 
 pub const REQUEST_FRAME_BYTES_MAX: usize = 4 << 20;
 pub const RESPONSE_FRAME_BYTES_MAX: usize = 256 << 20;

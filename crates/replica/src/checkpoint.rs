@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bursa_ledger::Ledger;
 use bursa_protocol::wire::{encode_value, take_value};
-use bursa_protocol::{LedgerConfig, ObjectCheck, ShardBackup, ShardId};
+use bursa_protocol::{LedgerConfig, ObjectCheck, ShardBackup, ShardId, VersionRange};
 use bursa_storage::{
     Archive, Disk, HistoryView, ObjectStore, StorageError, get_object, put_object,
 };
@@ -49,6 +49,7 @@ impl Checkpoint {
         let to_damage = |error| StorageError::damaged_object(name, error);
         let mut input = &contents[..];
         let history: &[u8] = take_value(&mut input).map_err(to_damage)?;
+        VersionRange::SUPPORTED.check_floor(Ledger::peek_snapshot_version(input))?;
         let history = HistoryView::decode_snapshot(disk, shard, config.shard_count, history)?;
         Ok(Self {
             ledger: Ledger::decode_snapshot(config, shard, input).map_err(to_damage)?,

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{Caller, ClusterMap, NodeId, RequestError, ShardId, Time, TokenInfo};
+use bursa_protocol::{
+    Caller, ClusterMap, ClusterVersion, NodeId, RequestError, ShardId, Time, TokenInfo,
+};
 use bursa_storage::{Archive, Continuity};
 
 use crate::NodeOptions;
@@ -154,6 +156,13 @@ impl NodeContext {
 
     pub fn get_committed_map<'a>(&'a self, machine: &'a StateMachine) -> &'a Arc<ClusterMap> {
         machine.map.as_ref().unwrap_or(&self.initial_map)
+    }
+
+    /// Returns the highest cluster version that is known to be committed. It tells a leader to write
+    /// a barrier, and selects no format: only the ledger's version is the same on all replicas.
+    pub fn get_committed_version(&self, machine: &StateMachine) -> ClusterVersion {
+        let verified = self.node_map.get_verified().map(|map| map.cluster_version);
+        self.get_committed_map(machine).cluster_version.max(verified.unwrap_or_default())
     }
 
     /// Judges `caller` by the newer of the committed map and the node's verified one, and by the

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bursa_placement::{Observation, plan_placement};
-use bursa_protocol::{ClusterMap, NodeId, NodeState};
+use bursa_protocol::{ClusterMap, NodeId, NodeState, NodeVersions, RequestError};
 
 use crate::context::NodeContext;
 use crate::message::{Report, ShardReport};
@@ -45,6 +45,8 @@ struct NodeObservation {
     slowdown_percent: u64,
     /// Absent before the first report.
     has_state: Option<bool>,
+    /// Absent before the first report.
+    versions: Option<NodeVersions>,
     retaining_nodes: Vec<NodeId>,
 }
 
@@ -92,7 +94,7 @@ impl Controller {
     pub fn record_report(&mut self, report: &Report, now: Duration) {
         self.highest_map_version = self.highest_map_version.max(report.map_version);
         let node = self.nodes.entry(report.node).or_default();
-        node.has_state = Some(report.has_state);
+        (node.has_state, node.versions) = (Some(report.has_state), Some(report.versions));
         node.retaining_nodes.clone_from(&report.retaining_nodes);
         (node.received, node.is_congested) = (now, report.is_congested);
         (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
@@ -122,8 +124,41 @@ impl Controller {
         }
     }
 
-    /// Returns the successor of `map`, if the placement should change or a removal can complete.
+    /// Fails unless every member runs a binary that has the target version of `map`, which stops any
+    /// other binary.
+    pub fn check_target_version(
+        &self,
+        map: &ClusterMap,
+        now: Duration,
+    ) -> Result<(), RequestError> {
+        let target = map.target_cluster_version;
+        map.get_members().try_for_each(|(node, _)| {
+            let observation = self.nodes.get(&node).filter(|it| now < it.received + REPORT_TIMEOUT);
+            match observation.and_then(|it| it.versions) {
+                Some(NodeVersions { supported, .. }) if target <= supported.max => Ok(()),
+                Some(NodeVersions { supported, .. }) => Err(RequestError::Invalid(format!(
+                    "the binary of node {node} supports cluster version {supported}, not {target}"
+                ))),
+                None => Err(RequestError::Unavailable(format!("node {node} has not reported"))),
+            }
+        })
+    }
+
+    /// Whether every member has stored the target version as its fence, and it is not active yet.
+    fn can_activate_target(&self, map: &ClusterMap) -> bool {
+        let target = map.target_cluster_version;
+        let get_fence = |node| Some(self.nodes.get(&node)?.versions?.fence);
+        map.cluster_version < target
+            && map.get_members().all(|(node, _)| get_fence(node) >= Some(target))
+    }
+
+    /// Returns the successor of `map`, if the placement should change, or a removal or an upgrade can
+    /// complete.
     pub fn plan_map(&mut self, map: &ClusterMap, context: &NodeContext) -> Option<ClusterMap> {
+        if self.can_activate_target(map) {
+            let (version, cluster_version) = (map.version + 1, map.target_cluster_version);
+            return Some(ClusterMap { version, cluster_version, ..map.clone() });
+        }
         let now = context.get_time();
         let settled_at = *self.settled_at.get_or_insert(now + SETTLING_DURATION);
         self.nodes.retain(|&node, _| map.is_member(node));

@@ -302,7 +302,9 @@ impl HistoryMaintainer {
                     None => tracing::debug!(shard, %error, "the file is not in use"),
                 }
             }
-            StorageError::Io(_) | StorageError::UnsupportedVersion { .. } => {
+            StorageError::Io(_)
+            | StorageError::UnsupportedVersion { .. }
+            | StorageError::ClusterVersion(_) => {
                 tracing::error!(shard, %error, "a read failed");
             }
             StorageError::DamagedObject { object, .. } => {

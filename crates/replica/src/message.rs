@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::PairMessage;
-use bursa_protocol::{ClusterMap, IdIndexState, NodeId, ShardId};
+use bursa_protocol::{ClusterMap, IdIndexState, NodeId, NodeVersions, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -20,8 +20,9 @@ use crate::raft_types::{
 use crate::recovery::Containment;
 use crate::verification::{IncarnationNotice, VerificationReply, VerificationRequest};
 
-/// Changes whenever the encoding of [`Packet`] does.
-pub const PEER_PROTOCOL_VERSION: u32 = 4;
+/// The protocol of every cluster version from 7 on. Those only append messages, which a node sends once
+/// that version is active.
+pub const PEER_PROTOCOL_VERSION: u32 = 5;
 
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
 
@@ -330,6 +331,7 @@ pub struct LeaderHint {
 pub struct Report {
     pub node: NodeId,
     pub map_version: u64,
+    pub versions: NodeVersions,
     /// The commits of its leaders are slow.
     pub is_congested: bool,
     pub disk_full: bool,

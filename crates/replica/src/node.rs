@@ -12,6 +12,7 @@ mod open;
 mod restore;
 mod retained;
 mod scheduler;
+mod versions;
 mod wal_maintenance;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -95,6 +96,7 @@ impl Node {
         if let Some(error) = self.fatal_error.take() {
             return Err(error);
         }
+        self.observe_map_version()?;
         self.file_writer.poll(&mut self.services);
         // A node that reports a map must have stopped using the archive of an earlier one.
         self.update_archive();
@@ -327,6 +329,9 @@ impl Node {
             announced_terms: (0..services.context.map.ledger.shard_count)
                 .map(|shard| services.context.router.get_highest_term(shard))
                 .collect(),
+            versions: self.get_versions(),
+            cluster_version: map.cluster_version,
+            extensions: Default::default(),
         }
     }
 

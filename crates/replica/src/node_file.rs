@@ -1,5 +1,5 @@
-//! The node file, which says whose state this is, and how far the WAL and the shards' recovery epochs
-//! have come.
+//! The node file, which says whose state this is, which binaries may open it, and how far the WAL and
+//! the shards' recovery epochs have come. A reader ignores trailing fields that it does not know.
 //!
 //! It records its own identity and is replaced whenever the WAL has advanced, so it reveals a copy.
 
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use bursa_protocol::wire::{encode_value, take_value};
-use bursa_protocol::{NodeId, ShardId};
+use bursa_protocol::{ClusterMap, ClusterVersion, NodeId, ShardId};
 use bursa_storage::{
     Disk, StorageError, read_file_with_correction, remove_file_if_present, write_file_with_identity,
 };
@@ -31,6 +31,8 @@ pub struct NodeFile {
     pub recovery_terms: BTreeMap<ShardId, u64>,
     /// The cluster and the node. Absent before format 5.
     pub owner: Option<(Uuid, NodeId)>,
+    /// The other files may be of this version, so a binary that lacks it must not open them.
+    pub fence: ClusterVersion,
 }
 
 /// What the file starts with in every format. The unused fields held watermarks until format 6.
@@ -43,8 +45,12 @@ struct Prefix {
 }
 
 impl NodeFile {
-    pub fn for_first_state(cluster_id: Uuid, node: NodeId) -> Self {
-        Self { owner: Some((cluster_id, node)), ..Self::default() }
+    pub fn for_first_state(map: &ClusterMap, node: NodeId) -> Self {
+        Self {
+            owner: Some((map.cluster_id, node)),
+            fence: map.target_cluster_version,
+            ..Self::default()
+        }
     }
 
     /// Returns `None` if the file is missing or damaged.
@@ -59,6 +65,7 @@ impl NodeFile {
                         wal_position: take_value(&mut input).ok(),
                         recovery_terms: take_value(&mut input).unwrap_or_default(),
                         owner: take_value(&mut input).unwrap_or_default(),
+                        fence: take_value(&mut input).unwrap_or_default(),
                     },
                 ))
             }
@@ -72,7 +79,10 @@ impl NodeFile {
             let prefix =
                 Prefix { boot_generation: self.boot_generation, identity, ..Prefix::default() };
             let mut payload = Vec::new();
-            encode_value(&(prefix, wal_position, &self.recovery_terms, self.owner), &mut payload);
+            encode_value(
+                &(prefix, wal_position, &self.recovery_terms, self.owner, self.fence),
+                &mut payload,
+            );
             payload
         })?;
         if self.wal_position.is_none() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use bursa_ledger::LeaderOptions;
-use bursa_protocol::{ClusterMap, NodeId};
+use bursa_protocol::{ClusterMap, NodeId, VersionRange};
 use bursa_storage::{HistoryOptions, ObjectStore, RuntimeStore, WalOptions};
 
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,8 @@ pub struct NodeConfig {
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
+    /// Only the simulator sets another range than its binary's.
+    pub versions: VersionRange,
     pub leader: LeaderOptions,
     pub wal: WalOptions,
     pub history: HistoryOptions,
@@ -97,6 +99,7 @@ impl fmt::Debug for OpenStore {
 impl Default for NodeOptions {
     fn default() -> Self {
         Self {
+            versions: VersionRange::SUPPORTED,
             leader: LeaderOptions::default(),
             wal: WalOptions::default(),
             history: HistoryOptions::default(),

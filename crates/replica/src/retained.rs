@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bursa_ledger::{InjectedBug, Ledger, is_injected};
 use bursa_protocol::wire::{encode_value, take_value};
-use bursa_protocol::{HistoryPoint, LedgerConfig, RetainedId, ShardId};
+use bursa_protocol::{HistoryPoint, LedgerConfig, RetainedId, ShardId, VersionRange};
 use bursa_storage::{
     Disk, DiskFile, HistoryCache, HistoryOptions, HistoryView, OpenMode, StorageError, read_file,
     remove_file_if_present, write_file,
@@ -36,7 +36,7 @@ pub struct RetainedHistory {
 impl RetainedHistory {
     pub fn open(
         disk: Arc<dyn Disk>,
-        ledger_config: LedgerConfig,
+        (ledger_config, versions): (LedgerConfig, VersionRange),
         id: RetainedId,
     ) -> Result<Self, StorageError> {
         let (base, log_entries, state) = read_retained_parts(&*disk, id)?;
@@ -45,6 +45,7 @@ impl RetainedHistory {
             cache: Arc::new(HistoryCache::new(0)),
             history_options: HistoryOptions::default(),
             ledger_config,
+            versions,
         };
         let mut machine = StateMachine::open(&store, id.shard, &state)?;
         let is_applied = |(index, entry): &(u64, &LogEntry)| {

@@ -13,6 +13,7 @@ mod statements;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -150,6 +151,9 @@ impl ShardPipeline {
         operation: Operation,
         context: &mut PipelineContext,
     ) {
+        if let Err(error) = self.require_version(operation.get_required_version(), context) {
+            return context.output.fail_request(id, error);
+        }
         let now = context.node.get_time();
         let result = match operation {
             Operation::Ledger(operation) if self.leader.is_some() => {

@@ -7,6 +7,7 @@ use bursa_ledger::{IdIndex, Ledger};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
     ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, NodeId, RecordBatch, ShardId, Transfer,
+    VersionRange,
 };
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
@@ -55,6 +56,7 @@ pub struct StateStore {
     pub cache: Arc<HistoryCache>,
     pub history_options: HistoryOptions,
     pub ledger_config: LedgerConfig,
+    pub versions: VersionRange,
 }
 
 /// A copy of the state that is encoded off the core thread.
@@ -98,6 +100,7 @@ impl StateMachine {
             (_, retaining_nodes) = take_value::<(u8, _)>(&mut encoded).map_err(to_damage)?;
         }
         let (map, history): (StoredMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
+        store.versions.check_floor(Ledger::peek_snapshot_version(encoded))?;
         let ledger =
             Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
         Ok(Self {

@@ -80,6 +80,7 @@ impl Format6Map {
             archive: archive.map(|Format2Archive(url, id, mib)| ArchiveConfig::new(url, id, mib)),
             last_backup_unix_ms,
             cluster_version: ClusterVersion::FIRST,
+            target_cluster_version: ClusterVersion::FIRST,
             recovered_version,
             previous_recovered_version: recovered_version,
             ..ClusterMap::new(cluster_id, ledger)

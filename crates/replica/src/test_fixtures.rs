@@ -44,6 +44,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
             cache: Arc::new(HistoryCache::new(0)),
             history_options: history,
             ledger_config: map.ledger,
+            versions: options.versions,
         },
         archive: None,
         archive_handovers: Default::default(),

@@ -58,13 +58,7 @@ impl OperatorKey {
     fn new(node: NodeId, credentials: &Credentials, nodes: Vec<NodeInfo>) -> anyhow::Result<Self> {
         ensure!(!nodes.is_empty(), "endpoints is empty");
         let connector = Tls::new(node, credentials)?.peer_connector;
-        let dialer = Dialer {
-            node,
-            process_id: OPERATOR_PROCESS_ID,
-            connector,
-            partition: Arc::default(),
-            is_removed: Arc::default(),
-        };
+        let dialer = Dialer::new(node, OPERATOR_PROCESS_ID, connector);
         Ok(Self { connector: OperatorConnector { dialer }, nodes })
     }
 

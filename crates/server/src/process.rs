@@ -24,7 +24,9 @@ use crate::descriptors::ConnectionLimits;
 use crate::driver::{Clock, Driver, Event, Inbox, JobPools};
 use crate::heap::{estimate_working_bytes, prefault_heap};
 use crate::logging::LogQueue;
-use crate::peer::{Links, Network, Partition, serve_peers};
+use crate::peer::{
+    Dialer, Links, Network, OPERATOR_PROCESS_ID, Partition, check_peer_versions, serve_peers,
+};
 use crate::setup::{NodeDirectory, get_state_directory};
 use crate::socket::bind_listener;
 use crate::supervisor::{self, SUPERVISED_VARIABLE};
@@ -91,6 +93,9 @@ fn serve_node(
     let default_thread_count = get_default_thread_count(core_count, host_node_count);
     let thread_count = tuning.client_threads.map_or(default_thread_count, |count| count as usize);
     let core_runtime = start_runtime("core", peer_threads as usize)?.handle();
+    let dialer =
+        Dialer::new(directory.settings.node, OPERATOR_PROCESS_ID, tls.peer_connector.clone());
+    core_runtime.block_on(check_peer_versions(&dialer, &directory.initial_map))?;
     let peers = Port::open(core_runtime, &directory, info.peer_port)?;
     let client_threads = Arc::new(ClientThreads::start(thread_count)?);
     let client_runtime = client_threads.get_runtimes()[0].clone();
@@ -271,7 +276,10 @@ impl RunningNode {
     async fn wait_for_shutdown(self) -> anyhow::Result<()> {
         let mut terminate = signal(SignalKind::terminate())?;
         tokio::select! {
-            error = self.failure => return Err(error?).context("the disk failed"),
+            error = self.failure => return match error? {
+                StorageError::ClusterVersion(error) => Err(error.into()),
+                error => Err(error).context("the disk failed"),
+            },
             _ = terminate.recv() => {}
             result = tokio::signal::ctrl_c() => result?,
         }

@@ -11,6 +11,8 @@ pub enum StorageError {
         "file {file} has format {version}, which this build does not read; a later version may have written it"
     )]
     UnsupportedVersion { file: String, version: u32 },
+    #[error(transparent)]
+    ClusterVersion(#[from] bursa_protocol::UnsupportedVersion),
     /// The call needs the archive, and its view has none.
     #[error("this part of the history is in the archive, which is not available")]
     Archived,

@@ -403,6 +403,7 @@ impl Sample {
                     replicas: Vec::new(),
                     announced_terms: Vec::new(),
                     history: status.history.clone(),
+                    extensions: status.extensions.clone(),
                     ..*status
                 },
             ))

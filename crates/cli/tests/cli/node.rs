@@ -201,7 +201,7 @@ fn a_malformed_frame_closes_only_its_connection() {
     let mut trailing_byte = encode_request(Request::GetNodeStatus);
     trailing_byte[0] += 1;
     trailing_byte.push(0);
-    for frame in [&[3, 0, 0, 0, 1, 99, 99][..], &[0; 4], &[0xFF; 4], &trailing_byte] {
+    for frame in [&[2, 0, 0, 0, 1, 99][..], &[0; 4], &[0xFF; 4], &trailing_byte] {
         let mut stream = open_binary_connection(&cluster);
         stream.write_all(frame).unwrap();
         let response = read_response(&mut stream);
@@ -212,6 +212,28 @@ fn a_malformed_frame_closes_only_its_connection() {
     let mut stream = connect_to_port(cluster.client.get_map().nodes[0].peer_port);
     stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     stream.read_to_end(&mut Vec::new()).unwrap();
+    assert_unchanged(&mut cluster);
+}
+
+#[test]
+fn a_later_client_connects_and_its_unknown_requests_get_errors() {
+    let mut cluster = start_single_node();
+    let token = &cluster.nodes.get_client_config().token;
+    let offer = format!("bursa/99, {}", wire::UPGRADE_PROTOCOL);
+    let (mut stream, head) = request_upgrade(&cluster, token, &offer);
+    assert!(head.starts_with("HTTP/1.1 101") && head.contains(wire::UPGRADE_PROTOCOL), "{head}");
+    let (unknown_request, unknown_operation) =
+        ([3, 0, 0, 0, 1, 99, 99], [5, 0, 0, 0, 1, 99, 0, 0, 127]);
+    for frame in [&unknown_request[..], &unknown_operation] {
+        stream.write_all(frame).unwrap();
+        let response = read_response(&mut stream);
+        let Response::Failed(RequestError::Invalid(message)) = response else {
+            panic!("{response:?}")
+        };
+        assert!(message.contains("supports cluster version 7"), "{message}");
+    }
+    stream.write_all(&encode_request(Request::GetNodeStatus)).unwrap();
+    assert!(matches!(read_response(&mut stream), Response::NodeStatus(_)));
     assert_unchanged(&mut cluster);
 }
 

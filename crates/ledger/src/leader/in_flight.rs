@@ -59,6 +59,7 @@ pub fn has_only_payments(header: &Header, ledger: &Ledger) -> bool {
         matches!(update, Outgoing { .. } | Incoming(_) | PeerAccountCount(_) | Enqueue { .. })
     };
     header.seal.is_none()
+        && header.cluster_version.is_none()
         && header.audit_epoch == ledger.audit.epoch
         && header.account_updates.is_empty()
         && header.pair_updates.iter().all(is_counter)

@@ -65,6 +65,8 @@ pub struct Leader {
     shard: ShardId,
     options: LeaderOptions,
     is_disk_full: bool,
+    /// The next entry is a barrier if this is above the ledger's version.
+    cluster_version: ClusterVersion,
     next_seal: Duration,
     /// Until then, a block with unused quota stays open for the receipts that sources send again
     /// after the election. Otherwise a series of elections would use up their delay bound.
@@ -123,6 +125,7 @@ impl Leader {
             shard: ledger.shard,
             options,
             is_disk_full: false,
+            cluster_version: ledger.get_cluster_version(),
             next_seal: get_next_seal(&ledger.config, now),
             retransmission_deadline: now.monotonic + round_trip_limit,
             audit_epoch: 0,
@@ -275,6 +278,11 @@ impl Leader {
         self.is_disk_full = is_full;
     }
 
+    /// Has the next entry activate `version`, which the cluster must have committed.
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = version;
+    }
+
     /// While unset, a recovered shard reconciles, but stays closed. It is set at first.
     pub fn set_reopening_allowed(&mut self, is_allowed: bool) {
         self.reconciler.set_reopening_allowed(is_allowed);
@@ -335,6 +343,8 @@ impl Leader {
             },
             unix_ms: self.last_entry_unix_ms,
             audit_epoch: self.audit_epoch.max(ledger.audit.epoch),
+            cluster_version: Some(self.cluster_version)
+                .filter(|&it| it > ledger.get_cluster_version()),
             ..Header::default()
         };
         let overdue_ms = now.monotonic.saturating_sub(self.get_next_seal()).as_millis() as u64;

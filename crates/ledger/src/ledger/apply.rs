@@ -95,6 +95,14 @@ impl Ledger {
         }
         PayrollBatches::track_time(&mut self.payroll, stamp, self.config.block_interval_ms.into());
         self.advance_block(&header);
+        if let Some(version) = header.cluster_version {
+            let active = self.cluster_version;
+            ensure!(
+                version > active,
+                "a barrier to cluster version {version}, at version {active}"
+            );
+            self.cluster_version = version;
+        }
         Ok(())
     }
 

@@ -54,6 +54,7 @@ pub struct Ledger {
     pub(crate) closures: Closures,
     pub(crate) debts: Debts,
     pub(crate) heights: Heights,
+    cluster_version: ClusterVersion,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -110,12 +111,19 @@ impl Ledger {
             closures: Closures::default(),
             debts: Debts::default(),
             heights: Heights::default(),
+            cluster_version: ClusterVersion::FIRST,
         }
     }
 
     /// Returns a running digest of every applied entry and of the balances that it left.
     pub fn get_digest(&self) -> u64 {
         self.progress.digest
+    }
+
+    /// Returns the version of the next entry and of a snapshot. Only a barrier entry raises it, so it
+    /// changes at the same log index on every replica.
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster_version
     }
 
     /// Returns the stamp of the last entry.
@@ -154,6 +162,7 @@ impl Ledger {
             debit_count,
             credit_count,
             rejected_count,
+            cluster_version: self.cluster_version,
         }
     }
 

@@ -1,7 +1,13 @@
 //! The format of a ledger's snapshot: accounts and pairs, and then a section per feature.
+//!
+//! The first byte is the format. Format 2 adds the account indexes, `backlogs`, `recovery` and
+//! `payroll` to format 1. Format 3 adds to `payroll` and `recovery`. Format 4 adds the state of the
+//! wallet operations. Format 5 adds to `payroll`, and adds the freeze versions. Format 6 adds the ids
+//! of restored payroll debits, and `Details::is_non_payroll`. From 7 on, the format is the shard's
+//! cluster version, and each [`SnapshotSection`] has a tag.
 
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{LedgerConfig, ShardId};
+use bursa_protocol::{ClusterVersion, LedgerConfig, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::recovery::RecoveryState;
@@ -9,14 +15,8 @@ use super::{AuditState, Ledger, Progress};
 use crate::holds::Holds;
 use crate::payroll::PayrollBatches;
 
-/// Format 2 adds the account indexes, `backlogs`, `recovery` and `payroll` to format 1. Format 3
-/// adds to `payroll` and `recovery`. Format 4 adds the state of the wallet operations. Format 5 adds
-/// to `payroll`, and adds the freeze versions. Format 6 adds the ids of restored payroll debits,
-/// and `Details::is_non_payroll`. Format 7 tags each [`SnapshotSection`].
-const SNAPSHOT_VERSION: u8 = 7;
-
-/// The tag before one feature's state. An absent section leaves that state empty, so a new one
-/// needs no new `SNAPSHOT_VERSION`. Variants are only appended.
+/// The tag before one feature's state. An absent section leaves that state empty. Variants are
+/// only appended.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum SnapshotSection {
     Payroll,
@@ -39,6 +39,19 @@ impl SnapshotSection {
         Self::Debts,
     ];
 
+    /// Returns the first cluster version whose snapshots have the section.
+    const fn get_first_version(self) -> ClusterVersion {
+        match self {
+            Self::Payroll
+            | Self::Holds
+            | Self::ReceiptDetails
+            | Self::Closures
+            | Self::FreezeVersions
+            | Self::Heights
+            | Self::Debts => ClusterVersion::FIRST,
+        }
+    }
+
     /// Returns the sections that a snapshot of `version` has without tags.
     fn list_untagged(version: u8) -> &'static [Self] {
         match version {
@@ -52,31 +65,40 @@ impl SnapshotSection {
 
 impl Ledger {
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
-        encode_value(&(SNAPSHOT_VERSION, self.config, self.shard), output);
+        encode_value(&(self.cluster_version, self.config, self.shard), output);
         self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
         encode_value(&(&self.backlogs, &self.recovery), output);
-        encode_value(&SnapshotSection::ALL.len(), output);
-        for section in SnapshotSection::ALL {
+        let sections = SnapshotSection::ALL.iter();
+        let sections = sections.filter(|it| it.get_first_version() <= self.cluster_version);
+        encode_value(&sections.clone().count(), output);
+        for section in sections {
             encode_value(section, output);
             self.encode_section(*section, output);
         }
     }
 
+    /// Returns the cluster version of the snapshot `input`, whose further layout may be unknown.
+    pub fn peek_snapshot_version(input: &[u8]) -> ClusterVersion {
+        ClusterVersion::FIRST.max(ClusterVersion(input.first().copied().unwrap_or(0)))
+    }
+
+    /// The caller checks [`Self::peek_snapshot_version`] first, or a later version reads as damage.
     pub fn decode_snapshot(
         config: LedgerConfig,
         shard: ShardId,
         mut input: &[u8],
     ) -> Result<Self, DecodeError> {
+        let cluster_version = Self::peek_snapshot_version(input);
         let version: u8 = take_value(&mut input)?;
-        if !(1..=SNAPSHOT_VERSION).contains(&version) {
-            return Err(DecodeError(format!("format {version}, expected 1 to {SNAPSHOT_VERSION}")));
+        if version == 0 {
+            return Err(DecodeError("format 0, expected at least 1".into()));
         }
         let owner: (LedgerConfig, ShardId) = take_value(&mut input)?;
         if owner != (config, shard) {
             return Err(DecodeError(format!("snapshot of {owner:?}, not {:?}", (config, shard))));
         }
-        let mut ledger = Self::new(config, shard);
+        let mut ledger = Self { cluster_version, ..Self::new(config, shard) };
         ledger.accounts.restore(&mut input, version)?;
         (ledger.outgoing, ledger.incoming, ledger.progress) = take_value(&mut input)?;
         ledger.audit = match version {

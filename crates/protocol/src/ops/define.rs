@@ -5,6 +5,7 @@
 ///
 /// ```text
 /// Name { field: Type } = TAG {
+///     since: 8,                         // the cluster version that it needs, for tags from 64 on
 ///     is_write: false,                  // or `true if CONDITION`
 ///     response: Type = Response::Variant(value) => value,
 ///     authorize: |token| RESULT,
@@ -44,6 +45,7 @@ macro_rules! define_structs {
         $({ $($(#[$field_attribute:meta])* $field:ident: $type:ty),* $(,)? })?
         $(($only_field:ident: $only_type:ty))?
         = $tag:literal {
+            $(since: $since:literal,)?
             is_write: $is_write:literal $(if $condition:expr)?,
             response: $response:ty = $pattern:pat => $value:expr,
             authorize: |$token:pat_param| $authorize:expr,
@@ -60,6 +62,9 @@ macro_rules! define_structs {
         /// These take the fields one by one, since the enums hold no struct.
         #[allow(unused_variables, clippy::ptr_arg, clippy::borrowed_box)]
         impl $name {
+            pub(super) const REQUIRED_VERSION: crate::ClusterVersion =
+                super::get_required_version($tag, &[$($since)?]);
+
             pub(super) fn check_is_write($($($field: &$type),*)? $($only_field: &$only_type)?) -> bool {
                 $is_write $(&& $condition)?
             }
@@ -178,6 +183,14 @@ macro_rules! define_enum {
                 match self {
                     $(Self::$family(nested) => nested.get_tag(),)*
                     $($(Self::$name { .. } => $tag,)*)*
+                }
+            }
+
+            /// Returns the cluster version that the shard must have activated.
+            pub const fn get_required_version(&self) -> ClusterVersion {
+                match self {
+                    $(Self::$family(nested) => nested.get_required_version(),)*
+                    $($(Self::$name { .. } => super::$module::$name::REQUIRED_VERSION,)*)*
                 }
             }
 

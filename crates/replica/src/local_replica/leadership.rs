@@ -73,11 +73,14 @@ impl LocalReplica {
         self.consensus.tick_membership(self.get_id_index_state(), context, &mut self.output);
     }
 
-    /// Tells the leader whether it may save transfers, and reopen a recovered shard.
+    /// Tells the leader whether it may save transfers and reopen a recovered shard, and its version.
     fn update_leader_conditions(&mut self, context: &NodeContext) {
         let (is_disk_full, can_reopen) =
             (self.consensus.is_disk_full(context), self.can_reopen(context));
-        if let Some(leader) = self.pipeline.as_mut().and_then(ShardPipeline::get_leader_mut) {
+        if let Some(leader) = self.pipeline.as_mut().and_then(ShardPipeline::get_leader_mut)
+            && let Some(machine) = &self.machine
+        {
+            leader.set_cluster_version(context.get_committed_version(machine));
             leader.set_disk_full(is_disk_full);
             leader.set_reopening_allowed(can_reopen);
         }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bursa_protocol::ClusterVersion;
 use bursa_storage::StorageError;
 
 use crate::JobClass;
@@ -22,7 +23,9 @@ pub struct NodeFileWriter {
     required_sequence: AppendSequence,
     /// Set while the file has unwritten changes.
     write_at: Option<Duration>,
-    is_writing: bool,
+    /// The fence of the write in progress, if there is one.
+    writing_fence: Option<ClusterVersion>,
+    durable_fence: ClusterVersion,
     write_failures: WriteFailures,
 }
 
@@ -34,10 +37,11 @@ impl NodeFileWriter {
         file.owner = Some((services.context.map.cluster_id, services.context.node));
         file.boot_generation += 1;
         Self {
+            durable_fence: file.fence,
             file,
             required_sequence: 0,
             write_at: Some(services.get_time()),
-            is_writing: false,
+            writing_fence: None,
             write_failures: WriteFailures::default(),
         }
     }
@@ -64,17 +68,28 @@ impl NodeFileWriter {
         }
     }
 
+    pub fn get_durable_fence(&self) -> ClusterVersion {
+        self.durable_fence
+    }
+
+    pub fn raise_fence(&mut self, version: ClusterVersion, now: Duration) {
+        if version > self.file.fence {
+            tracing::info!(%version, "binaries without this cluster version are refused from now on");
+            (self.file.fence, self.write_at) = (version, Some(now));
+        }
+    }
+
     pub fn poll(&mut self, services: &mut NodeServices) {
         let (now, wal_position) = (services.get_time(), services.context.wal.position);
         if self.file.wal_position != Some(wal_position) {
             self.write_at.get_or_insert(now + WRITE_INTERVAL);
         }
-        if !self.is_writing
+        if self.writing_fence.is_none()
             && services.context.wal.is_durable(self.required_sequence)
             && self.write_at.take_if(|time| now >= *time).is_some()
         {
             let (disk, file) = (services.context.store.disk.clone(), self.file.clone());
-            (self.file.wal_position, self.is_writing) = (Some(wal_position), true);
+            (self.file.wal_position, self.writing_fence) = (Some(wal_position), Some(file.fence));
             services.run_job(JobClass::Background, move || {
                 Outcome::NodeFileWritten(file.write(&*disk, wal_position))
             });
@@ -82,9 +97,12 @@ impl NodeFileWriter {
     }
 
     pub fn complete_write(&mut self, result: Result<(), StorageError>, now: Duration) {
-        self.is_writing = false;
+        let fence = self.writing_fence.take().expect("a write is in progress");
         match result {
-            Ok(()) => self.write_failures.clear(),
+            Ok(()) => {
+                self.durable_fence = fence;
+                self.write_failures.clear();
+            }
             Err(error) => {
                 tracing::warn!(%error, "writing the node file failed");
                 self.write_failures.record_failure(now);

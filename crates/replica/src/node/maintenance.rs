@@ -36,6 +36,7 @@ impl Node {
         self.update_replica_set();
         let summaries = &self.get_summaries();
         self.update_raft_peers(summaries);
+        self.observe_replica_versions(summaries);
         self.pacer.set_peer_count(
             self.services.context.router.get_peer_count(&self.services.context.map),
         );
@@ -152,13 +153,14 @@ impl Node {
     }
 
     fn send_report(&mut self, summaries: &[ExecutorSummary]) {
-        let services = &mut self.services;
+        let (versions, services) = (self.get_versions(), &mut self.services);
         let shards = summaries.iter().filter_map(|summary| summary.report).collect();
         let leaders = summaries.iter().filter(|summary| summary.report.is_some());
         let retaining_nodes = leaders.flat_map(|summary| &summary.status.retaining_nodes);
         let report = Report {
             node: services.context.node,
             map_version: services.context.map.version,
+            versions,
             is_congested: services.congestion.is_congested(),
             disk_full: services.context.is_disk_full(),
             disk_stalled: services.context.wal.is_stalled(services.get_time()),

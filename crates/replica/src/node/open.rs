@@ -67,7 +67,7 @@ pub fn create_state(
     }
     append_records(&mut wal, &records)?;
     write_map(&*disk, Arc::new(map.clone()), None)?;
-    NodeFile::for_first_state(map.cluster_id, node).write(&*disk, wal.get_position())
+    NodeFile::for_first_state(map, node).write(&*disk, wal.get_position())
 }
 
 /// The file also names the cluster, in case the node file is damaged.
@@ -106,10 +106,13 @@ impl Node {
     /// replicas are repaired, or rejoin their groups under new ids.
     pub fn open(config: NodeConfig, disk: Arc<dyn Disk>, now: Time) -> Result<Self, StorageError> {
         let NodeConfig { node, initial_map, recover, seed, options } = config;
-        // Nothing is written before the directory is known to be this node's.
+        // Nothing is written before the directory is known to be this node's, and of a supported version.
         let file = NodeFile::read(&*disk)?;
         file.iter().try_for_each(|file| file.check_owner(initial_map.cluster_id, node))?;
         let map_file = read_map(&*disk, initial_map.cluster_id)?;
+        file.iter().try_for_each(|file| options.versions.check_floor(file.fence))?;
+        map_file.iter().try_for_each(|(map, _)| options.versions.check_map(map))?;
+        options.versions.check_floor(initial_map.target_cluster_version)?;
         remove_temporary_files(&*disk)?;
         let (mut wal, recovery) = open_wal(&disk, &options)?;
         let continuity = check_continuity(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
@@ -139,6 +142,7 @@ impl Node {
                 cache,
                 history_options: options.history,
                 ledger_config: map.ledger,
+                versions: options.versions,
             },
             archive: None,
             archive_handovers: Default::default(),

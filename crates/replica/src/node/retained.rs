@@ -67,7 +67,8 @@ impl Node {
             let message = format!("node {} has no retained history {id}", context.node);
             return Err(RequestError::Invalid(message));
         }
-        let (disk, config) = (context.store.disk.clone(), context.map.ledger);
+        let (disk, config) =
+            (context.store.disk.clone(), (context.map.ledger, context.options.versions));
         let archive = context.archive.clone();
         let to_failure = |error: StorageError| {
             Response::Failed(RequestError::HistoryUnavailable(error.to_string()))
@@ -111,7 +112,8 @@ impl Node {
             None => {}
         }
         let context = &self.services.context;
-        let (disk, config) = (context.store.disk.clone(), context.map.ledger);
+        let (disk, config) =
+            (context.store.disk.clone(), (context.map.ledger, context.options.versions));
         self.services.run_job(JobClass::Archive, move || {
             let copy_history = |retained_id| {
                 let history = RetainedHistory::open(disk.clone(), config, retained_id);

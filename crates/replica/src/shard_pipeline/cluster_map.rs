@@ -101,6 +101,15 @@ impl ShardPipeline {
             return Err(RequestError::VersionConflict);
         }
         map.validate_change(current).map_err(RequestError::Invalid)?;
+        if request.is_some() && map.cluster_version != current.cluster_version {
+            let message = "cluster_version cannot be set; raise target_cluster_version";
+            return Err(RequestError::Invalid(message.into()));
+        }
+        if map.target_cluster_version > current.target_cluster_version
+            && let Some(controller) = &self.controller
+        {
+            controller.check_target_version(map, context.node.get_time())?;
+        }
         self.map_proposal = Some((context.propose_map(map).ok_or(not_serving)?, request));
         Ok(())
     }

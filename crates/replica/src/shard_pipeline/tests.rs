@@ -1,8 +1,10 @@
 use std::sync::Arc;
 
+use bursa_protocol::{ClusterMap, ClusterVersion};
 use bursa_storage::MemoryDisk;
 
 use super::*;
+use crate::node_map::{MapState, NodeMap};
 use crate::raft_types::{FIRST_INCARNATION, create_replica_id};
 use crate::test_fixtures::{create_context, create_raft_group};
 use crate::wal_record::ReplicaValidity;
@@ -112,4 +114,30 @@ fn the_end_of_a_term_returns_every_unfinished_request() {
     leader.submit_operation(3, Operation::ConfirmRevocation { digest: [0; 32] });
     leader.submit_operation(4, Operation::GetClusterMap);
     assert_eq!(Vec::from_iter(leader.pipeline.into_unfinished_requests()), [1, 2, 3, 4]);
+}
+
+#[test]
+fn an_operation_of_a_later_version_is_refused_until_the_barrier_is_applied() {
+    let (active, required) = (ClusterVersion(7), ClusterVersion(8));
+    let mut leader = TestLeader::new();
+    let set_map_version = |leader: &mut TestLeader, cluster_version| {
+        let map = ClusterMap { cluster_version, ..(*leader.node.map).clone() };
+        leader.machine.map = Some(Arc::new(map));
+        leader.node.node_map = NodeMap::new(leader.node.map.clone(), MapState::Unverified);
+    };
+    let check = |leader: &mut TestLeader| {
+        leader.call_pipeline(|pipeline, context| pipeline.require_version(required, context))
+    };
+    set_map_version(&mut leader, active);
+    assert!(matches!(check(&mut leader), Err(RequestError::Unavailable(_))));
+    leader.call_pipeline(ShardPipeline::start_serving);
+    assert_eq!(check(&mut leader), Err(RequestError::VersionInactive { required, active }));
+
+    set_map_version(&mut leader, required);
+    leader.pipeline.get_leader_mut().unwrap().set_cluster_version(required);
+    leader.call_pipeline(ShardPipeline::propose_entry);
+    assert!(matches!(check(&mut leader), Err(RequestError::Unavailable(_))));
+    assert!(!leader.pipeline.get_leader().unwrap().can_build_entry(&leader.machine.ledger));
+    leader.apply_next_entry();
+    assert_eq!(check(&mut leader), Ok(()));
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_protocol::ops::{Operation as _, transfers};
-use bursa_protocol::wire::take_value;
+use bursa_protocol::wire::{RequestFrame, take_value};
 use bursa_protocol::{BATCH_LENGTH_MAX, Caller, ShardId};
 
 /// The start of a `RequestFrame` for a shard.
@@ -35,9 +35,15 @@ impl ShardHeader {
     }
 }
 
+/// Returns the tag of a frame whose request does not decode, as when a later client sent it.
+pub fn peek_unknown_request(payload: &[u8]) -> Option<u64> {
+    let (tag, _timeout_ms, _variant): (_, u32, u32) = take_value(&mut &*payload).ok()?;
+    take_value::<RequestFrame>(&mut &*payload).is_err().then_some(tag)
+}
+
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::wire::{RequestFrame, encode_value};
+    use bursa_protocol::wire::encode_value;
     use bursa_protocol::{HistoryQuery, LedgerOperation, Operation, Request, Transfer, Wait};
 
     use super::*;

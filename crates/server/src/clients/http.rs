@@ -11,7 +11,7 @@ use axum::{Extension, Router};
 use bursa_api::{Api, ApiState, Authenticator, Problem};
 use bursa_budget::MemoryBudget;
 use bursa_client::Client;
-use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL};
+use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL, offers_protocol};
 use hyper_util::rt::TokioIo;
 use rustls::server::Acceptor;
 use tokio::io::BufReader;
@@ -159,7 +159,7 @@ async fn upgrade_connection(
 ) -> Result<Response, Problem> {
     let (digest, _) = state.authenticator.authenticate(request.headers()).await?;
     let upgrade_headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, UPGRADE_PROTOCOL)];
-    if request.headers().get(header::UPGRADE).is_none_or(|value| value != UPGRADE_PROTOCOL) {
+    if !request.headers().get_all(header::UPGRADE).iter().any(|it| offers_protocol(it.as_bytes())) {
         let detail = format!("expected the header `Upgrade: {UPGRADE_PROTOCOL}`");
         let problem = Problem::new(StatusCode::UPGRADE_REQUIRED, detail);
         return Ok((upgrade_headers, problem).into_response());

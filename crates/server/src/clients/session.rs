@@ -11,12 +11,12 @@ use bursa_client::{Client, ClientError, Connection};
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
 use bursa_protocol::{
     ArchiveStep, BATCH_LENGTH_MAX, BackupStep, Caller, ClusterMap, NodeId, ProcessUsage, Query,
-    Request, RequestError, Response, Scope, ShardId,
+    Request, RequestError, Response, Scope, ShardId, VersionRange,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use super::frame_header::ShardHeader;
+use super::frame_header::{ShardHeader, peek_unknown_request};
 use super::reply_writer::write_replies;
 use super::request_reader::RequestReader;
 use crate::driver::{
@@ -243,19 +243,25 @@ impl Session {
             self.refuse_request(tag, error).await;
             return Ok(());
         }
-        match (decode_payload(&payload.bytes), header) {
-            (Ok(frame), _) => self.submit_request(frame).await,
-            (Err(_), Some(ShardHeader { tag, .. })) => {
-                let message = format!(
-                    "the operation is malformed, or has a list of more than {BATCH_LENGTH_MAX} items"
-                );
-                self.refuse_request(tag, RequestError::Invalid(message)).await;
-                let pause = INVALID_BYTE_PAUSE * payload.bytes.len() as u32;
-                drop(payload);
-                tokio::time::sleep(pause).await;
+        let tag = match decode_payload(&payload.bytes) {
+            Ok(frame) => {
+                self.submit_request(frame).await;
+                return Ok(());
             }
-            (Err(error), None) => return Err(error),
-        }
+            Err(error) => header
+                .map(|it| it.tag)
+                .or_else(|| peek_unknown_request(&payload.bytes))
+                .ok_or(error)?,
+        };
+        let message = format!(
+            "the request is malformed, has a list of more than {BATCH_LENGTH_MAX} items, or is \
+             unknown to this node, whose binary supports cluster version {}",
+            VersionRange::SUPPORTED
+        );
+        self.refuse_request(tag, RequestError::Invalid(message)).await;
+        let pause = INVALID_BYTE_PAUSE * payload.bytes.len() as u32;
+        drop(payload);
+        tokio::time::sleep(pause).await;
         Ok(())
     }
 

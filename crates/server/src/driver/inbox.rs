@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bursa_budget::FairQueue;
+use bursa_protocol::UnsupportedVersion;
 use bursa_protocol::{RequestError, Response};
 use bursa_replica::Input;
 use parking_lot::{Mutex, MutexGuard};
@@ -38,6 +39,8 @@ pub struct Inbox {
 }
 
 pub enum Event {
+    /// A peer requires a later cluster version than this binary has.
+    VersionRefusal(UnsupportedVersion),
     /// Bounded by the number of outstanding jobs and of peers.
     Input(Input),
     /// Bounded by the permit, which is released once the input is handled.

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bursa_api::TokenLease;
 pub use bursa_protocol::ops::RequestCost;
-use bursa_protocol::{ClusterMap, Response, Time};
+use bursa_protocol::{ClusterMap, Response, Time, UnsupportedVersion};
 use bursa_replica::{Effect, Input, Node};
 use bursa_storage::StorageError;
 use foldhash::HashMap;
@@ -33,6 +33,9 @@ use crate::peer::Links;
 
 /// At shutdown, leaderships that are not handed over by then are left to elections.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A node that a peer refuses for its version has this long after its start to reach the others.
+const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Driver {
     node: Node,
@@ -66,6 +69,7 @@ impl Driver {
         map_confirmation: oneshot::Sender<()>,
     ) -> Self {
         let (responders, token_lease) = (HashMap::default(), Arc::clone(links.get_token_lease()));
+        links.raise_fence(node.get_versions().fence.max(node.get_map().target_cluster_version));
         Self {
             node,
             clock,
@@ -81,7 +85,7 @@ impl Driver {
         }
     }
 
-    /// Returns only after a fatal disk error.
+    /// Returns only after a fatal disk error, or if the cluster requires a later binary.
     pub async fn run(mut self) -> StorageError {
         let mut batch = Batch::default();
         let mut effects = Vec::new();
@@ -106,7 +110,9 @@ impl Driver {
             let next_round = self.clock.origin + self.node.get_next_round();
             self.inbox.take_batch(deadline, next_round, &mut batch).await;
             let now = self.clock.get_time();
-            self.handle_batch(&mut batch, now);
+            if let Err(error) = self.handle_batch(&mut batch, now) {
+                return error.into();
+            }
             if let Some(busy_permille) = load.take_report() {
                 self.node.handle(Input::Load { busy_permille }, now);
             }
@@ -123,10 +129,16 @@ impl Driver {
         }
     }
 
-    fn handle_batch(&mut self, batch: &mut Batch, now: Time) {
+    fn handle_batch(&mut self, batch: &mut Batch, now: Time) -> Result<(), UnsupportedVersion> {
         for event in batch.events.drain(..) {
             match event {
                 Event::Input(input) | Event::Packet(input, _) => self.node.handle(input, now),
+                // One peer that runs on a drill's disk must not stop the others.
+                Event::VersionRefusal(refusal) => {
+                    if now.monotonic >= FIRST_CONTACT_TIMEOUT && !self.node.is_in_contact() {
+                        return Err(refusal);
+                    }
+                }
                 Event::Shutdown(completion) => {
                     self.node.begin_shutdown();
                     let deadline = now.monotonic + HANDOVER_TIMEOUT;
@@ -139,6 +151,7 @@ impl Driver {
             self.responders.insert(self.next_request_id, responder);
             self.node.handle(Input::Request { id: self.next_request_id, request }, now);
         }
+        Ok(())
     }
 
     fn execute_effect(&mut self, effect: Effect) {
@@ -148,6 +161,7 @@ impl Driver {
             Effect::Run(job) => self.jobs.submit_job(job, |id| self.responders[&id].flow),
             Effect::MapChanged(map) => {
                 tracing::debug!(version = map.version, "cluster map changed");
+                self.links.raise_fence(map.target_cluster_version);
                 self.map.send_replace(map);
             }
         }

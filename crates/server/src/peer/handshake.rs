@@ -1,16 +1,21 @@
 //! Opens a peer connection: TCP, then TLS, then a request and a one-byte verdict.
 //!
 //! The request is three little-endian `u32` values: protocol version, node id and purpose. A
-//! `u64` follows: the id of the dialing process. That of the accepting process follows [`ACCEPTED`].
+//! `u64` follows: the id of the dialing process, and then its hello. The hello of the accepting
+//! process follows every verdict but [`UNSUPPORTED_PROTOCOL`], and its id follows [`ACCEPTED`].
+//!
+//! A hello is a `u16` length and that many bytes, which start with [`NodeVersions`]. A later binary may
+//! append fields, which this one ignores.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, NodeInfo};
+use bursa_protocol::wire::{encode_value, take_value};
+use bursa_protocol::{ClusterVersion, NodeId, NodeInfo, NodeVersions, VersionRange};
 use bursa_replica::{Lane, PEER_PROTOCOL_VERSION};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, client, server};
@@ -31,11 +36,12 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const GATEWAY_SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub const ACCEPTED: u8 = 0;
-const UNSUPPORTED_VERSION: u8 = 1;
+const UNSUPPORTED_PROTOCOL: u8 = 1;
 const WRONG_IDENTITY: u8 = 2;
 const NODE_REMOVED: u8 = 3;
 pub const PROCESS_REPLACED: u8 = 4;
 pub const PROCESS_UNCONFIRMED: u8 = 5;
+const INCOMPATIBLE_VERSIONS: u8 = 6;
 
 pub const REPLACED_ERROR_KIND: io::ErrorKind = io::ErrorKind::AlreadyExists;
 
@@ -50,11 +56,13 @@ pub enum Purpose {
     Tunnel,
     /// Asks whether the accepting process has the request's process id, and ends with the verdict.
     IdentityCheck,
+    /// Only compares the cluster versions, and ends with the verdict.
+    VersionCheck,
 }
 
 impl Purpose {
     /// Indexed by wire code.
-    const ALL: [Self; 8] = [
+    const ALL: [Self; 9] = [
         Self::Packets(Lane::Control),
         Self::Packets(Lane::Data),
         Self::Gateway,
@@ -63,6 +71,7 @@ impl Purpose {
         Self::Packets(Lane::Large),
         Self::Tunnel,
         Self::IdentityCheck,
+        Self::VersionCheck,
     ];
 
     fn get_code(self) -> u32 {
@@ -84,9 +93,26 @@ pub struct Dialer {
     pub partition: Arc<Partition>,
     /// Set once a peer has refused `node` as removed. Its own map may never say so.
     pub is_removed: Arc<AtomicBool>,
+    pub(super) fence: Arc<AtomicU8>,
 }
 
 impl Dialer {
+    pub fn new(node: NodeId, process_id: u64, connector: TlsConnector) -> Self {
+        let (partition, is_removed) = Default::default();
+        let fence = Arc::new(AtomicU8::new(ClusterVersion::FIRST.0));
+        Self { node, process_id, connector, partition, is_removed, fence }
+    }
+
+    /// Later handshakes refuse the binaries that lack `version`.
+    pub fn raise_fence(&self, version: ClusterVersion) {
+        self.fence.fetch_max(version.0, Ordering::Relaxed);
+    }
+
+    fn get_versions(&self) -> NodeVersions {
+        let fence = ClusterVersion(self.fence.load(Ordering::Relaxed));
+        NodeVersions { supported: VersionRange::SUPPORTED, fence }
+    }
+
     /// The error kind `ConnectionRefused` means that no process listens on the peer's port,
     /// `PermissionDenied` that the peer refused this node, and [`REPLACED_ERROR_KIND`] this process.
     pub async fn dial_peer(
@@ -114,10 +140,20 @@ impl Dialer {
             let handshake_request = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
             let mut bytes = handshake_request.map(u32::to_le_bytes).concat();
             bytes.extend(self.process_id.to_le_bytes());
+            let versions = self.get_versions();
+            encode_hello(versions, &mut bytes);
             stream.write_all(&bytes).await?;
             stream.flush().await?;
             let verdict = stream.read_u8().await?;
             self.is_removed.fetch_or(verdict == NODE_REMOVED, Ordering::Relaxed);
+            if verdict != UNSUPPORTED_PROTOCOL {
+                let peer_versions = read_hello(&mut stream).await?;
+                if verdict == INCOMPATIBLE_VERSIONS {
+                    let result = versions.check_peer(peer_versions);
+                    result
+                        .map_err(|error| io::Error::new(io::ErrorKind::PermissionDenied, error))?;
+                }
+            }
             check_verdict(verdict, self.node)?;
             Ok((stream.read_u64_le().await?, stream))
         })
@@ -141,22 +177,32 @@ impl Network {
             let peer = stream.read_u32_le().await?;
             let purpose = Purpose::ALL.get(stream.read_u32_le().await? as usize).copied();
             let is_supported = version == PEER_PROTOCOL_VERSION && purpose.is_some();
-            let process_id = if is_supported { stream.read_u64_le().await? } else { 0 };
+            let versions = self.dialer.get_versions();
+            let (process_id, peer_versions) = match is_supported {
+                true => (stream.read_u64_le().await?, read_hello(&mut stream).await?),
+                false => Default::default(),
+            };
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
             let verdict = if !is_supported {
-                UNSUPPORTED_VERSION
+                UNSUPPORTED_PROTOCOL
             } else if certificate.is_none_or(|der| verify_identity(der, peer).is_err()) {
                 WRONG_IDENTITY
             } else if is_removed(&self.map.borrow(), peer) {
                 NODE_REMOVED
+            } else if !versions.is_compatible_with(peer_versions) {
+                INCOMPATIBLE_VERSIONS
             } else {
                 match purpose.expect("it is supported") {
+                    Purpose::VersionCheck => ACCEPTED,
                     Purpose::IdentityCheck if process_id == self.dialer.process_id => ACCEPTED,
                     Purpose::IdentityCheck => PROCESS_REPLACED,
                     purpose => self.admit_process((peer, process_id), purpose, address).await,
                 }
             };
             let mut reply = vec![verdict];
+            if is_supported {
+                encode_hello(versions, &mut reply);
+            }
             if verdict == ACCEPTED {
                 reply.extend(self.dialer.process_id.to_le_bytes());
             }
@@ -167,6 +213,19 @@ impl Network {
         })
         .await?
     }
+}
+
+fn encode_hello(versions: NodeVersions, output: &mut Vec<u8>) {
+    let mut hello = Vec::new();
+    encode_value(&versions, &mut hello);
+    output.extend((hello.len() as u16).to_le_bytes());
+    output.extend(hello);
+}
+
+async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<NodeVersions> {
+    let mut hello = vec![0; stream.read_u16_le().await?.into()];
+    stream.read_exact(&mut hello).await?;
+    take_value(&mut &hello[..]).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
 fn wrap_socket(socket: TcpStream, partition: &Arc<Partition>) -> BufReader<PeerSocket> {
@@ -189,7 +248,8 @@ async fn connect_socket(info: &NodeInfo) -> io::Result<TcpStream> {
 fn check_verdict(verdict: u8, dialer: NodeId) -> io::Result<()> {
     let cause = match verdict {
         ACCEPTED => return Ok(()),
-        UNSUPPORTED_VERSION => "uses another version of the peer protocol",
+        UNSUPPORTED_PROTOCOL => "uses another version of the peer protocol",
+        INCOMPATIBLE_VERSIONS => "has no cluster version in common with its peer",
         WRONG_IDENTITY => "presented the certificate of another node",
         NODE_REMOVED => "was removed from the cluster",
         PROCESS_REPLACED => {
@@ -207,4 +267,21 @@ fn check_verdict(verdict: u8, dialer: NodeId) -> io::Result<()> {
         _ => "was refused with an unknown code",
     };
     Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("node {dialer} {cause}")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_further_fields_of_a_later_hello_are_skipped() {
+        let mut input = &[5, 0, 7, 9, 8, 0xAA, 0xBB, 42][..];
+        let supported = VersionRange { min: ClusterVersion(7), max: ClusterVersion(9) };
+        let expected = NodeVersions { supported, fence: ClusterVersion(8) };
+        assert_eq!(read_hello(&mut input).await.unwrap(), expected);
+        assert_eq!(input, [42]);
+        let mut output = Vec::new();
+        encode_hello(expected, &mut output);
+        assert_eq!(output, [3, 0, 7, 9, 8]);
+    }
 }

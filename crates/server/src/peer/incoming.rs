@@ -67,7 +67,10 @@ impl Acceptor {
             handshake.await.ok_or(io::ErrorKind::ConnectionAborted)??;
         let memory = handshake_slot.connection.get_memory();
         drop(handshake_slot);
-        self.network.get_arrival_signal(peer).notify_waiters();
+        // A node checks the versions before it listens.
+        if purpose != Purpose::VersionCheck {
+            self.network.get_arrival_signal(peer).notify_waiters();
+        }
         match purpose {
             Purpose::Packets(lane) => {
                 let receiver =
@@ -77,7 +80,7 @@ impl Acceptor {
                     None => receiver.await,
                 }
             }
-            Purpose::IdentityCheck => Ok(()),
+            Purpose::IdentityCheck | Purpose::VersionCheck => Ok(()),
             Purpose::Tunnel => {
                 let network = Arc::clone(&self.network);
                 let tunnel = async move {

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bursa_api::TokenLease;
-use bursa_protocol::NodeId;
+use bursa_protocol::{ClusterVersion, NodeId};
 use bursa_replica::{Input, Lane, Packet};
 use foldhash::HashMap;
 use tokio::io::AsyncReadExt;
@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, interval_at, sleep};
 
 use super::handshake::OutgoingStream;
+use super::version_check::find_version_refusal;
 use super::{Network, Purpose};
 use crate::driver::Event;
 use crate::frames::{FrameWriter, WRITE_TIMEOUT};
@@ -64,6 +65,10 @@ impl Links {
 
     pub fn get_token_lease(&self) -> &Arc<TokenLease> {
         &self.network.token_lease
+    }
+
+    pub fn raise_fence(&self, version: ClusterVersion) {
+        self.network.dialer.raise_fence(version);
     }
 
     pub fn send_packet(&mut self, peer: NodeId, lane: Lane, packet: Packet) {
@@ -139,6 +144,9 @@ impl Link {
                 }
                 Err(error) => error,
             };
+            if let Some(refusal) = find_version_refusal(&error) {
+                self.network.inbox.push_event(Event::VersionRefusal(refusal));
+            }
             if last_error_kind.replace(error.kind()) != Some(error.kind()) {
                 self.report_failure(&error);
             }

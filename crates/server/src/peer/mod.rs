@@ -11,6 +11,7 @@ mod processes;
 #[cfg(test)]
 mod test_network;
 mod tunnel;
+mod version_check;
 
 use std::sync::Arc;
 
@@ -29,6 +30,7 @@ pub use self::link::Links;
 pub use self::partition::Partition;
 pub use self::processes::OPERATOR_PROCESS_ID;
 use self::processes::PeerProcesses;
+pub use self::version_check::check_peer_versions;
 use crate::driver::Inbox;
 use crate::tls::Tls;
 
@@ -65,11 +67,8 @@ impl Network {
     ) -> Self {
         Self {
             dialer: Dialer {
-                node,
-                process_id: rand::random_range(1..=u64::MAX),
-                connector: tls.peer_connector,
                 partition,
-                is_removed: Arc::default(),
+                ..Dialer::new(node, rand::random_range(1..=u64::MAX), tls.peer_connector)
             },
             token_lease: Arc::default(),
             acceptor: tls.peer_acceptor,

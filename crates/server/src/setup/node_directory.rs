@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use bursa_protocol::{ClusterMap, NodeId, NodeInfo};
+use bursa_protocol::{ClusterMap, NodeId, NodeInfo, VersionRange};
 use bursa_storage::{Disk, OsDisk, RuntimeStore};
 use serde::{Deserialize, Serialize};
 
@@ -154,6 +154,7 @@ fn sync_setup_files(node_directory: &Path) -> io::Result<()> {
 fn parse_map(text: &str, node: NodeId) -> anyhow::Result<Arc<ClusterMap>> {
     let MapFile { format, map } = serde_json::from_str(text)?;
     check_format(format)?;
+    VersionRange::SUPPORTED.check_floor(map.target_cluster_version)?;
     map.ledger.validate()?;
     map.validate_change(&map).map_err(anyhow::Error::msg)?;
     ensure!(

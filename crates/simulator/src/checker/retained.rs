@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bursa_protocol::{NodeId, RetainedId};
+use bursa_protocol::{ClusterVersion, NodeId, RetainedId, VersionRange};
 use bursa_replica::{RetainedHistory, list_retained_histories};
 use bursa_storage::{Archive, MemoryDisk, Segment, StorageError};
 
@@ -57,7 +57,8 @@ impl Checker {
     ) -> Result<(), StorageError> {
         let copy = MemoryDisk::new();
         copy.restore_image(cluster.get_disk(node).get_image());
-        let history = RetainedHistory::open(Arc::new(copy), self.model.config, id)?;
+        let versions = VersionRange { min: ClusterVersion::FIRST, max: ClusterVersion(u8::MAX) };
+        let history = RetainedHistory::open(Arc::new(copy), (self.model.config, versions), id)?;
         for segment in history.view.without_archived_files().get_local_segments() {
             let Err(error) = segment.read_payload(&*history.disk) else { continue };
             let file = segment.info.get_file_name();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     Event, LedgerOperation, NodeId, Operation, Request, Response, RetainedAction, Role,
-    TransferResult, Wait,
+    TransferResult, VersionRange, Wait,
 };
 use bursa_replica::{RetainedHistory, list_retained_histories};
 use bursa_simulator::{Cluster, Harness, Loss, Stop, create_transfer_operation};
@@ -14,7 +14,10 @@ use crate::rewinds::{assert_recovery, recover_from_survivor, recover_stopped_sha
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
 
 fn read_retained_events(scenario: &Scenario, node: NodeId) -> Vec<Vec<Event>> {
-    let (disk, config) = (scenario.cluster.get_disk(node), scenario.cluster.get_map().ledger);
+    let (disk, config) = (
+        scenario.cluster.get_disk(node),
+        (scenario.cluster.get_map().ledger, VersionRange::SUPPORTED),
+    );
     let read_events = |id| {
         let history = RetainedHistory::open(Arc::new(disk.clone()), config, id).unwrap();
         history.view.get_events(0, 1 << 20).unwrap()
