@@ -76,6 +76,18 @@ random seeds find each: serving without reconciling, resuming without a comparis
 | 2 of 600 seeds | The checker took a follower's late view of a recovery for the recovery itself | It counts only the sole voter's |
 | 1 of 600 seeds | Restoring all nodes forgot a node that had been added since. It kept an old epoch alive, alone. | The runbook stops the nodes that `status` no longer lists |
 
+## Replays beyond the quota
+
+The promise check once found 129 credits in a block with a quota of 128, on a shard that was not recovered. A receipt was in flight to it when its source was,
+and its replay took no quota, although the shard was open and flooded. The simulator and the ledger's tests checked no quota during a recovery.
+
+| Option | Verdict |
+|---|---|
+| Exempt replays in the check | An open shard promises its quota, and could replay 32,768 receipts in one entry |
+| Replays first | They hold no window, so they could push other receipts past the delay bound |
+| Replays get what is left | A flood leaves nothing, and the recovered source stays closed |
+| **The same, and no grants while one waits** | Chosen. The backlog drains within the bound, and a flood loses about a round trip of grants |
+
 ## Measurements
 
 One of 8 shards was recovered from a replica that had missed 20 s at 200,000 transfers/s. It replayed

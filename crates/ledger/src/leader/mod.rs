@@ -352,6 +352,7 @@ impl Leader {
             self.sender.start_catch_up(ledger, missed_count + 1);
         }
         let mut receipts = self.receiver.take_receipts(ledger, &mut header);
+        let mut replay_quota = self.receiver.get_replay_quota();
         if now.monotonic >= self.get_next_seal() && self.receiver.can_seal() {
             let next_seal = get_next_seal(&self.config, now);
             let elapsed_ms = (next_seal - self.next_seal).as_millis() as u64;
@@ -381,7 +382,14 @@ impl Leader {
             &mut self.sender,
             &mut header,
         );
-        self.reconciler.plan_entry(ledger, &self.closure_coordinator.copier, now, &mut header);
+        self.reconciler.plan_entry(
+            ledger,
+            &self.closure_coordinator.copier,
+            now,
+            &mut replay_quota,
+            &mut header,
+        );
+        self.receiver.record_replays(replay_quota, &header);
         let carried_count = receipts.carried.len();
         receipts.carried.append(&mut receipts.enqueued);
         let entry = encode_entry(

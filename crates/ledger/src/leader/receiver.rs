@@ -43,6 +43,8 @@ pub struct Receiver {
     unsynchronized_count: u32,
     /// The part of the open block's quota that no entry has used.
     remaining_quota: u64,
+    /// Receipts of a halted pair wait for quota, which only a pause of the grants leaves over.
+    is_replay_waiting: bool,
     /// The sum of the links' `shared_window`.
     shared_window: u64,
     credit_cursor: ShardId,
@@ -65,6 +67,31 @@ pub struct Reply {
     is_halting: bool,
 }
 
+/// What an open shard may credit of the receipts that were in flight when their pair halted. They have
+/// no window, so they follow all others, whose delay bound they would otherwise break.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplayQuota {
+    remaining_count: u64,
+    is_exceeded: bool,
+}
+
+impl ReplayQuota {
+    pub fn unlimited() -> Self {
+        Self { remaining_count: u64::MAX, is_exceeded: false }
+    }
+
+    /// Returns whether one more credit fits.
+    pub fn take_credit(&mut self) -> bool {
+        self.is_exceeded = self.remaining_count == 0;
+        self.remaining_count = self.remaining_count.saturating_sub(1);
+        !self.is_exceeded
+    }
+
+    pub fn is_exceeded(self) -> bool {
+        self.is_exceeded
+    }
+}
+
 impl Receiver {
     pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
         let create_link = |(peer, pair)| ReceiveState::new(pair, ledger.backlogs.get(peer));
@@ -83,6 +110,7 @@ impl Receiver {
             unlogged_count: 0,
             unsynchronized_count: 0,
             remaining_quota: ledger.limits.quota - ledger.progress.open_block.credited,
+            is_replay_waiting: false,
             shared_window: 0,
             credit_cursor: ledger.progress.credit_cursor,
             grant_cursor: 0,
@@ -139,6 +167,19 @@ impl Receiver {
     /// Whether the open block has quota left for receipts that an election may have lost.
     pub fn is_awaiting_retransmissions(&self) -> bool {
         self.unsynchronized_count > 0 && self.remaining_quota > 0
+    }
+
+    /// Returns the quota that the backlogs leave to the entry. Must precede its seal.
+    pub fn get_replay_quota(&self) -> ReplayQuota {
+        ReplayQuota { remaining_count: self.remaining_quota, is_exceeded: false }
+    }
+
+    /// Takes what reconciliation has left of [`Self::get_replay_quota`].
+    pub fn record_replays(&mut self, quota: ReplayQuota, header: &Header) {
+        self.is_replay_waiting = quota.is_exceeded;
+        if header.seal.is_none() {
+            self.remaining_quota = quota.remaining_count;
+        }
     }
 
     pub fn send_feedback(&mut self, peer: ShardId) {
@@ -312,7 +353,7 @@ impl Receiver {
     /// Divides what is left of the block's allowance max-min fairly over the requests. A full disk
     /// grants only one receipt per page of closures, which a source repeats while a sweep waits.
     pub fn grant_windows(&mut self, ledger: &Ledger, is_disk_full: bool) {
-        if self.congestion.allowance == 0 || !self.has_window {
+        if self.congestion.allowance == 0 || !self.has_window || self.is_replay_waiting {
             return;
         }
         let closing_sources = self.closing_sources.take();

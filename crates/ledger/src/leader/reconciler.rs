@@ -13,6 +13,7 @@ use super::pair_reconciler::{PairReconciler, SourceVerdict, can_resume};
 use crate::closures::Copier;
 use crate::entry::{AccountUpdate, Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
+use crate::leader::receiver::ReplayQuota;
 use crate::ledger::{ENTRY_COPIES_MAX, Ledger, RecoveryStep};
 use crate::message::{Body, Serial, StateReport};
 use crate::receipt::{Receipt, fold_checksum};
@@ -142,7 +143,14 @@ impl Reconciler {
     }
 
     /// Adds the next steps to `header`, which must already hold the entry's halts.
-    pub fn plan_entry(&mut self, ledger: &Ledger, copier: &Copier, now: Time, header: &mut Header) {
+    pub fn plan_entry(
+        &mut self,
+        ledger: &Ledger,
+        copier: &Copier,
+        now: Time,
+        quota: &mut ReplayQuota,
+        header: &mut Header,
+    ) {
         self.has_work = false;
         if header.seal.is_some() {
             self.pairs.retain(|_, pair| !pair.is_idle(ledger));
@@ -158,9 +166,10 @@ impl Reconciler {
         let mut steps = match ledger.get_recovery_phase() {
             RecoveryPhase::Rewound { .. } => Vec::new(),
             RecoveryPhase::Copying => self.plan_copying(ledger, now),
-            RecoveryPhase::Open | RecoveryPhase::Resuming => {
-                self.plan_resuming(ledger, copier, header)
+            RecoveryPhase::Resuming => {
+                self.plan_resuming(ledger, copier, &mut ReplayQuota::unlimited(), header)
             }
+            RecoveryPhase::Open => self.plan_resuming(ledger, copier, quota, header),
         };
         let may_reopen =
             self.is_reopening_allowed && ledger.get_recovery_phase() == RecoveryPhase::Resuming;
@@ -170,7 +179,8 @@ impl Reconciler {
         if !can_resume(ledger) {
             self.judge_sources(ledger, header, &mut steps);
         }
-        self.has_work = is_halting || !steps.is_empty();
+        self.has_work =
+            is_halting || !steps.is_empty() || quota.is_exceeded() && header.seal.is_some();
         if !steps.is_empty() {
             let ends = ledger.get_peers().flat_map(|peer| Side::ALL.map(|side| (side, peer)));
             let is_changed =
@@ -187,7 +197,7 @@ impl Reconciler {
             return vec![RecoveryStep::RecreateAccounts { indexes }];
         }
         if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(Side::Destination)) {
-            let credits = self.plan_funded_copies(ledger, Side::Destination);
+            let credits = self.plan_funded_copies(ledger, Side::Destination, || true);
             return if credits.is_empty() { self.plan_early_debits(ledger) } else { credits };
         }
         if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(Side::Source)) {
@@ -229,12 +239,18 @@ impl Reconciler {
         if !self.pairs.values_mut().all(is_compared) {
             return Vec::new();
         }
-        let debits = self.plan_funded_copies(ledger, Side::Source);
+        let debits = self.plan_funded_copies(ledger, Side::Source, || true);
         if debits.is_empty() { self.plan_copies(Side::Source, 1, |_| true) } else { debits }
     }
 
-    /// Stops each pair at its first receipt that would overdraw or overflow a balance.
-    fn plan_funded_copies(&mut self, ledger: &Ledger, side: Side) -> Vec<RecoveryStep> {
+    /// Stops each pair at its first receipt that would overdraw or overflow a balance, or for which
+    /// `take_quota` fails.
+    fn plan_funded_copies(
+        &mut self,
+        ledger: &Ledger,
+        side: Side,
+        mut take_quota: impl FnMut() -> bool,
+    ) -> Vec<RecoveryStep> {
         let mut balances = BTreeMap::new();
         self.plan_copies(side, ENTRY_COPIES_MAX, |receipt| {
             let account = if side == Side::Source { receipt.from } else { receipt.to };
@@ -244,7 +260,7 @@ impl Reconciler {
                 Side::Source => balance.checked_sub(receipt.amount),
                 Side::Destination => balance.checked_add(receipt.amount),
             };
-            next_balance.inspect(|&next| *balance = next).is_some()
+            next_balance.filter(|_| take_quota()).inspect(|&next| *balance = next).is_some()
         })
     }
 
@@ -270,6 +286,7 @@ impl Reconciler {
         &mut self,
         ledger: &Ledger,
         copier: &Copier,
+        quota: &mut ReplayQuota,
         header: &mut Header,
     ) -> Vec<RecoveryStep> {
         let mut pairs = self.pairs.iter_mut();
@@ -278,7 +295,7 @@ impl Reconciler {
         if let Some(witness) = self.contradicting_witness.or_else(find_witness) {
             return vec![RecoveryStep::Stop { witness }];
         }
-        let mut steps = self.plan_funded_copies(ledger, Side::Destination);
+        let mut steps = self.plan_funded_copies(ledger, Side::Destination, || quota.take_credit());
         // A source that was rewound must not pay an account whose closure it had confirmed.
         let pairs = self.pairs.iter_mut().filter(|(peer, _)| !copier.is_behind(**peer));
         steps.extend(pairs.filter_map(|(_, pair)| pair.plan_source_resume(ledger)));
@@ -331,7 +348,13 @@ mod tests {
 
     fn plan_seal(reconciler: &mut Reconciler, ledger: &Ledger) {
         let mut header = Header { seal: Some(Seal { base_fee: 0 }), ..Header::default() };
-        reconciler.plan_entry(ledger, &Copier::default(), Time::default(), &mut header);
+        reconciler.plan_entry(
+            ledger,
+            &Copier::default(),
+            Time::default(),
+            &mut ReplayQuota::unlimited(),
+            &mut header,
+        );
     }
 
     fn complete_seal(reconciler: &mut Reconciler, ledger: &Ledger) -> Option<StateReport> {

@@ -88,6 +88,7 @@ impl Ledger {
             let mut records = RecordBatch::default();
             self.apply_account_update(update, &mut records)?;
             if let AccountUpdate::Recovery(_) = update {
+                self.charge_replays(&records, encoded.format_version)?;
                 self.track_restored_debits(&records, encoded.format_version);
                 self.add_debts(&records, encoded.format_version);
             }

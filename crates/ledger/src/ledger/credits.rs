@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bursa_protocol::{Record, RecordBatch, RecordKind, ShardId};
+use bursa_protocol::{Record, RecordBatch, RecordKind, RecoveryPhase, ShardId};
 
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure, split_into_batches};
@@ -30,6 +30,7 @@ impl Ledger {
         }
         let mut runs = VecDeque::from(header.credit_runs.clone());
         self.charge_quota(count_credits(&runs))?;
+        self.progress.credit_count += count_credits(&runs) as u64;
         if !self.backlogs.is_empty() {
             self.credit_backlogs(&mut runs, &mut emit)?;
         }
@@ -67,12 +68,20 @@ impl Ledger {
         Ok(end)
     }
 
+    /// Charges the credits among the `records` of a recovery step, unless the shard is closed. Entries
+    /// before format 7 replayed them beyond the quota.
+    pub(crate) fn charge_replays(&mut self, records: &RecordBatch, entry_version: u8) -> Result {
+        if entry_version < 7 || self.get_recovery_phase() != RecoveryPhase::Open {
+            return Ok(());
+        }
+        self.charge_quota(records.iter().filter(|record| record.kind == RecordKind::Credit).count())
+    }
+
     fn charge_quota(&mut self, credit_count: usize) -> Result {
         let credited = self.progress.open_block.credited.saturating_add(credit_count as u64);
         let quota = self.limits.quota;
         ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
         self.progress.open_block.credited = credited;
-        self.progress.credit_count += credit_count as u64;
         Ok(())
     }
 

@@ -461,7 +461,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// The credit takes no quota: its pair is halted, and its window long gone.
+    /// The credit takes no window, since its pair is halted.
     fn replay_credit(
         &mut self,
         source: ShardId,

@@ -35,6 +35,8 @@ pub struct Shard {
     pub leader: Option<Leader>,
     /// With the tick at which each was built.
     pub entries_in_flight: VecDeque<(u64, Vec<u8>)>,
+    /// The credits that the shard has applied while it was open, by height.
+    open_credit_counts: BTreeMap<u64, u64>,
 }
 
 #[derive(Clone, Default)]
@@ -119,6 +121,14 @@ impl Shard {
             records.extend(applied.iter());
         };
         self.ledger.apply(&entry, &mut append).unwrap();
+        if is_open {
+            let height = self.ledger.get_stamp().height;
+            let credits = records[first..].iter().filter(|it| it.kind == RecordKind::Credit);
+            let credit_count = self.open_credit_counts.entry(height).or_default();
+            *credit_count += credits.count() as u64;
+            let quota = self.ledger.get_summary().receipt_quota;
+            assert!(*credit_count <= quota, "{credit_count} credits at height {height}");
+        }
         let start = HistoryPoint { last_entry: self.ledger.get_stamp(), event_count: first as u64 };
         let predicted_count = Ledger::predict_end(start, &entry).event_count as usize;
         // The prediction omits the events of a reconciliation, on either side of the pair.
@@ -176,6 +186,7 @@ impl Cluster {
             history: History::default(),
             leader: None,
             entries_in_flight: VecDeque::new(),
+            open_credit_counts: BTreeMap::new(),
         };
         let mut cluster = Self {
             config,

@@ -166,6 +166,36 @@ fn diverged_streams_are_merged_and_a_resent_transfer_is_paid_once() {
     assert_eq!([0, 1].map(|id| cluster.get_balance(id)), expected);
 }
 
+/// The harness checks the quota of each block.
+#[test]
+fn a_flooded_shard_replays_the_receipts_of_a_recovered_source_within_its_quota() {
+    for undelivered_count in [1, 60] {
+        let mut cluster = create_cluster(4);
+        let mut ids = 1..;
+        let mut submit_transfers = |cluster: &mut Cluster, from, count| {
+            let create_bid = |id| Transfer { max_fee: 100, ..create_transfer(id, from, 1, 1) };
+            let transfers = ids.by_ref().take(count).map(create_bid);
+            cluster.submit_transfers(&Vec::from_iter(transfers), Wait::Saved)
+        };
+        cluster.network.blocked.insert((0, 1));
+        let request = submit_transfers(&mut cluster, 0, undelivered_count);
+        assert_eq!(count_outcome(&cluster.wait_for_results(request), "saved"), undelivered_count);
+        for block in 0..30 {
+            submit_transfers(&mut cluster, 2, 200);
+            submit_transfers(&mut cluster, 3, 200);
+            if block == 15 {
+                assert!(cluster.get_ledger(1).get_summary().credit_count > 1200);
+                cluster.recover_shard(0);
+                cluster.network.blocked.clear();
+            }
+            cluster.run_blocks(1);
+        }
+        assert_eq!(get_recovery(&cluster, 0).phase, RecoveryPhase::Open);
+        cluster.run_blocks(10);
+        assert_reconciled(&mut cluster, 0);
+    }
+}
+
 #[test]
 fn a_second_recovery_credits_nothing_twice() {
     let mut cluster = create_cluster(2);
