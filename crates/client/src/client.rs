@@ -8,6 +8,7 @@ use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, LedgerOperation, NodeId, Operation, Request,
     Response, ShardId, ops,
 };
+use futures::future::BoxFuture;
 use tokio::time::Instant;
 
 use crate::attempts::Attempts;
@@ -226,31 +227,34 @@ impl Client {
                 None => {}
             }
         }
-        // This future is large, and most reads of a gateway never need it.
-        Box::pin(self.run_leader_attempts(shard, operation, hold_time, deadline, log)).await
+        self.run_leader_attempts(shard, operation, hold_time, deadline, log).await
     }
 
-    async fn run_leader_attempts(
-        &self,
+    /// The future is large, and most reads of a gateway never need it. Behind `dyn`, it is also
+    /// compiled once instead of in every calling crate.
+    fn run_leader_attempts<'a>(
+        &'a self,
         shard: ShardId,
         operation: Operation,
         hold_time: Duration,
         deadline: Instant,
-        log: &WriteLog,
-    ) -> Result<Response, ClientError> {
-        let mut attempts = Attempts::new(self, shard, deadline, log)?;
-        attempts.hold_time = hold_time;
-        loop {
-            let mut last_response = None;
-            let on_response = |response: Response| {
-                last_response = response.is_last().then_some(response);
-                Ok(())
-            };
-            attempts.run_attempt(operation.clone(), on_response).await?;
-            if let Some(response) = last_response {
-                return Ok(response);
+        log: &'a WriteLog,
+    ) -> BoxFuture<'a, Result<Response, ClientError>> {
+        Box::pin(async move {
+            let mut attempts = Attempts::new(self, shard, deadline, log)?;
+            attempts.hold_time = hold_time;
+            loop {
+                let mut last_response = None;
+                let on_response = |response: Response| {
+                    last_response = response.is_last().then_some(response);
+                    Ok(())
+                };
+                attempts.run_attempt(operation.clone(), on_response).await?;
+                if let Some(response) = last_response {
+                    return Ok(response);
+                }
             }
-        }
+        })
     }
 
     /// Sends `request` to `node` once. `Response::Failed` becomes an error.
