@@ -9,6 +9,7 @@ mod cache;
 mod dashboard;
 mod details_view;
 mod extract;
+mod feed_cache;
 mod json;
 mod lease;
 mod long_polls;
@@ -82,6 +83,7 @@ struct NodeState {
     merger: Arc<Merger>,
     batch_gate: Arc<batch_gate::BatchGate>,
     long_polls: long_polls::LongPolls,
+    feed_cache: feed_cache::FeedCache,
     monitor: Monitor,
     is_removed: Arc<AtomicBool>,
     encoders: Encoders,
@@ -109,6 +111,7 @@ impl Api {
             merger: Arc::default(),
             batch_gate: Arc::default(),
             long_polls: long_polls::LongPolls::default(),
+            feed_cache: feed_cache::FeedCache::default(),
             monitor: Monitor::new(&state.client, state.node),
             is_removed: state.is_removed,
             encoders: state.encoders,

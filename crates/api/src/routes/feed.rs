@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::response::Response;
-use bursa_client::{FEED_WAIT_MAX, FeedPage};
-use bursa_protocol::{Event, Scope, ShardId};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use bursa_client::{FEED_WAIT_MAX, FeedPage, LATEST_FEED_CURSOR};
+use bursa_protocol::{Event, Scope, ShardId, ops};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::events::{EventView, create_views};
@@ -14,7 +16,11 @@ use super::validate_limit;
 use crate::auth::ReadAccess;
 use crate::budget::{measure_events, read_planned_page};
 use crate::extract::Query;
+use crate::feed_cache::{EncodedPage, PageRequest};
 use crate::{Gateway, Problem};
+
+/// A consumer that is further behind is unlikely to be at another one's cursor.
+const SHARED_PAGE_LENGTH_MAX: u32 = 128;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -87,6 +93,7 @@ pub(super) async fn get_feed(
         return Err(Problem::invalid("wait_ms", detail));
     }
     let to_problem = |error| Problem::from_client_error("cursor", error);
+    let received_at = Instant::now();
     let plan = {
         let permit = (!wait.is_zero()).then(|| gateway.long_polls.acquire_permit(token.digest));
         let _permit = permit.transpose()?;
@@ -95,6 +102,27 @@ pub(super) async fn get_feed(
     let length = plan.get_length();
     let read = || async { access.client.read_feed_page(plan.clone()).await.map_err(to_problem) };
     let measure_page = |page: &FeedPage| measure_events(page.events.iter().map(|(_, event)| event));
-    let page = read_planned_page(&access.memory, length, read, measure_page).await?;
-    Ok(page.encode_json(&gateway.encoders, FeedView::from).await)
+    // Boxed, since most consumers of a busy feed never read.
+    let read_page = || Box::pin(read_planned_page(&access.memory, length, read, measure_page));
+    if !(1..=SHARED_PAGE_LENGTH_MAX).contains(&length) || query.cursor == LATEST_FEED_CURSOR {
+        return Ok(read_page().await?.encode_json(&gateway.encoders, FeedView::from).await);
+    }
+
+    let read_encoded_page = async || {
+        let page = read_page().await?;
+        let source_shard = page.get_content().events.first().map(|&(shard, _)| shard);
+        let body = page.encode_bytes(&gateway.encoders, encode_page).await;
+        Ok::<_, Problem>(EncodedPage { body, source_shard })
+    };
+    let check_token = async |shard| {
+        let request = ops::history::GetFeedHead { known_event_count: 0, wait_ms: 0 };
+        Box::pin(access.client.call(shard, request)).await.is_ok()
+    };
+    let request = PageRequest { cursor: &query.cursor, limit, token: token.digest, received_at };
+    let body = gateway.feed_cache.get_or_read_page(request, read_encoded_page, check_token).await?;
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+fn encode_page(page: FeedPage, output: &mut Vec<u8>) {
+    serde_json::to_writer(output, &FeedView::from(page)).expect("writing to a Vec cannot fail");
 }

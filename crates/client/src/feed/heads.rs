@@ -15,7 +15,6 @@ use tokio::time::{Instant, sleep};
 
 use super::failed_reads::FailedReads;
 use super::rounds::Rounds;
-use super::shared_reads::SharedReads;
 use crate::client::parse_response;
 use crate::{Client, ClientError, DEFAULT_TIMEOUT};
 
@@ -38,7 +37,6 @@ pub struct FeedHeads {
     /// Apart from `changes`, so that other readers' confirmations wake no idle reader.
     pub confirmations: watch::Sender<()>,
     pub rounds: Rounds,
-    pub shared_reads: SharedReads,
 }
 
 pub struct HeadTable {
@@ -65,7 +63,7 @@ pub struct ShardHead {
 pub struct Observation {
     pub head: FeedHead,
     pub sent_at: Instant,
-    pub received_at: Instant,
+    received_at: Instant,
 }
 
 impl FeedHeads {
@@ -76,7 +74,6 @@ impl FeedHeads {
             changes: watch::Sender::new(()),
             confirmations: watch::Sender::new(()),
             rounds: Rounds::default(),
-            shared_reads: SharedReads::default(),
         }
     }
 

@@ -1,7 +1,7 @@
 //! Answers many waiting readers in rounds.
 //!
 //! Each page costs a request, so without rounds the cost is the number of readers times the rate of
-//! events. Readers that wake together also share their reads. See journal/event-feed.md.
+//! events. Readers that wake together also stay at the same cursor, so that a node can share their pages. See journal/event-feed.md.
 
 use std::sync::Arc;
 use std::time::Duration;

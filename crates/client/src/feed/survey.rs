@@ -19,8 +19,6 @@ pub struct Survey {
     /// The shards that have unread events, and how many.
     pub backlogs: Vec<(ShardId, u64)>,
     pub unavailable_shards: Vec<ShardId>,
-    /// The events of the backlogs were committed before this time.
-    pub observed_at: Option<Instant>,
     /// The shards whose head was not observed since the reader's call began.
     unconfirmed_shards: Vec<ShardId>,
     /// When the newest of their confirmations began.
@@ -155,8 +153,6 @@ impl Surveyor<'_> {
                 survey.unavailable_shards.push(shard);
             } else if backlog > 0 {
                 survey.backlogs.push((shard, backlog));
-                let received_at = entry.observation.map(|observation| observation.received_at);
-                survey.observed_at = survey.observed_at.max(received_at);
             }
         }
         Ok(survey)

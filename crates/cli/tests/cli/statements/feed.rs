@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use bursa_client::FEED_WAIT_MAX;
-use bursa_protocol::{NodeId, ShardId};
+use bursa_protocol::{NodeId, Scope, ShardId};
 use bursa_server::Tuning;
 use serde_json::{Value, json};
 
@@ -137,6 +137,27 @@ fn a_shard_without_a_majority_holds_up_no_other_and_its_events_follow() {
     down_nodes[..2].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     reader.catch_up(node);
     assert_eq!(get_amounts(&reader), json!(["2", "2", "3", "3", "1", "1"]));
+}
+
+#[test]
+fn many_waiting_consumers_with_several_tokens_each_get_every_event() {
+    const TRANSFER_COUNT: usize = 40;
+    let cluster = TestCluster::start(FLAGS);
+    let create_token = |name| cluster.block_on(cluster.client.create_token(name, Scope::Read));
+    let tokens = ["first", "second"].map(|name| create_token(name).unwrap());
+    std::thread::scope(|scope| {
+        for token in tokens.iter().cycle().take(40) {
+            let mut reader = FeedReader { token: token.clone(), ..FeedReader::new(&cluster) };
+            scope.spawn(move || {
+                wait_until("the consumer has each debit and credit", || {
+                    reader.read_page(0, "wait_ms=1000");
+                    reader.events.len() >= 2 * TRANSFER_COUNT
+                });
+                reader.assert_complete(0, 2);
+            });
+        }
+        (0..TRANSFER_COUNT).for_each(|_| send_credited_transfers(&cluster, [(0, 1, 1)]));
+    });
 }
 
 #[test]
