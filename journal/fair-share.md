@@ -24,4 +24,4 @@ Simulator, first run: 96.8% of both light streams credited, the quota fully used
 stale-feedback tests pass unchanged. It was not run on real nodes.
 
 The other 3.2% come from the flooder's own shard. Protecting them needs shares per payer, which a
-flooder with many accounts defeats.
+flooder with many accounts defeats. [hot-payee.md](hot-payee.md) adds them, and bounds what that gains.

@@ -1,8 +1,9 @@
 //! Measures each step of one payroll leader, with a real history, and of its 63 destinations.
 //!
-//! `cargo run --release -p bursa-ledger --example hot_leader -- [ENTRY_LENGTH] [REQUEST_LENGTH] [holds]`
+//! `cargo run --release -p bursa-ledger --example hot_leader -- [ENTRY_LENGTH] [REQUEST_LENGTH] [holds|flood]`
 //!
-//! With `holds`, entries of new holds alternate with entries of their captures.
+//! With `holds`, entries of new holds alternate with entries of their captures. With `flood`,
+//! each destination is offered four times its quota.
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -80,9 +81,10 @@ fn main() {
         std::env::args().nth(index).map_or(default, |text| text.parse().expect("an integer"))
     };
     let (entry_length, request_length) = (get_argument(1, 100_000), get_argument(2, 2000));
-    let has_holds = std::env::args().nth(3).is_some_and(|text| text == "holds");
+    let mode = std::env::args().nth(3).unwrap_or_default();
+    let has_holds = mode == "holds";
     let (disk, mut open_holds) = (Arc::new(MemoryDisk::new()), VecDeque::new());
-    let mut shards = create_shards(&disk);
+    let mut shards = create_shards(&disk, if mode == "flood" { 4_000 } else { 1_000_000 });
     let (mut random, mut timings) = (SmallRng::seed_from_u64(1), Timings::default());
     let (mut now, mut sent) = (Time::default(), VecDeque::new());
     let part_round_count = PART_LENGTH.div_ceil(entry_length);
@@ -130,11 +132,11 @@ fn main() {
     println!("leader: digest {:#x}", shards[0].ledger.get_digest());
 }
 
-fn create_shards(disk: &Arc<MemoryDisk>) -> Vec<Shard> {
+fn create_shards(disk: &Arc<MemoryDisk>, receipt_quota: u64) -> Vec<Shard> {
     let config = LedgerConfig {
         account_count: ACCOUNTS_PER_SHARD * u64::from(SHARD_COUNT),
         initial_balance: 100_000_000_000,
-        receipt_quota: 1_000_000,
+        receipt_quota,
         ..LedgerConfig::new(SHARD_COUNT, 500)
     };
     let cache = Arc::new(HistoryCache::new(1 << 30));

@@ -1,12 +1,16 @@
 //! The leader's volatile state for one destination: the window, and what feedback has said.
 
 mod demand_estimator;
+mod flood_filter;
 mod retransmitter;
 mod window_queue;
 
-use bursa_protocol::{AccountId, Amount, ISSUER_ACCOUNT, ShardId, get_fee_account, split_account};
+use bursa_protocol::{
+    AccountId, Amount, ISSUER_ACCOUNT, ShardId, Transfer, get_fee_account, split_account,
+};
 
 use self::demand_estimator::DemandEstimator;
+use self::flood_filter::FloodFilter;
 use self::retransmitter::Retransmitter;
 pub use self::window_queue::WaitingAttempt;
 use self::window_queue::WindowQueue;
@@ -42,6 +46,7 @@ pub struct SendState {
     pub retransmitter: Retransmitter,
     pub demand: DemandEstimator,
     pub queue: WindowQueue,
+    flood_filter: Option<Box<FloodFilter>>,
     /// The legs of waiting splits, which are not in `queue`.
     pub waiting_leg_count: u64,
     /// See [`PairLoad::state`].
@@ -103,6 +108,26 @@ impl SendState {
     /// Returns the fee that a transfer must offer to have a chance.
     pub fn get_current_fee(&self, height: u64) -> Amount {
         self.get_base_fee(height).map_or(0, |base_fee| base_fee.max(self.queue.clearing_fee))
+    }
+
+    /// Returns the filter that counts the offers which have to wait or to bid.
+    pub fn get_flood_filter(&mut self, ledger: &Ledger) -> &mut FloodFilter {
+        self.flood_filter.get_or_insert_with(|| Box::new(FloodFilter::new(ledger, self.next_send)))
+    }
+
+    /// Counts such an offer, and returns whether it goes first and pays no fee.
+    #[inline(never)]
+    pub fn claim_exemption(&mut self, ledger: &Ledger, transfer: &Transfer) -> bool {
+        let filter = self.get_flood_filter(ledger);
+        let light_count = filter.count_offer(transfer.from, transfer.to);
+        light_count.is_some_and(|count| filter.take_exemption(count))
+    }
+
+    pub fn seal_block(&mut self, height: u64) {
+        self.demand.seal_block(height);
+        // An idle link gets no further seal.
+        let is_idle = self.is_idle();
+        self.flood_filter.take_if(|filter| is_idle || !filter.seal_block(self.next_send));
     }
 
     pub fn get_load(&self, ledger: &Ledger, peer: ShardId) -> PairLoad {

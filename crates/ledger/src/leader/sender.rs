@@ -312,7 +312,7 @@ impl Sender {
         if link.get_base_fee(height).is_some() {
             self.recent_fees.record_auction(ledger, peer, link.get_current_fee(height));
         }
-        link.demand.seal_block(height);
+        link.seal_block(height);
         link.stop_timers();
         if self.rule.mode == AllocationMode::Windowless {
             link.policy_state =

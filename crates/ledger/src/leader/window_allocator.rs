@@ -108,30 +108,31 @@ impl<'a> WindowAllocator<'a> {
             return self.offer_without_window(builder, context, bid, funds);
         }
 
+        let (base_fee, queue) = (self.link.get_base_fee(self.height), &self.link.queue);
         let has_window = self.link.get_free_window() > 0;
-        match self.link.get_base_fee(self.height) {
-            _ if self.is_unavailable() => {
-                self.refuse(builder, attempt, RetryReason::DestinationUnavailable);
-            }
-            None if has_window && self.link.queue.get_waiting_count() == 0 => {
-                self.save(builder, context, 0, funds);
-            }
-            Some(base_fee) if bid < base_fee => {
-                self.refuse(builder, attempt, RetryReason::FeeTooLow);
-            }
-            _ => {
-                let counted_amount =
-                    (status == BidStatus::Funded).then(|| context.get_required_balance());
-                let attempt = *attempt;
-                self.link.queue.push_waiting(WaitingAttempt {
-                    attempt,
-                    arrival_height,
-                    refund_wait_blocks,
-                    bid,
-                    status,
-                    counted_amount,
-                });
-            }
+        if self.is_unavailable() {
+            return self.refuse(builder, attempt, RetryReason::DestinationUnavailable);
+        }
+        let is_uncontended = base_fee.is_none() && has_window && queue.get_waiting_count() == 0;
+        let is_exempt =
+            !is_uncontended && self.link.claim_exemption(self.ledger, &attempt.transfer);
+        if is_uncontended || is_exempt && has_window && !self.link.queue.has_exempt() {
+            return self.save(builder, context, 0, funds);
+        }
+        if !is_exempt && Some(bid) < base_fee {
+            return self.refuse(builder, attempt, RetryReason::FeeTooLow);
+        }
+        let waiting = WaitingAttempt {
+            attempt: *attempt,
+            arrival_height,
+            refund_wait_blocks,
+            bid,
+            status,
+            counted_amount: (status == BidStatus::Funded).then(|| context.get_required_balance()),
+        };
+        match is_exempt {
+            true => self.link.queue.push_exempt(waiting),
+            false => self.link.queue.push_waiting(waiting),
         }
     }
 
@@ -197,8 +198,12 @@ impl<'a> WindowAllocator<'a> {
             });
         }
         self.verify_payees(builder);
+        while self.link.queue.has_exempt() && self.get_window() > 0 {
+            let exempt = self.link.queue.take_exempt(self.get_window());
+            self.save_winners(builder, &exempt, 0);
+        }
         let (base_fee, window) = (self.link.get_base_fee(self.height), self.get_window());
-        let waiting_count = self.link.queue.get_waiting_count();
+        let waiting_count = self.link.queue.get_bid_count();
         let is_window_large = window > 0
             && (waiting_count <= SHORT_QUEUE_LENGTH
                 || window >= waiting_count / ALLOCATION_DIVISOR);
@@ -221,7 +226,7 @@ impl<'a> WindowAllocator<'a> {
     fn refuse_excess(&mut self, builder: &mut EntryBuilder, window: usize) {
         let window = window.max(self.link.queue.last_window).max(SHORT_QUEUE_LENGTH);
         let void_count = self.link.queue.get_void_count();
-        if (self.link.queue.get_waiting_count() - void_count) / 2 > window {
+        if (self.link.queue.get_bid_count() - void_count) / 2 > window {
             let excess = self.link.queue.take_excess(window + window / 4 + void_count);
             self.refuse_losers(builder, &excess);
         }
@@ -262,13 +267,13 @@ impl<'a> WindowAllocator<'a> {
     /// Gives the window of a destination that is not congested to the highest bids.
     fn allocate_free_window(&mut self, builder: &mut EntryBuilder) {
         self.link.queue.last_window = self.get_window();
-        if (1..self.link.queue.get_waiting_count()).contains(&self.get_window()) {
+        if (1..self.link.queue.get_bid_count()).contains(&self.get_window()) {
             // Payers take turns, so a second transfer would otherwise expire in a queue that drains.
             let wait_blocks = self.ledger.limits.wait_timeout_blocks * 3 / 4;
             self.link.queue.prioritize_older_than(self.height.saturating_sub(wait_blocks));
         }
         // A winner that turns out to be settled or unfunded passes its window to the next round.
-        while self.link.queue.get_waiting_count() > 0 && self.get_window() > 0 {
+        while self.link.queue.get_bid_count() > 0 && self.get_window() > 0 {
             let winners = self.link.queue.take_winners(self.get_window(), None);
             self.save_winners(builder, &winners, 0);
         }

@@ -11,6 +11,7 @@ mod fees;
 mod follower_sender;
 mod harness;
 mod holds;
+mod neighbors;
 mod payroll;
 mod pipeline;
 mod random_faults;

@@ -1,5 +1,7 @@
 //! The backpressure targets of docs/backpressure.md. `--nocapture` prints every measurement.
 
+mod neighbors;
+
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
 use std::path::Path;

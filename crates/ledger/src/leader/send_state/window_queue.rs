@@ -19,9 +19,11 @@ const OVERLOAD_RATIO: usize = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct WindowQueue {
-    /// Funded attempts that wait for window, by bid. No bucket is empty.
+    /// Attempts that get the next window without a fee, oldest first.
+    exempt: VecDeque<WaitingAttempt>,
+    /// The other funded attempts that wait for window, by bid. No bucket is empty.
     buckets: BTreeMap<Amount, Bucket>,
-    waiting_count: usize,
+    bid_count: usize,
     /// How many of them are not `Funded`.
     void_count: usize,
     pub demand: WaitingDemand,
@@ -73,13 +75,36 @@ struct Bucket {
 impl WindowQueue {
     #[inline]
     pub fn get_length(&self) -> usize {
-        self.waiting_count + self.unverified.len()
+        self.get_waiting_count() + self.unverified.len()
     }
 
     /// Returns the number of attempts that wait only for window.
     #[inline]
     pub fn get_waiting_count(&self) -> usize {
-        self.waiting_count
+        self.exempt.len() + self.bid_count
+    }
+
+    /// Returns the number of those that are not exempt.
+    pub fn get_bid_count(&self) -> usize {
+        self.bid_count
+    }
+
+    pub fn has_exempt(&self) -> bool {
+        !self.exempt.is_empty()
+    }
+
+    pub fn push_exempt(&mut self, waiting: WaitingAttempt) {
+        self.demand.add_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+        self.exempt.push_back(waiting);
+    }
+
+    /// Takes the oldest exempt attempts, up to `count_max`.
+    pub fn take_exempt(&mut self, count_max: usize) -> Vec<WaitingAttempt> {
+        let attempts = Vec::from_iter(self.exempt.drain(..count_max.min(self.exempt.len())));
+        for waiting in &attempts {
+            self.demand.remove_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+        }
+        attempts
     }
 
     pub fn get_void_count(&self) -> usize {
@@ -92,7 +117,7 @@ impl WindowQueue {
         let bucket = self.buckets.entry(waiting.bid).or_default();
         bucket.attempts.push_back(waiting);
         bucket.is_ordered = false;
-        self.waiting_count += 1;
+        self.bid_count += 1;
     }
 
     pub fn push_unverified(&mut self, probe_number: u64, waiting: WaitingAttempt) {
@@ -106,8 +131,8 @@ impl WindowQueue {
 
     /// Takes up to `window` attempts with the highest priority, of those that bid at least `base_fee`.
     pub fn take_winners(&mut self, window: usize, base_fee: Option<Amount>) -> Vec<WaitingAttempt> {
-        let is_overloaded = base_fee.is_some() && self.waiting_count / OVERLOAD_RATIO > window;
-        let mut winners = Vec::with_capacity(window.min(self.waiting_count));
+        let is_overloaded = base_fee.is_some() && self.bid_count / OVERLOAD_RATIO > window;
+        let mut winners = Vec::with_capacity(window.min(self.bid_count));
         while winners.len() < window
             && let Some(mut highest) = self.buckets.last_entry()
             && base_fee <= Some(*highest.key())
@@ -134,7 +159,7 @@ impl WindowQueue {
     }
 
     fn record_removals(&mut self, attempts: &[WaitingAttempt]) {
-        self.waiting_count -= attempts.len();
+        self.bid_count -= attempts.len();
         for waiting in attempts {
             self.demand.remove_attempt(&waiting.attempt.transfer, waiting.counted_amount);
             self.void_count -= usize::from(waiting.status != BidStatus::Funded);
@@ -149,7 +174,7 @@ impl WindowQueue {
 
     /// Records the funded attempts that still wait as the losers of an allocation.
     pub fn record_losers(&mut self) {
-        let count = self.waiting_count - self.void_count;
+        let count = self.bid_count - self.void_count;
         let median = self.get_funded_bids().nth(count / 2);
         if let Some(median) = median {
             self.losing_bids = LosingBids { count: count as u64, median };
@@ -158,7 +183,7 @@ impl WindowQueue {
 
     /// Takes the attempts with the lowest priority, until at most `count_max` wait for window.
     pub fn take_excess(&mut self, count_max: usize) -> Vec<WaitingAttempt> {
-        let excess_count = self.waiting_count.saturating_sub(count_max);
+        let excess_count = self.bid_count.saturating_sub(count_max);
         let mut excess = Vec::with_capacity(excess_count);
         while excess.len() < excess_count
             && let Some(mut lowest) = self.buckets.first_entry()
@@ -181,11 +206,12 @@ impl WindowQueue {
         self.unverified.drain(..count).map(|(_, waiting)| waiting).collect()
     }
 
+    /// `timeout_blocks` applies to the exempt and the unverified attempts.
     pub fn take_expired(
         &mut self,
         height: u64,
         get_window_timeout_blocks: impl Fn(&WaitingAttempt) -> u64,
-        verification_timeout_blocks: u64,
+        timeout_blocks: u64,
     ) -> Vec<WaitingAttempt> {
         let mut expired = Vec::new();
         self.buckets.retain(|_, bucket| {
@@ -198,22 +224,30 @@ impl WindowQueue {
             !bucket.attempts.is_empty()
         });
         self.record_removals(&expired);
-        let is_expired = |(_, waiting): &mut (u64, WaitingAttempt)| {
-            height - waiting.arrival_height >= verification_timeout_blocks
-        };
-        expired.extend(self.unverified.extract_if(.., is_expired).map(|(_, waiting)| waiting));
+        let is_expired =
+            |waiting: &WaitingAttempt| height - waiting.arrival_height >= timeout_blocks;
+        // One that has waited for its payee's verification has arrived before those ahead of it.
+        self.exempt.make_contiguous().sort_by_key(|waiting| waiting.arrival_height);
+        let exempt_count = self.exempt.partition_point(is_expired);
+        expired.append(&mut self.take_exempt(exempt_count));
+        let unverified = self.unverified.extract_if(.., |(_, waiting)| is_expired(waiting));
+        expired.extend(unverified.map(|(_, waiting)| waiting));
         expired
     }
 
-    /// Takes the half of each list with the lowest priority.
+    /// Takes the half of each list with the lowest priority. Exempt attempts go only after all bids.
     pub fn take_lower_half(&mut self) -> Vec<WaitingAttempt> {
-        let mut shed = self.take_excess(self.waiting_count / 2);
+        let mut shed = match self.bid_count {
+            0 => self.take_exempt(self.exempt.len().div_ceil(2)),
+            count => self.take_excess(count / 2),
+        };
         shed.extend(self.unverified.drain(self.unverified.len() / 2..).map(|(_, waiting)| waiting));
         shed
     }
 
     pub fn take_all(&mut self) -> Vec<WaitingAttempt> {
         let mut all = self.take_excess(0);
+        all.append(&mut self.take_exempt(usize::MAX));
         all.append(&mut self.take_verifiable(|_| true));
         all
     }

@@ -205,6 +205,11 @@ impl Sender {
             split.counted_amount = is_demand.then_some(amount);
             for leg in legs.iter_mut().filter(is_remote) {
                 *split.leg_counts.entry(leg.destination).or_default() += 1;
+                // A split is never exempt, but a flood of them must leave the other transfers light.
+                let link = &mut self.links[leg.destination as usize];
+                if link.get_base_fee(height).is_some() || link.get_free_window() == 0 {
+                    link.get_flood_filter(ledger).count_offer(transfer.from, leg.transfer.to);
+                }
             }
             if is_demand {
                 split.bottleneck = self.find_bottleneck(ledger, split, fee_max);
