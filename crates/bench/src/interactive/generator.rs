@@ -48,6 +48,7 @@ pub struct GeneratorOptions<'a> {
 struct Thread {
     handle: WorkerHandle,
     is_judged: bool,
+    request_rate: f64,
     jobs: Vec<Job>,
 }
 
@@ -82,11 +83,11 @@ impl Generator {
             let threads = divide_jobs(jobs, options.thread_count_max);
             let connection_count = options.part.get_share(connection_count) as usize;
             let shares = divide_connections(connection_count, threads.len(), &options);
-            let start_thread = async |(jobs, shares)| {
+            let start_thread = async |((request_rate, jobs), shares)| {
                 let endpoints =
                     Endpoint::create_all(&config, workload.http_version.unwrap_or_default())?;
                 let handle = WorkerHandle::start(endpoints, shares, Arc::clone(readiness)).await?;
-                anyhow::Ok(Thread { handle, is_judged: group.is_none(), jobs })
+                anyhow::Ok(Thread { handle, is_judged: group.is_none(), request_rate, jobs })
             };
             generator
                 .threads
@@ -109,12 +110,12 @@ impl Generator {
             }
             Job::Reads { feed } => Feed::for_reads(plan, feed),
         };
-        let run_thread = |Thread { handle, is_judged, jobs }| {
+        let run_thread = |Thread { handle, is_judged, request_rate, jobs }| {
             let timeout =
                 if is_judged { drain_timeout } else { UNJUDGED_DRAIN_TIMEOUT.min(drain_timeout) };
             let feeds = jobs.into_iter().map(create_feed).collect();
             let deadline = workload.get_duration() + timeout;
-            handle.run(Assignment { clock, deadline, plan: Arc::clone(plan), feeds })
+            handle.run(Assignment { clock, deadline, plan: Arc::clone(plan), feeds, request_rate })
         };
         let runs: Vec<_> = self.threads.into_iter().map(run_thread).collect();
         try_join_all(runs)
@@ -162,8 +163,9 @@ fn list_jobs(
     jobs
 }
 
-/// Gives each job, largest first, to the thread that has the least work.
-fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<Vec<Job>> {
+/// Gives each job, largest first, to the thread that has the least work. Returns each thread's
+/// request rate and jobs.
+fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<(f64, Vec<Job>)> {
     let rate: f64 = jobs.iter().map(|(_, cost)| cost).sum();
     let thread_count =
         ((rate / THREAD_REQUEST_RATE).ceil() as usize).min(thread_count_max).min(jobs.len());
@@ -175,7 +177,7 @@ fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<Vec<Jo
         thread.0 += cost;
         thread.1.push(job);
     }
-    threads.into_iter().map(|(_, jobs)| jobs).collect()
+    threads
 }
 
 /// Divides `total` among the threads and the part's own nodes. Each thread has at least one

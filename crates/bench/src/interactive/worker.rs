@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use bursa_protocol::{Transfer, TransferUpdates};
@@ -24,7 +24,7 @@ use tokio::time::timeout;
 use super::connection::{Endpoint, HttpRequest, HttpResponse};
 use super::pool::{Lease, NodeShare, Pool};
 use super::readiness::Readiness;
-use super::timer::PreciseTimer;
+use super::timer::{PreciseTimer, block_for_sleeper, sleep_without_io};
 use crate::clock::Clock;
 use crate::http_client::is_permanent_error;
 use crate::json::{TRANSFERS_PATH, decode_answer, decode_outcomes, encode_transfers};
@@ -34,6 +34,13 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Requests that are due sooner share a wake-up.
 const SLEEP_MIN: Duration = Duration::from_micros(100);
+
+/// A busy thread wakes only this often, so that many sends and responses share a wake-up. That adds
+/// up to twice as much to a latency.
+const BATCH_INTERVAL: Duration = Duration::from_micros(500);
+
+/// Requests per second from which a thread is busy.
+const BATCHING_RATE_MIN: f64 = 5000.0;
 
 /// Bounds the wait of a resend, which wakes nothing.
 const SLEEP_MAX: Duration = Duration::from_millis(2);
@@ -59,6 +66,8 @@ pub struct Assignment {
     pub deadline: Duration,
     pub plan: Arc<ReadPlan>,
     pub feeds: Vec<Feed>,
+    /// Of all `feeds`, per second.
+    pub request_rate: f64,
 }
 
 pub enum Feed {
@@ -119,7 +128,10 @@ impl WorkerHandle {
         let (opened_sender, opened) = oneshot::channel();
         let (assignment, assignment_receiver) = oneshot::channel();
         let (log_sender, log) = oneshot::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .on_thread_park(block_for_sleeper)
+            .enable_all()
+            .build()?;
         std::thread::Builder::new().name("load".into()).spawn(move || {
             let result = LocalSet::new().block_on(&runtime, async {
                 let pool = Pool::open(endpoints, shares, readiness).await?;
@@ -161,7 +173,7 @@ impl Request {
 
 impl Worker {
     async fn run(pool: Rc<Pool>, assignment: Assignment) -> anyhow::Result<WorkerLog> {
-        let Assignment { clock, deadline, plan, feeds } = assignment;
+        let Assignment { clock, deadline, plan, feeds, request_rate } = assignment;
         let mut state = State { due_times: vec![None; feeds.len()], feeds, ..State::default() };
         state.queues.resize_with(pool.get_node_count(), VecDeque::new);
         (0..state.feeds.len()).for_each(|feed| state.schedule_feed(feed));
@@ -174,6 +186,9 @@ impl Worker {
             && !worker.state.borrow().is_done()
         {
             match worker.send_due_requests(now) {
+                Some(_) if request_rate >= BATCHING_RATE_MIN => {
+                    sleep_without_io(Instant::now() + BATCH_INTERVAL).await
+                }
                 Some(wait) => timer.sleep(wait.clamp(SLEEP_MIN, SLEEP_MAX)).await?,
                 None => yield_now().await,
             }
