@@ -62,6 +62,9 @@ impl StatementIndexer {
         self.next_poll = now + POLL_INTERVAL;
         let (held_permit, is_removed) = (self.permit.take(), replica.is_removed);
         let Some(history) = replica.get_history_mut().filter(|_| !is_removed) else { return };
+        if context.is_disk_full() {
+            history.discard_statement_index();
+        }
         let is_flooded = self.flood.update(context.store.cache.get_written_segment_count(), now);
         let (backlog, budget) = (history.get_statement_backlog(), &context.limits.bulk_budget);
         let should_build = match backlog {

@@ -432,6 +432,19 @@ fn a_read_finds_a_damaged_run_of_the_statement_index_and_the_replica_rebuilds_it
     scenario.assert_convergence();
 }
 
+#[test]
+fn a_full_disk_loses_its_statement_index_until_it_has_space() {
+    let (mut scenario, _) = create_scenario(|_| {});
+    scenario.wait_until(|harness| count_unindexed_segments(harness) == 0);
+    assert!(!list_statement_runs(&scenario, 1).is_empty());
+    let disk = scenario.cluster.get_disk(1).clone();
+    disk.set_capacity(Some(disk.get_used_bytes()));
+    scenario.wait_until(|harness| list_statement_runs(harness, 1).is_empty());
+    disk.set_capacity(None);
+    scenario.wait_until(|harness| count_unindexed_segments(harness) == 0);
+    scenario.assert_convergence();
+}
+
 /// Removes the object of the first segment from the archive, and returns its name and contents.
 fn remove_first_object(scenario: &Scenario) -> (String, Vec<u8>) {
     let name = scenario.cluster.store.list("segments").unwrap().remove(0);

@@ -225,7 +225,19 @@ impl Shard {
 
     /// A chain of each account's events would know their indexes, and read a block for each.
     fn measure_chain(&mut self) {
-        println!("pages by known event indexes, as with a chain:");
+        let event_count = HistoryOptions::default().segment_length;
+        let accounts = Vec::from_iter((0..event_count).map(|_| self.traffic.choose_customer()));
+        let position = |account: AccountId| (account / u64::from(SHARD_COUNT)) as usize;
+        let mut heads = vec![1; position(*accounts.iter().max().unwrap()) + 1];
+        let start = get_cpu_time();
+        let links = (0_u64..)
+            .zip(&accounts)
+            .map(|(index, &account)| std::mem::replace(&mut heads[position(account)], index));
+        std::hint::black_box(Vec::from_iter(links));
+        let link_ns = (get_cpu_time() - start).as_nanos() / event_count as u128;
+        println!(
+            "pages by known event indexes, as with a chain of {link_ns} ns per event or more:"
+        );
         let customers = Vec::from_iter((0..2000).map(|_| self.traffic.choose_customer()));
         let read_blocks: Query = &|shard, view, account| {
             let indexes = shard.get_page_indexes(account, 0).iter();

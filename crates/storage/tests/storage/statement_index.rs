@@ -214,6 +214,7 @@ proptest! {
                     }
                     old_view = indexed.get_view();
                 }
+                39 if count % 4 == 0 => model.history.discard_statement_index(),
                 39 => indexed.damage_run(),
                 action @ 40..42 => {
                     let end = if action == 40 { model.history.get_first_statement_input() } else { count as u64 };
@@ -392,4 +393,18 @@ fn a_lookup_finds_a_recent_debit_of_its_payer_in_the_runs_unless_the_id_may_have
     for lookup in [plan_lookup(debit.record.to, ids[0]), plan_lookup(999, ids[1])] {
         assert_eq!(lookup.with_archive(archive.clone()).find_all().unwrap(), [[]]);
     }
+}
+
+#[test]
+fn an_index_is_discarded_only_if_all_its_segments_are_local() {
+    let mut indexed = IndexedModel::with_segments(8, 10);
+    indexed.model.history.discard_statement_index();
+    assert_eq!(indexed.run_jobs(1).unwrap(), 1);
+    assert!(indexed.list_runs().is_empty());
+
+    indexed.run_all_jobs();
+    indexed.evict_segments(1);
+    indexed.model.history.discard_statement_index();
+    assert_eq!(indexed.run_jobs(1).unwrap(), 0);
+    indexed.check_newest_pages();
 }

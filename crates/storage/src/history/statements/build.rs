@@ -21,8 +21,8 @@ const DIGEST_COUNT_MAX: usize = 1024;
 /// An input is read in parts of this size, which stay in the CPU's cache.
 const CHUNK_BYTES: usize = 128 << 10;
 
-/// The rows of the account that is this far ahead are prefetched.
-const PREFETCH_DISTANCE: usize = 4;
+/// The rows of the account that is this far ahead are prefetched, and the list of the one twice as far.
+const PREFETCH_DISTANCE: usize = 8;
 
 pub struct BuildPlan {
     pub name: String,
@@ -223,6 +223,9 @@ fn encode_next_groups(
     while chunk.len() < CHUNK_BYTES
         && let Some((account, list)) = lists.next()
     {
+        if let Some(&(_, upcoming)) = lists.as_slice().get(2 * PREFETCH_DISTANCE) {
+            table.prefetch_list(upcoming);
+        }
         if let Some(&(_, upcoming)) = lists.as_slice().get(PREFETCH_DISTANCE) {
             table.prefetch_rows(table.get_row_offsets(upcoming));
         }

@@ -23,9 +23,11 @@ pub struct StatementIndex {
     is_job_running: bool,
     /// The last build has failed or lacked the space, so no eviction waits for the index.
     is_blocked: bool,
-    /// Every complete run that exists.
+    /// The complete runs that exist.
     runs: Vec<Arc<Run>>,
-    /// Files that may exist, and are not in `runs`.
+    /// Runs that are removed once no view has them, whatever they hold.
+    discarded_runs: Vec<Arc<Run>>,
+    /// Files that may exist, and are not complete runs.
     unused_names: Vec<String>,
     next_serial: u64,
     /// Between two of its steps.
@@ -68,6 +70,16 @@ impl History {
             (true, _) => u64::MAX,
             (false, true) => get_first_unindexed(&self.view),
             (false, false) => 0,
+        }
+    }
+
+    /// Gives up the runs to free their space, unless they have segments that are no longer local.
+    pub fn discard_statement_index(&mut self) {
+        let Self { statement_index: index, view, .. } = self;
+        let indexed = view.statement_index.get_indexed_segments();
+        if indexed.is_some_and(|segments| segments.start >= view.segments.get_first_local()) {
+            index.discarded_runs.append(&mut index.runs);
+            index.update_chain(view);
         }
     }
 
@@ -127,6 +139,7 @@ impl StatementIndex {
             is_job_running: false,
             is_blocked: false,
             runs: Vec::new(),
+            discarded_runs: Vec::new(),
             unused_names: Vec::new(),
             next_serial: 0,
             build: None,
@@ -178,7 +191,8 @@ impl StatementIndex {
     /// A run is unused once no view has it.
     fn plan_removal(&mut self, view: &HistoryView) -> Option<Task> {
         let is_unused = |run: &mut Arc<Run>| Arc::strong_count(run) == 1 && !is_ahead(run, view);
-        let runs = Vec::from_iter(self.runs.extract_if(.., is_unused));
+        let mut runs = Vec::from_iter(self.runs.extract_if(.., is_unused));
+        runs.extend(self.discarded_runs.extract_if(.., |run| Arc::strong_count(run) == 1));
         let names = std::mem::take(&mut self.unused_names);
         (!runs.is_empty() || !names.is_empty()).then_some(Task::Remove { names, runs })
     }

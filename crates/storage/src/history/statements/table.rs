@@ -138,6 +138,12 @@ impl RowTable {
         Row::new(&self.rows[offset as usize..])
     }
 
+    pub fn prefetch_list(&self, list: RowList) {
+        let start = list.start as usize;
+        let indexes = (start..start + list.length as usize).step_by(16);
+        indexes.for_each(|index| prefetch_index(&self.offsets, index));
+    }
+
     /// An account's rows are scattered, so each would be a cache miss in turn.
     pub fn prefetch_rows(&self, offsets: &[u32]) {
         for &offset in offsets {
