@@ -107,7 +107,9 @@ impl Exit {
             ClientError::Request(RequestError::Close(CloseError::TooManyClosures)) => {
                 Self::RetryLater
             }
-            ClientError::Request(UnknownAccount(_) | RequestError::Close(_))
+            ClientError::Request(
+                UnknownAccount(_) | RequestError::Close(_) | RequestError::VersionInactive { .. },
+            )
             | ClientError::NotPayer(_)
             | ClientError::IssuerIsPayee(_) => Self::Failed,
             ClientError::Request(RequestError::HistoryUnavailable(_)) => Self::Unknown,

@@ -40,6 +40,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let json = json!({
         "cluster_id": overview.map.cluster_id,
         "map_version": overview.map.version,
+        "cluster_version": overview.map.cluster_version,
+        "target_cluster_version": overview.map.target_cluster_version,
         "health": overview.health.verdict,
         "survives_zone_failure": overview.health.critical_zones.as_ref().map(BTreeMap::is_empty),
         "critical_zones": overview.health.critical_zones,
@@ -95,6 +97,7 @@ fn create_node_json(node: &NodeOverview) -> Value {
         "zone": node.info.zone,
         "state": node.get_state_name(),
         "error": node.status.as_ref().err().map(ToString::to_string),
+        "supported_versions": node.status.as_ref().ok().map(|status| status.versions.supported),
         "replica_count": node.get_replicas().len(),
         "leader_count": node.get_led_replicas().count(),
         "process": node.status.as_ref().ok().map(|status| status.process),
@@ -303,6 +306,7 @@ fn create_shard_json(
         "leader": node,
         "state": summary.recovery.phase.get_name(),
         "height": summary.height,
+        "cluster_version": summary.cluster_version,
         "account_count": summary.account_count,
         "backlog": summary.backlog,
         "backlog_peak": leader.get_backlog_peak(),
@@ -324,6 +328,7 @@ fn format_summary(overview: &Overview) -> String {
     let [disk_left, archive, last_backup, scrub] = list_history_fields(overview);
     format_fields([
         ("cluster", overview.health.verdict.get_name().into()),
+        ("version", describe_versions(overview)),
         ("nodes", format!("{} of {node_count} ready", overview.get_ready_node_count())),
         ("shards", format!("{} of {shard_count} have a leader", overview.get_led_shard_count())),
         ("zones", overview.health.critical_zones.as_ref().map_or("none".into(), describe_zones)),
@@ -341,6 +346,23 @@ fn format_summary(overview: &Overview) -> String {
         last_backup,
         scrub,
     ])
+}
+
+fn describe_versions(overview: &Overview) -> String {
+    let (active, target) = (overview.map.cluster_version, overview.map.target_cluster_version);
+    let mut nodes_by_range = BTreeMap::<_, Vec<_>>::new();
+    for status in overview.nodes.iter().flat_map(|node| &node.status) {
+        nodes_by_range.entry(status.versions.supported.to_string()).or_default().push(status.node);
+    }
+    let ranges = nodes_by_range.iter().map(|(range, nodes)| {
+        let nodes = format_list(nodes.iter().map(|node| format!("node {node}")));
+        match nodes.filter(|_| nodes_by_range.len() > 1) {
+            Some(nodes) => format!("{range} on {nodes}"),
+            None => range.clone(),
+        }
+    });
+    let progress = if target > active { format!(", finalizing {target}") } else { String::new() };
+    format!("{active}{progress} (the binaries support {})", Vec::from_iter(ranges).join("; "))
 }
 
 fn format_nodes(overview: &Overview, row_limit: usize) -> String {

@@ -67,6 +67,9 @@ fn describe_map_update(current: &ClusterMap, update: &ClusterMap) -> String {
     if let Some(archive) = update.archive.as_ref().filter(|_| update.archive != current.archive) {
         actions.push(format!("set the archive to {:?}", archive.url));
     }
+    if update.target_cluster_version != current.target_cluster_version {
+        actions.push(format!("finalize cluster version {}", update.target_cluster_version));
+    }
     if update.last_backup_unix_ms != current.last_backup_unix_ms {
         actions.push("record a backup".into());
     }
