@@ -200,8 +200,12 @@ fn the_feed_is_fair_waits_for_events_and_refuses_bad_input() {
     let pages = pages.map(|line| serde_json::from_str::<Value>(&line.unwrap().unwrap()).unwrap());
     let old_cursor = reader.cursor.clone();
     reader.catch_up(2);
-    let events = pages.iter().flat_map(|page| page["events"].as_array().unwrap());
-    assert!(events.eq(&reader.events[reader.events.len() - 4..]), "{pages:?}");
+    let mut events = Vec::from_iter(pages.iter().flat_map(|it| it["events"].as_array().unwrap()));
+    let mut expected = Vec::from_iter(&reader.events[reader.events.len() - 4..]);
+    // Only the events of one shard have an order.
+    events.sort_by_key(|event| event["shard"].as_u64());
+    expected.sort_by_key(|event| event["shard"].as_u64());
+    assert_eq!(events, expected);
 
     // The other cluster has as many events as the first cursor, and then more.
     for _ in 0..2 {
