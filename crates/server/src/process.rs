@@ -185,7 +185,10 @@ impl Process {
             partition,
             bulk_runtime,
         ));
-        let limits = ConnectionLimits::for_process(map.borrow().get_members().count());
+        let limits = ConnectionLimits::for_process(
+            map.borrow().get_members().count(),
+            self.client_threads.get_runtimes().len(),
+        );
         let thread_count = self.client_threads.get_runtimes().len();
         let encoders = Encoders::start(thread_count.min(ENCODER_COUNT_MAX))?;
         let transfer_bytes =
