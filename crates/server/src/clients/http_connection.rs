@@ -10,6 +10,7 @@ use axum::extract::Request;
 use axum::http::{StatusCode, Version};
 use axum::response::IntoResponse;
 use bursa_api::{Api, Problem};
+use bursa_budget::{ConnectionMemory, MemoryClass, Reservation};
 use bursa_protocol::wire::UPGRADE_PATH;
 use futures::{FutureExt, TryFutureExt, future};
 use hyper::service::service_fn;
@@ -31,6 +32,9 @@ const SHORT_CURSOR_SHARD_COUNT_MAX: u32 = 2048;
 const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(60);
 
 const STREAM_COUNT_MAX: u32 = 256;
+
+/// A longer head of a stream is charged, since a connection can have `STREAM_COUNT_MAX` of them.
+const UNCHARGED_HEAD_BYTES_MAX: usize = 2 << 10;
 
 /// The bytes of request bodies that no handler has read yet. No budget covers them.
 const CONNECTION_WINDOW_BYTES: u32 = 512 << 10;
@@ -56,8 +60,11 @@ pub async fn serve_http(
         if request.uri().path() == UPGRADE_PATH {
             request.extensions_mut().insert(Arc::clone(connection));
         }
-        match check_head(&request, head_bytes_max) {
-            Ok(()) => api.serve_request(request, connection.get_memory()).left_future(),
+        let memory = connection.get_memory();
+        match admit_head(&request, head_bytes_max, &memory) {
+            Ok(reservation) => {
+                api.serve_request(request, memory).inspect(|_| drop(reservation)).left_future()
+            }
             Err(problem) => future::ok(problem.into_response()).right_future(),
         }
         .map_ok(move |response| body_headers.mark_response(response))
@@ -84,14 +91,25 @@ pub async fn serve_http(
 }
 
 /// The limit of HTTP/1's buffer applies only to a head that is incomplete after a read.
-fn check_head<B>(request: &Request<B>, bytes_max: usize) -> Result<(), Problem> {
+fn admit_head<B>(
+    request: &Request<B>,
+    bytes_max: usize,
+    memory: &Arc<ConnectionMemory>,
+) -> Result<Option<Reservation>, Problem> {
     let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
     let lines = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
-    if target_bytes + lines.sum::<usize>() <= bytes_max {
-        return Ok(());
+    let head_bytes = target_bytes + lines.sum::<usize>();
+    if head_bytes > bytes_max {
+        let detail = format!("the request's head is longer than the limit of {bytes_max} bytes");
+        return Err(Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail));
     }
-    let detail = format!("the request's head is longer than the limit of {bytes_max} bytes");
-    Err(Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail))
+    if head_bytes <= UNCHARGED_HEAD_BYTES_MAX || request.version() < Version::HTTP_2 {
+        return Ok(None);
+    }
+    memory.try_reserve(MemoryClass::Request, head_bytes).map(Some).ok_or_else(|| {
+        let detail = format!("the node has no memory free for a head of {head_bytes} bytes");
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+    })
 }
 
 fn create_builder(head_bytes_max: usize) -> Builder<TokioExecutor> {
@@ -109,6 +127,8 @@ fn create_builder(head_bytes_max: usize) -> Builder<TokioExecutor> {
         // Ends a connection whose client ignores the request to close it.
         .keep_alive_interval(REQUEST_HEAD_TIMEOUT)
         .max_concurrent_streams(STREAM_COUNT_MAX)
+        // After a stall, every stream may have timed out. More resets in one read end the connection.
+        .max_pending_accept_reset_streams(STREAM_COUNT_MAX as usize)
         .max_header_list_size(head_bytes_max as u32)
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES);

@@ -85,6 +85,15 @@ fn a_local_run_is_prefilled_and_survives_a_kill_a_restart_and_a_reboot() {
     assert_data_deleted(&directory);
 }
 
+/// A local run uses TLS, and fails unless ALPN selects HTTP/2.
+#[test]
+fn a_run_over_http2_survives_a_killed_node() {
+    let fault = format_fault(10, "kill", "leader_of_shard = 0");
+    let directory = create_directory(&(create_workload() + &fault));
+    let output = directory.run_command(&format!("{LOCAL_RUN} {FLAGS} --http-version 2"));
+    parse_interactive_report(output, 600);
+}
+
 #[test]
 fn a_stale_read_of_each_kind_through_a_proxy_is_a_violation() {
     let cluster = start_interactive_cluster();
