@@ -8,7 +8,6 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use bursa_budget::ConnectionMemory;
 use bursa_client::Client;
-use bursa_gateway::RequestClass;
 use bursa_protocol::{Caller, ClusterMap, Scope, TokenInfo};
 
 use crate::budget::get_memory;
@@ -47,17 +46,6 @@ impl<const REQUIRED: usize, const ADMITS_MINT: bool> FromRequestParts<Gateway>
 }
 
 impl<const REQUIRED: usize, const ADMITS_MINT: bool> Access<REQUIRED, ADMITS_MINT> {
-    /// Like [`Self::authorize`], for a read that is shed while the thread is overloaded.
-    pub async fn authorize_read(
-        gateway: &Gateway,
-        headers: &HeaderMap,
-        memory: Arc<ConnectionMemory>,
-    ) -> Result<Self, Problem> {
-        let access = Self::authorize(gateway, headers, memory).await?;
-        gateway.shedder.admit_request(RequestClass::Read, &access.memory)?;
-        Ok(access)
-    }
-
     pub async fn authorize(
         gateway: &Gateway,
         headers: &HeaderMap,

@@ -1,12 +1,9 @@
-//! Protects the node from clients that give up on large batches and resend them at once.
-//!
-//! Parsing such batches can take all the CPU, so that every batch is answered too late and is sent
-//! again. Once a token abandons batches, only a limited number of its batches are open, and the
-//! others wait unread. The newest goes first, since its client will still wait for the answer.
+//! Shares each token's [`bursa_gateway::BatchGate`] between the node's threads.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::time::Duration;
 
+use bursa_gateway::{BATCH_WAIT_TIMEOUT, BatchEnd};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -14,37 +11,22 @@ use tokio::time::{Instant, timeout};
 /// A shorter body costs little more to parse than to refuse.
 pub(crate) const GATED_BODY_BYTES_MIN: u64 = 16 << 10;
 
-const LIMIT_MIN: f64 = 16.0;
-
-/// Each abandoned batch lowers the limit by one, so it settles where one in 17 is abandoned.
-const GROWTH_PER_ANSWER: f64 = 1.0 / 16.0;
-
-/// The limit is lifted this long after the last abandoned batch, once no batch waits.
-const LIMIT_DURATION: Duration = Duration::from_secs(2);
-
-const WAIT_TIMEOUT: Duration = Duration::from_secs(1);
-
 type TokenDigest = [u8; 32];
+type TokenGate = bursa_gateway::BatchGate<oneshot::Sender<()>>;
 
-#[derive(Default)]
 pub(crate) struct BatchGate {
+    origin: Instant,
     /// A token is removed with its last open batch.
-    tokens: Mutex<HashMap<TokenDigest, TokenState>>,
+    tokens: Mutex<HashMap<TokenDigest, TokenGate>>,
 }
 
-#[derive(Default)]
-struct TokenState {
-    open_count: usize,
-    /// With the time of the last abandoned batch.
-    limit: Option<(f64, Instant)>,
-    waiters: VecDeque<oneshot::Sender<()>>,
-}
-
-/// An open batch. It counts as abandoned if it is dropped without [`Self::record_answer`].
+/// An open batch.
 pub(crate) struct BatchPermit<'a> {
     gate: &'a BatchGate,
     token: TokenDigest,
-    is_answered: bool,
+    is_saturated: &'a (dyn Fn() -> bool + Sync),
+    /// Recorded when the permit is dropped. It starts as `Abandoned`.
+    pub end: BatchEnd,
 }
 
 /// Returns a turn that was granted just as its batch stopped waiting.
@@ -54,54 +36,46 @@ struct Waiter<'a> {
     turn: oneshot::Receiver<()>,
 }
 
+impl Default for BatchGate {
+    fn default() -> Self {
+        Self { origin: Instant::now(), tokens: Mutex::default() }
+    }
+}
+
 impl BatchGate {
-    /// Returns `None` if the batch gets no turn within `WAIT_TIMEOUT`.
-    pub async fn acquire_permit(&self, token: TokenDigest) -> Option<BatchPermit<'_>> {
+    /// Returns `None` if the batch gets no turn within `BATCH_WAIT_TIMEOUT`. `is_saturated` says whether
+    /// the batch's thread has a standing queue.
+    pub async fn acquire_permit<'a>(
+        &'a self,
+        token: TokenDigest,
+        is_saturated: &'a (dyn Fn() -> bool + Sync),
+    ) -> Option<BatchPermit<'a>> {
         let (sender, turn) = oneshot::channel();
         let mut waiter = Waiter { gate: self, token, turn };
-        self.update_token(token, |state| state.waiters.push_back(sender));
-        timeout(WAIT_TIMEOUT, &mut waiter.turn).await.ok()?.ok()?;
-        Some(BatchPermit { gate: self, token, is_answered: false })
+        self.update_token(token, |gate, now| gate.push_waiter(sender, |it| it.is_closed(), now));
+        timeout(BATCH_WAIT_TIMEOUT, &mut waiter.turn).await.ok()?.ok()?;
+        Some(BatchPermit { gate: self, token, is_saturated, end: BatchEnd::Abandoned })
     }
 
     /// Runs `update`, and then grants the turns that are free.
-    fn update_token(&self, token: TokenDigest, update: impl FnOnce(&mut TokenState)) {
+    fn update_token(&self, token: TokenDigest, update: impl FnOnce(&mut TokenGate, Duration)) {
         let mut tokens = self.tokens.lock();
-        let state = tokens.entry(token).or_default();
-        while state.waiters.pop_front_if(|waiter| waiter.is_closed()).is_some() {}
-        if state.waiters.is_empty() {
-            state.limit.take_if(|(_, abandoned_at)| abandoned_at.elapsed() > LIMIT_DURATION);
+        let gate = tokens.entry(token).or_default();
+        update(gate, self.origin.elapsed());
+        while let Some(waiter) = gate.grant_turn() {
+            waiter.send(()).unwrap_or_else(|()| gate.return_turn());
         }
-        update(state);
-        while state.limit.is_none_or(|(limit, _)| state.open_count < limit as usize)
-            && let Some(waiter) = state.waiters.pop_back()
-        {
-            state.open_count += usize::from(waiter.send(()).is_ok());
-        }
-        if state.open_count == 0 {
+        if gate.is_idle() {
             tokens.remove(&token);
         }
     }
 }
 
-impl BatchPermit<'_> {
-    pub fn record_answer(mut self) {
-        self.is_answered = true;
-    }
-}
-
 impl Drop for BatchPermit<'_> {
     fn drop(&mut self) {
-        self.gate.update_token(self.token, |state| {
-            state.open_count -= 1;
-            if !self.is_answered {
-                let limit = state.limit.map_or(f64::INFINITY, |(limit, _)| limit - 1.0);
-                let limit = limit.min(state.open_count as f64).max(LIMIT_MIN);
-                state.limit = Some((limit, Instant::now()));
-            } else if let Some((limit, _)) = &mut state.limit {
-                *limit += GROWTH_PER_ANSWER;
-            }
-        });
+        let is_saturated = (self.is_saturated)();
+        self.gate
+            .update_token(self.token, |gate, now| gate.close_batch(self.end, is_saturated, now));
     }
 }
 
@@ -109,7 +83,7 @@ impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.turn.close();
         if self.turn.try_recv().is_ok() {
-            self.gate.update_token(self.token, |state| state.open_count -= 1);
+            self.gate.update_token(self.token, |gate, _| gate.return_turn());
         }
     }
 }
@@ -124,23 +98,28 @@ mod tests {
 
     const TOKEN: TokenDigest = [1; 32];
 
+    fn answer_batch(mut permit: BatchPermit) {
+        permit.end = BatchEnd::Answered;
+    }
+
     #[tokio::test(start_paused = true)]
     async fn abandoned_batches_limit_their_token_and_the_newest_waiter_goes_first() {
         let gate = BatchGate::default();
-        let permits = join_all((0..100).map(|_| gate.acquire_permit(TOKEN))).await;
+        let permits = join_all((0..100).map(|_| gate.acquire_permit(TOKEN, &|| false))).await;
         let mut permits: Vec<_> = permits.into_iter().map(Option::unwrap).collect();
         permits.truncate(50);
 
-        let [mut older, mut newer] = [(); 2].map(|()| Box::pin(gate.acquire_permit(TOKEN)));
+        let [mut older, mut newer] =
+            [(); 2].map(|()| Box::pin(gate.acquire_permit(TOKEN, &|| false)));
         assert!(poll!(&mut older).is_pending() && poll!(&mut newer).is_pending());
-        gate.acquire_permit([2; 32]).await.unwrap().record_answer();
-        permits.pop().unwrap().record_answer();
+        answer_batch(gate.acquire_permit([2; 32], &|| false).await.unwrap());
+        answer_batch(permits.pop().unwrap());
         permits.push(newer.await.unwrap());
         assert!(older.await.is_none());
 
-        sleep(LIMIT_DURATION).await;
-        permits.push(gate.acquire_permit(TOKEN).await.unwrap());
-        permits.into_iter().for_each(BatchPermit::record_answer);
+        sleep(Duration::from_secs(2)).await;
+        permits.push(gate.acquire_permit(TOKEN, &|| false).await.unwrap());
+        permits.into_iter().for_each(answer_batch);
         assert!(gate.tokens.lock().is_empty());
     }
 
@@ -150,13 +129,14 @@ mod tests {
     async fn count_unanswered_batches(batch_cpu_ms: u64) -> usize {
         const CLIENT_COUNT: u64 = 275;
         let (gate, cpu) = (BatchGate::default(), tokio::sync::Mutex::new(()));
+        let is_saturated = || cpu.try_lock().is_err();
         let submit_batch = async || {
-            let permit = gate.acquire_permit(TOKEN).await?;
+            let permit = gate.acquire_permit(TOKEN, &is_saturated).await?;
             for _ in 0..batch_cpu_ms {
                 let _time_slice = cpu.lock().await;
                 sleep(Duration::from_millis(1)).await;
             }
-            permit.record_answer();
+            answer_batch(permit);
             Some(())
         };
         let run_client = async |index| {
@@ -173,11 +153,9 @@ mod tests {
         assert_eq!(count_unanswered_batches(40).await, 0);
     }
 
-    /// The node could answer ten batches within the timeout, but `LIMIT_MIN` keeps 16 open.
+    /// The node can answer only ten batches within the timeout.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "HTTP resends keep the node overloaded")]
-    async fn known_issue_an_overload_by_resends_lasts_if_16_batches_exceed_the_timeout() {
-        let count = count_unanswered_batches(100).await;
-        assert_eq!(count, 0, "HTTP resends keep the node overloaded");
+    async fn an_overload_by_resends_ends_if_16_batches_exceed_the_timeout() {
+        assert_eq!(count_unanswered_batches(100).await, 0);
     }
 }

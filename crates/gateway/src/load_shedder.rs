@@ -1,174 +1,167 @@
-//! Refuses requests while a thread has a standing queue: reads before writes, and the requests of
-//! the busiest tokens first.
+//! Refuses requests while a thread is overloaded (journal/edge-overload.md), in this order: the reads
+//! by which tokens exceed their usual rates, the other reads, and then the writes likewise.
+
+mod rate_limiter;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
-use foldhash::HashMap;
+use self::rate_limiter::RateLimiter;
+
+/// The time from one call of [`LoadShedder::record_delay`] until the next is due.
+pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The lowest delay of an interval counts, since a burst or a stall drains by itself.
 const INTERVAL: Duration = Duration::from_millis(50);
 
-/// Indexed by `RequestClass`.
-const TARGET_DELAYS: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(60)];
+const READ_DELAY_MAX: Duration = Duration::from_millis(10);
+const WRITE_DELAY_MAX: Duration = Duration::from_millis(60);
 
-/// A token may always send this many requests of a class per interval. Refusing so few would not
-/// relieve a thread, whose delay then has another cause.
-const LIMIT_MIN: u32 = 64;
+/// No limit rises while the delay or the latency grows by more per interval.
+const GROWTH_MAX: Duration = Duration::from_millis(1);
 
-/// Credit is added at each sample, so the refusals spread over the interval. This much can be saved.
-const BURST_REQUEST_COUNT: f64 = 256.0;
+/// A read is slow if it takes this much longer than usual. That reveals the queues of other threads
+/// and nodes, but also a fault, so slow reads never limit a token's usual rate.
+const SLOW_READ_MARGIN: Duration = Duration::from_millis(25);
+
+/// The time constants of the usual rates and latency, without and with a limit in force.
+const AVERAGING_TIME: Duration = Duration::from_secs(4);
+const LIMITED_AVERAGING_TIME: Duration = Duration::from_secs(60);
+
+/// The averages are unreliable until this long after the first request.
+const WARMUP_TIME: Duration = Duration::from_secs(1);
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestClass {
     Read,
     Write,
+    /// Never refused, since [`BatchGate`](crate::BatchGate) limits these.
+    LargeBatch,
 }
 
+/// Every time counts from its creation.
 #[derive(Debug, Default)]
 pub struct LoadShedder {
-    /// Indexed by `RequestClass`.
-    classes: [ClassState; 2],
+    reads: RateLimiter,
+    writes: RateLimiter,
+    interval: IntervalSamples,
     interval_start: Duration,
-    lowest_delay: Option<Duration>,
     last_sample: Duration,
+    last_request: Duration,
+    /// The lowest delay of the last complete interval.
+    standing_delay: Duration,
+    /// Of the reads of that interval.
+    mean_latency: Option<Duration>,
+    usual_latency: Duration,
 }
 
 #[derive(Debug, Default)]
-struct ClassState {
-    /// The requests per token and interval. Absent while nothing is refused.
-    limit: Option<u32>,
-    tokens: HashMap<u64, TokenState>,
-}
-
-#[derive(Debug)]
-struct TokenState {
-    /// In this interval.
-    offered_count: u32,
-    credit: f64,
+struct IntervalSamples {
+    lowest_delay: Option<Duration>,
+    has_large_batch: bool,
+    read_count: u32,
+    slow_read_count: u32,
+    /// A slow read adds only the threshold, so that a fault has little weight.
+    latency_sum: Duration,
 }
 
 impl LoadShedder {
     /// `token` identifies the request's token.
     pub fn admit_request(&mut self, class: RequestClass, token: u64) -> bool {
-        let ClassState { limit, tokens } = &mut self.classes[class as usize];
-        let initial_state = TokenState { offered_count: 0, credit: BURST_REQUEST_COUNT };
-        let state = tokens.entry(token).or_insert(initial_state);
-        state.offered_count += 1;
-        let is_admitted = limit.is_none() || state.credit >= 1.0;
-        state.credit -= f64::from(is_admitted && limit.is_some());
-        is_admitted
+        self.last_request = self.last_sample;
+        match class {
+            RequestClass::Read => self.reads.admit_request(token),
+            RequestClass::Write => self.writes.admit_request(token),
+            RequestClass::LargeBatch => {
+                self.interval.has_large_batch = true;
+                true
+            }
+        }
     }
 
-    /// Whether samples are needed.
-    pub fn is_active(&self) -> bool {
-        self.classes.iter().any(|class| !class.tokens.is_empty())
+    /// Whether it can be dropped.
+    pub fn is_idle(&self) -> bool {
+        self.last_sample > self.last_request + IDLE_TIMEOUT
+    }
+
+    pub fn has_standing_queue(&self) -> bool {
+        self.standing_delay > READ_DELAY_MAX
+    }
+
+    /// Records the time from a read's admission until it was answered or abandoned.
+    pub fn record_read_latency(&mut self, latency: Duration) {
+        let threshold = self.usual_latency + SLOW_READ_MARGIN;
+        self.interval.read_count += 1;
+        self.interval.slow_read_count += u32::from(latency > threshold);
+        self.interval.latency_sum += latency.min(threshold);
     }
 
     /// Takes a sample of how long a task that became runnable has waited for the thread.
     pub fn record_delay(&mut self, delay: Duration, now: Duration) {
         let elapsed = now - std::mem::replace(&mut self.last_sample, now);
-        self.classes.iter_mut().for_each(|class| class.add_credit(elapsed));
-        let lowest_delay = self.lowest_delay.take().map_or(delay, |lowest| lowest.min(delay));
-        let interval_count = (now - self.interval_start).div_duration_f64(INTERVAL);
-        if interval_count < 1.0 {
-            self.lowest_delay = Some(lowest_delay);
-            return;
+        for limiter in [&mut self.reads, &mut self.writes] {
+            limiter.add_credit(elapsed.div_duration_f64(INTERVAL));
         }
-        self.interval_start = now;
-        let [reads, writes] = &mut self.classes;
-        let [are_reads_late, are_writes_late] = TARGET_DELAYS.map(|target| lowest_delay > target);
-        let has_relief =
-            reads.adapt_limit(are_reads_late || writes.limit.is_some(), interval_count);
-        writes.adapt_limit(are_writes_late && !has_relief, interval_count);
-    }
-}
-
-impl ClassState {
-    fn add_credit(&mut self, elapsed: Duration) {
-        let Some(limit) = self.limit else { return };
-        let credit = f64::from(limit) * elapsed.div_duration_f64(INTERVAL);
-        for state in self.tokens.values_mut() {
-            state.credit = state.credit.min(BURST_REQUEST_COUNT) + credit;
+        let lowest_delay = self.interval.lowest_delay.map_or(delay, |lowest| lowest.min(delay));
+        self.interval.lowest_delay = Some(lowest_delay);
+        if now >= self.interval_start + INTERVAL {
+            self.finish_interval(lowest_delay, now);
         }
     }
 
-    /// Returns whether it has lowered the limit.
-    fn adapt_limit(&mut self, is_late: bool, interval_count: f64) -> bool {
-        let busiest_count = self.tokens.values().map(|state| state.offered_count).max();
-        let busiest_count = (f64::from(busiest_count.unwrap_or(0)) / interval_count) as u32;
-        let admitted_count = self.limit.map_or(busiest_count, |limit| limit.min(busiest_count));
-        self.limit = match is_late {
-            true => Some(LIMIT_MIN.max(admitted_count / 4 * 3)),
-            false => self.limit.map(|limit| limit + limit / 8).filter(|&it| it < 2 * busiest_count),
-        };
-        self.tokens.retain(|_, state| std::mem::take(&mut state.offered_count) > 0);
-        is_late && admitted_count > LIMIT_MIN
-    }
-}
+    fn finish_interval(&mut self, delay: Duration, now: Duration) {
+        let samples = std::mem::take(&mut self.interval);
+        let duration = now - std::mem::replace(&mut self.interval_start, now);
+        let latency = samples.latency_sum.checked_div(samples.read_count);
+        let previous_delay = std::mem::replace(&mut self.standing_delay, delay);
+        let previous_latency = std::mem::replace(&mut self.mean_latency, latency);
+        // A queue that has lost a quarter within one interval needs no further refusals.
+        let is_draining = delay < previous_delay * 3 / 4;
+        // A limit that rose until the threshold would by then be far above the capacity.
+        let is_delay_growing = delay > previous_delay + GROWTH_MAX;
+        let is_latency_growing = latency > previous_latency.map(|it| it + GROWTH_MAX);
+        let flow_count = self.reads.count_active_tokens()
+            + self.writes.count_active_tokens()
+            + usize::from(samples.has_large_batch);
+        // A sole flow delays only itself.
+        let are_reads_slow = now >= WARMUP_TIME
+            && flow_count > 1
+            && samples.slow_read_count > samples.read_count / 2;
 
-#[cfg(test)]
-mod tests {
-    use super::RequestClass::{Read, Write};
-    use super::*;
-
-    const STEP: Duration = Duration::from_millis(5);
-
-    /// A thread that serves a request in 40 µs, and refuses one in 10 µs.
-    #[derive(Default)]
-    struct Thread {
-        shedder: LoadShedder,
-        now: Duration,
-        backlog: Duration,
-    }
-
-    impl Thread {
-        /// Each stream has its token and its requests per second. Returns the fraction of each that
-        /// is admitted within `seconds`.
-        fn run_streams(&mut self, seconds: u32, streams: &[(RequestClass, u64, u32)]) -> Vec<f64> {
-            let mut admitted_counts = vec![0; streams.len()];
-            for _ in 0..seconds * 200 {
-                for (&(class, token, rate), count) in streams.iter().zip(&mut admitted_counts) {
-                    for _ in 0..rate / 200 {
-                        let is_admitted = self.shedder.admit_request(class, token);
-                        self.backlog += Duration::from_micros(if is_admitted { 40 } else { 10 });
-                        *count += u32::from(is_admitted);
-                    }
-                }
-                self.now += STEP;
-                self.backlog = self.backlog.saturating_sub(STEP);
-                self.shedder.record_delay(self.backlog, self.now);
-            }
-            let fractions = streams.iter().zip(admitted_counts);
-            fractions.map(|(it, count)| f64::from(count) / f64::from(it.2 * seconds)).collect()
+        let Self { reads, writes, .. } = self;
+        let interval_count = duration.div_duration_f64(INTERVAL);
+        reads.measure_rates(interval_count);
+        writes.measure_rates(interval_count);
+        let mut has_relief = false;
+        if delay > READ_DELAY_MAX {
+            // The usual reads yield only to a queue that is long or does not shrink.
+            let is_tolerable = delay < previous_delay.min(WRITE_DELAY_MAX);
+            has_relief =
+                is_draining || reads.lower_excess() || is_tolerable || reads.lower_usual_share();
+        } else if are_reads_slow {
+            has_relief = reads.lower_excess();
+        } else if !writes.is_limited() && !is_delay_growing && !is_latency_growing {
+            reads.raise_limits();
         }
-    }
+        if delay <= WRITE_DELAY_MAX && !is_delay_growing {
+            writes.raise_limits();
+        } else if delay > WRITE_DELAY_MAX && !has_relief && !writes.lower_excess() {
+            writes.lower_usual_share();
+        }
 
-    #[test]
-    fn a_read_storm_spares_the_writes_and_the_reads_of_other_tokens() {
-        let (mut thread, streams) =
-            (Thread::default(), [(Write, 1, 2_000), (Read, 1, 4_000), (Read, 2, 40_000)]);
-        thread.run_streams(2, &streams);
-        let fractions = thread.run_streams(10, &streams);
-        assert_eq!(fractions[..2], [1.0, 1.0]);
-        assert!(fractions[2] > 0.25, "the storm gets only {}", fractions[2]);
-        assert!(thread.backlog < TARGET_DELAYS[1], "the backlog is {:?}", thread.backlog);
-    }
-
-    #[test]
-    fn writes_are_refused_last_and_every_limit_ends_with_the_overload() {
-        let mut thread = Thread::default();
-        let fractions = thread.run_streams(10, &[(Write, 1, 40_000), (Read, 1, 10_000)]);
-        assert!(fractions[0] > 2.0 * fractions[1], "the admitted fractions are {fractions:?}");
-        let streams = [(Write, 1, 5_000), (Read, 1, 15_000)];
-        thread.run_streams(2, &streams);
-        assert_eq!(thread.run_streams(1, &streams), [1.0, 1.0]);
-        thread.run_streams(1, &[]);
-        assert!(!thread.shedder.is_active());
-    }
-
-    #[test]
-    fn a_light_load_is_admitted_on_a_starved_thread() {
-        let mut thread = Thread { backlog: Duration::from_secs(60), ..Thread::default() };
-        assert_eq!(thread.run_streams(10, &[(Write, 1, 1_000), (Read, 1, 1_000)]), [1.0, 1.0]);
+        let is_limited = reads.is_limited() || writes.is_limited();
+        let averaging_time = if is_limited { LIMITED_AVERAGING_TIME } else { AVERAGING_TIME };
+        let weight = duration.div_duration_f64(averaging_time.min(now)).min(1.0);
+        reads.update_usual_rates(weight);
+        writes.update_usual_rates(weight);
+        // Under a limit, a longer latency is usual only if no further refusal can shorten it.
+        if let Some(latency) = latency
+            && (!is_limited || latency < self.usual_latency || are_reads_slow && !has_relief)
+        {
+            self.usual_latency = self.usual_latency.mul_f64(1.0 - weight) + latency.mul_f64(weight);
+        }
     }
 }

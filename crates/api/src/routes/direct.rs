@@ -65,19 +65,22 @@ impl DirectRoute {
                     .await?
             }
             Route::Account(path, query) => {
-                let access = Access::authorize_read(&gateway, &headers, memory).await?;
+                let access = Access::authorize(&gateway, &headers, memory).await?;
+                let _permit = gateway.shedder.admit_read(&access.memory)?;
                 Box::pin(accounts::get_account(access, Path(path), Query(query)))
                     .await?
                     .into_response()
             }
             Route::Status(path) => {
-                let access = Access::authorize_read(&gateway, &headers, memory).await?;
+                let access = Access::authorize(&gateway, &headers, memory).await?;
+                let _permit = gateway.shedder.admit_read(&access.memory)?;
                 Box::pin(transfers::get_transfer(access, Path(path))).await?.into_response()
             }
             Route::Statement(path, query) => {
-                let access = Access::authorize_read(&gateway, &headers, memory).await?;
-                let (path, query) = (Path(path), Query(query));
-                Box::pin(statements::get_statement(access, State(gateway), path, query)).await?
+                let access = Access::authorize(&gateway, &headers, memory).await?;
+                let _permit = gateway.shedder.admit_read(&access.memory)?;
+                let (state, path, query) = (State(Arc::clone(&gateway)), Path(path), Query(query));
+                Box::pin(statements::get_statement(access, state, path, query)).await?
             }
         })
     }

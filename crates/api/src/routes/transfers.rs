@@ -8,7 +8,7 @@ use axum::extract::{Request, State};
 use axum::http::header::{CONTENT_TYPE, HeaderValue};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{ClientError, Trace, TraceStage, TransferOutcomes};
-use bursa_gateway::RequestClass;
+use bursa_gateway::{BatchEnd, RequestClass};
 use bursa_protocol::{
     AccountId, Details, HoldAction, HoldResult, RequestError, ShardId, TransferResult,
     UnknownReason, Wait, format_account, get_account_name,
@@ -180,20 +180,23 @@ pub(super) async fn submit_batch<
     request: Request,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
+    let is_saturated = || gateway.shedder.has_standing_queue();
     let mut permit = None;
     if request.body().size_hint().upper().is_some_and(|bytes| bytes < GATED_BODY_BYTES_MIN) {
         gateway.shedder.admit_request(RequestClass::Write, &access.memory)?;
     } else {
-        let acquired = gateway.batch_gate.acquire_permit(access.get_token().digest).await;
+        gateway.shedder.admit_request(RequestClass::LargeBatch, &access.memory)?;
+        let token = access.get_token().digest;
+        let acquired = gateway.batch_gate.acquire_permit(token, &is_saturated).await;
         permit = Some(acquired.ok_or_else(|| {
-            Problem::unavailable("the node is overloaded by batches that their clients abandon")
+            Problem::unavailable("the node is overloaded by batches that their clients resend")
         })?);
     }
-    let response = settle_batch(access, gateway, action, wait, request, validate).await;
-    if let Some(permit) = permit {
-        permit.record_answer();
+    let result = settle_batch(access, gateway, action, wait, request, validate).await;
+    if let Some(permit) = &mut permit {
+        permit.end = result.as_ref().map_or(BatchEnd::Answered, |(_, end)| *end);
     }
-    response
+    Ok(result?.0)
 }
 
 async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidBatch>>(
@@ -203,7 +206,7 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
     wait: Wait,
     request: Request,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
-) -> Result<Response, Problem> {
+) -> Result<(Response, BatchEnd), Problem> {
     let Json(batch, mut reservation) =
         Json::<Body>::read(request.into_body(), &access.memory).await?;
     let batch = validate(batch)?.into();
@@ -242,7 +245,13 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
         .map(|(index, id)| ResultView::from_row_outcomes(id, action, &outcomes, index));
     serde_json::to_writer(&mut body, &TransferResults { results: results.collect() })
         .expect("writing to a Vec cannot fail");
-    Ok(([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response())
+    let shed = TransferResult::Unknown { reason: UnknownReason::Overloaded };
+    let shed_count = outcomes.results.iter().filter(|&&result| result == shed).count();
+    let end = BatchEnd::from_shed_count(shed_count, outcomes.results.len());
+    Ok((
+        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response(),
+        end,
+    ))
 }
 
 pub(crate) fn validate_ordinary_account(

@@ -65,6 +65,10 @@ impl SerialResource {
         self.busy_until > now
     }
 
+    pub fn get_delay(&self, now: Duration) -> Duration {
+        self.busy_until.saturating_sub(now)
+    }
+
     /// Returns when work of `duration` that arrives at `now` is done.
     pub fn schedule_work(&mut self, duration: Duration, now: Duration) -> Duration {
         self.busy_until = self.busy_until.max(now) + duration;

@@ -56,6 +56,11 @@ impl Cluster {
         id
     }
 
+    /// Returns how long new work would wait for the CPU of `node`.
+    pub fn get_cpu_delay(&self, node: NodeId) -> Duration {
+        self.machines[node as usize].cpu.get_delay(self.now)
+    }
+
     pub(super) fn admit_request(&mut self, node: NodeId, boot: u64, arrival: Arrival) {
         let Arrival { id, mut request, timeout } = arrival;
         let machine = &mut self.machines[node as usize];

@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bursa_gateway::{BatchEnd, BatchGate, LoadShedder, SAMPLE_INTERVAL};
+use bursa_ledger::RequestId;
 use bursa_protocol::{LedgerConfig, Request, Response, Transfer, TransferId, TransferResult, Wait};
 use bursa_simulator::{Cluster, ClusterOptions, Step, create_transfer_operation};
 use rand::rngs::StdRng;
@@ -25,10 +27,29 @@ fn create_request(batch: u64) -> Request {
     Request::Shard { shard: 0, operation: create_transfer_operation(transfers, Wait::Saved) }
 }
 
+/// One request of a client.
+struct Attempt {
+    batch: u64,
+    deadline: Duration,
+    /// The client's wait before its next attempt.
+    delay: Duration,
+    settled_count: usize,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Send {
+        batch: u64,
+    },
+    /// The client of a request gets its answer, or abandons it.
+    End(RequestId),
+    Sample,
+}
+
 /// Offers 25 batches per second to a shard that serves about 45, and for 2 s another 125. Returns the
 /// number of batches that are unsettled 30 s later. A client waits for up to `delay_max` before
-/// each resend.
-fn count_unsettled_batches(delay_max: Duration) -> usize {
+/// each resend. With `has_gate`, the batches pass a gateway that shares the leader's CPU.
+fn count_unsettled_batches(delay_max: Duration, has_gate: bool) -> usize {
     let ledger =
         LedgerConfig { account_count: 2, initial_balance: 1 << 40, ..LedgerConfig::new(1, 500) };
     let mut cluster =
@@ -39,54 +60,94 @@ fn count_unsettled_batches(delay_max: Duration) -> usize {
 
     let steady_times = (0..34 * 25).map(|index| Duration::from_millis(40 * index));
     let surge_times = (0..2 * 125).map(|index| Duration::from_millis(2000 + 8 * index));
-    let mut due_batches: BTreeSet<_> =
-        steady_times.chain(surge_times).map(|time| start + time).zip(0..).collect();
-    let mut rng = StdRng::seed_from_u64(1);
-    // The batch, deadline, delay before a resend, and settled transfers of each request.
-    let mut requests = BTreeMap::new();
-    while let Some(&(due, batch)) = due_batches.first()
+    let times = steady_times.chain(surge_times).zip(0..);
+    let mut timers: BTreeSet<_> =
+        times.map(|(time, batch)| (start + time, Timer::Send { batch })).collect();
+    let mut unsettled_count = timers.len();
+    timers.insert((start, Timer::Sample));
+    let (mut gate, mut shedder) = (BatchGate::<Attempt>::default(), LoadShedder::default());
+    let (mut rng, mut attempts) = (StdRng::seed_from_u64(1), BTreeMap::<_, Attempt>::new());
+    while let Some(&(due, _)) = timers.first()
         && due < start + Duration::from_secs(34)
     {
-        match cluster.step(due) {
-            None => {
-                due_batches.pop_first();
-                let delay = rng.random_range(Duration::ZERO..=delay_max);
-                let id = cluster.send_request(leader, create_request(batch));
-                requests.insert(id, (batch, due + CLIENT_TIMEOUT, delay, 0));
-                due_batches.insert((due + CLIENT_TIMEOUT + delay, batch));
-            }
+        let step = cluster.step(due);
+        let now = cluster.get_time();
+        match step {
             Some(Step::Response(id, response)) => {
-                let (batch, deadline, delay, settled_count) =
-                    requests.get_mut(&id).expect("it was sent");
+                let Some(attempt) = attempts.get_mut(&id) else { continue };
                 if let Response::Transfers(updates) = &response {
                     let results = updates.results.iter();
-                    *settled_count += results
+                    attempt.settled_count += results
                         .filter(|it| matches!(it.1, TransferResult::Credited { .. }))
                         .count();
                 }
-                if response.is_last()
-                    && cluster.get_time() < *deadline
-                    && due_batches.remove(&(*deadline + *delay, *batch))
-                    && *settled_count < BATCH_LENGTH as usize
-                {
-                    due_batches.insert((cluster.get_time() + GATEWAY_DELAY + *delay, *batch));
+                if response.is_last() {
+                    let is_settled = attempt.settled_count == BATCH_LENGTH as usize;
+                    let delay = if is_settled { Duration::ZERO } else { GATEWAY_DELAY };
+                    timers.insert((now + delay, Timer::End(id)));
                 }
             }
             Some(_) => {}
+            None => match timers.pop_first().expect("a timer is due").1 {
+                Timer::Send { batch } => {
+                    let (deadline, delay) =
+                        (now + CLIENT_TIMEOUT, rng.random_range(Duration::ZERO..=delay_max));
+                    timers.insert((deadline + delay, Timer::Send { batch }));
+                    let attempt = Attempt { batch, deadline, delay, settled_count: 0 };
+                    gate.push_waiter(attempt, |it| it.deadline <= now, now);
+                }
+                Timer::End(id) => {
+                    let Some(attempt) = attempts.remove(&id) else { continue };
+                    let Attempt { batch, deadline, delay, settled_count } = attempt;
+                    let mut end = BatchEnd::Abandoned;
+                    if now < deadline {
+                        timers.remove(&(deadline + delay, Timer::Send { batch }));
+                        let shed_count = BATCH_LENGTH as usize - settled_count;
+                        end = BatchEnd::from_shed_count(shed_count, BATCH_LENGTH as usize);
+                        if shed_count == 0 {
+                            unsettled_count -= 1;
+                        } else {
+                            timers.insert((now + delay, Timer::Send { batch }));
+                        }
+                    }
+                    let end = if has_gate { end } else { BatchEnd::Answered };
+                    gate.close_batch(end, shedder.has_standing_queue(), now);
+                }
+                Timer::Sample => {
+                    shedder.record_delay(cluster.get_cpu_delay(leader), now - start);
+                    timers.insert((now + SAMPLE_INTERVAL, Timer::Sample));
+                }
+            },
+        }
+        while let Some(attempt) = gate.grant_turn() {
+            if attempt.deadline <= now {
+                gate.return_turn();
+                continue;
+            }
+            let id = cluster.send_request(leader, create_request(attempt.batch));
+            timers.insert((attempt.deadline, Timer::End(id)));
+            attempts.insert(id, attempt);
         }
     }
-    due_batches.len()
+    unsettled_count
 }
 
 #[test]
 fn a_surge_ends_if_clients_back_off() {
-    let count = count_unsettled_batches(Duration::from_secs(5));
-    assert!(count < 25, "{count} batches are unsettled");
+    for has_gate in [false, true] {
+        let count = count_unsettled_batches(Duration::from_secs(5), has_gate);
+        assert!(count < 25, "{count} batches are unsettled with has_gate = {has_gate}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "the resends keep the shard overloaded")]
-fn known_issue_a_surge_lasts_if_clients_resend_without_waiting() {
-    let count = count_unsettled_batches(Duration::ZERO);
+fn a_surge_ends_if_clients_resend_without_waiting() {
+    let count = count_unsettled_batches(Duration::ZERO, true);
     assert!(count < 25, "the resends keep the shard overloaded: {count} batches are unsettled");
+}
+
+#[test]
+fn without_the_gate_such_a_surge_lasts() {
+    let count = count_unsettled_batches(Duration::ZERO, false);
+    assert!(count > 250, "only {count} batches are unsettled");
 }

@@ -1,0 +1,139 @@
+//! The limits of one class of requests. Every rate is in requests per token and interval.
+
+use foldhash::HashMap;
+
+/// Refusing so few would not relieve a thread, whose delay then has another cause.
+const LIMIT_MIN: f64 = 64.0;
+
+/// Credit is added at each sample, so the refusals spread over the interval. This much can be saved.
+const CREDIT_MAX: f64 = 256.0;
+
+/// Covers random arrivals, and the clients of a failed node.
+const USUAL_FACTOR_MAX: f64 = 1.5;
+
+const EXCESS_DECREASE_FACTOR: f64 = 0.5;
+const USUAL_DECREASE_FACTOR: f64 = 0.8;
+const INCREASE_FACTOR: f64 = 1.07;
+
+#[derive(Debug, Default)]
+pub(super) struct RateLimiter {
+    /// Absent while nothing is refused.
+    limits: Option<Limits>,
+    tokens: HashMap<u64, TokenState>,
+}
+
+/// A token gets the higher of the two.
+#[derive(Clone, Copy, Debug)]
+struct Limits {
+    common_rate: f64,
+    /// Multiplies the token's usual rate.
+    usual_factor: f64,
+}
+
+#[derive(Debug, Default)]
+struct TokenState {
+    /// In the current interval.
+    offered_count: u32,
+    /// In the last complete interval.
+    offered_rate: f64,
+    usual_rate: f64,
+    /// The part of `CREDIT_MAX` that is used. It is negative after a long time between samples.
+    debt: f64,
+}
+
+impl Limits {
+    const NONE: Self = Self { common_rate: f64::INFINITY, usual_factor: USUAL_FACTOR_MAX };
+
+    fn get_limit(self, token: &TokenState) -> f64 {
+        self.common_rate.max(self.usual_factor * token.usual_rate)
+    }
+
+    fn get_admitted_rate(self, token: &TokenState) -> f64 {
+        token.offered_rate.min(self.get_limit(token))
+    }
+}
+
+impl RateLimiter {
+    pub fn admit_request(&mut self, token: u64) -> bool {
+        let token = self.tokens.entry(token).or_default();
+        token.offered_count += 1;
+        let is_admitted = self.limits.is_none() || token.debt < CREDIT_MAX;
+        token.debt += f64::from(is_admitted && self.limits.is_some());
+        is_admitted
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.limits.is_some()
+    }
+
+    pub fn count_active_tokens(&self) -> usize {
+        self.tokens.values().filter(|token| token.offered_count > 0).count()
+    }
+
+    pub fn add_credit(&mut self, interval_count: f64) {
+        let Some(limits) = self.limits else { return };
+        for token in self.tokens.values_mut() {
+            token.debt = token.debt.max(0.0) - limits.get_limit(token) * interval_count;
+        }
+    }
+
+    /// Ends an interval that has lasted `interval_count` times its nominal duration.
+    pub fn measure_rates(&mut self, interval_count: f64) {
+        for token in self.tokens.values_mut() {
+            token.offered_rate =
+                f64::from(std::mem::take(&mut token.offered_count)) / interval_count;
+        }
+    }
+
+    /// Limits the busiest of the tokens that exceed their usual rates. Returns false if there is none.
+    pub fn lower_excess(&mut self) -> bool {
+        let limits = self.limits.unwrap_or(Limits::NONE);
+        let floor = Limits { common_rate: LIMIT_MIN, ..limits };
+        let rates = self.tokens.values().filter_map(|token| {
+            Some(limits.get_admitted_rate(token)).filter(|&rate| rate > floor.get_limit(token))
+        });
+        let Some(rate) = rates.reduce(f64::max) else { return false };
+        self.limits =
+            Some(Limits { common_rate: LIMIT_MIN.max(rate * EXCESS_DECREASE_FACTOR), ..limits });
+        true
+    }
+
+    /// Limits every token to a smaller part of its usual rate. Returns false if all are at
+    /// `LIMIT_MIN`. It must follow a [`Self::lower_excess`] that has returned false.
+    pub fn lower_usual_share(&mut self) -> bool {
+        let limits = self.limits.unwrap_or(Limits::NONE);
+        let factors = self.tokens.values().filter_map(|token| {
+            let rate = limits.get_admitted_rate(token);
+            (rate > LIMIT_MIN).then(|| rate / token.usual_rate)
+        });
+        let Some(factor) = factors.reduce(f64::max) else { return false };
+        self.limits =
+            Some(Limits { common_rate: LIMIT_MIN, usual_factor: factor * USUAL_DECREASE_FACTOR });
+        true
+    }
+
+    /// Restores the usual rates first, and lifts the limits once no token comes near its own.
+    pub fn raise_limits(&mut self) {
+        let Some(limits) = &mut self.limits else { return };
+        if limits.usual_factor < USUAL_FACTOR_MAX {
+            limits.usual_factor = USUAL_FACTOR_MAX.min(limits.usual_factor * INCREASE_FACTOR);
+        } else {
+            limits.common_rate *= INCREASE_FACTOR;
+        }
+        let has_room = |token: &TokenState| token.offered_rate * 1.25 < limits.get_limit(token);
+        if self.tokens.values().all(has_room) {
+            self.limits = None;
+        }
+    }
+
+    /// Moves the usual rate of each token that is within its limit toward its last rate, by `weight`.
+    pub fn update_usual_rates(&mut self, weight: f64) {
+        let limits = self.limits.unwrap_or(Limits::NONE);
+        self.tokens.retain(|_, token| {
+            if token.offered_rate <= limits.get_limit(token) {
+                token.usual_rate += (token.offered_rate - token.usual_rate) * weight;
+            }
+            token.offered_rate > 0.0 || token.usual_rate >= 1.0
+        });
+    }
+}

@@ -1,0 +1,41 @@
+# Overload at the HTTP edge
+
+## Problem
+
+Admission by delay protected only the shards' transfer queues. A storm of reads saturated the client threads before any of it applied, so it delayed every token's payments.
+Clients that resent large batches without waiting kept a cluster overloaded for good. Two tests recorded that as known issues.
+
+## Small requests
+
+`LoadShedder` has no I/O. Its tests model one thread that serves 25,000 requests/s or refuses 100,000, and replicas with a queue of their own.
+One token sends 3,000 writes/s and 9,000 reads/s. The table has the share of those reads that is answered within 100 ms, over 120 s of a storm on another token.
+
+| Storm | Equal rates per token, by the thread's delay | Usual rates first, with the reads' latency | Also no growth into a queue (chosen) |
+|---|---|---|---|
+| 15,000/s, five times the status reads | 95.8% | over 99% | 100% |
+| 30,000/s | 77.3% | over 99% | 99.99% |
+| 45,000/s, whose refusals alone take 45% of the thread | 54.2% | 96.9% | 99.4% |
+| 15,000/s, on replicas that serve 12,500/s | 0.1% | over 99% | 99.7% |
+| The same with a round trip of 40 ms | 0.05% | 87.9% | 99.2% |
+
+- **Equal rates are not enough.** The paying token is itself a heavy reader, so each decrease of a common limit cuts into it. What tells the storm apart is that it is new.
+- **The thread's delay misses a queue in the replicas.** Latency shows it, but it also shows a slow disk or a distant region, where a refusal helps nobody.
+  So latency limits only what exceeds a token's usual rate. A storm that grows over minutes becomes usual, and then only the thread's delay limits it.
+- **The first version learned the storm's latency as usual,** since under a limit it could only move up. It rose from 41 to 53 ms in two minutes.
+- **A limit that rises until the delay reaches its threshold overshoots:** by 45% in a storm of writes, after which 14% of the other token's writes were late. It now stops rising when the delay grows, and 0.1% are late.
+
+Not built: a limit on open reads per token, since reads that wait for a dead shard would fill it.
+
+## Large batches
+
+`BatchGate` kept 16 batches of a token open, because abandoned batches may only be waiting for a dead shard. A node that could not answer 16 within the timeout never recovered.
+The thread's delay tells the two cases apart, so with a standing queue the limit may fall to one.
+
+A client that gets `overloaded` and resends at once abandons nothing, so the gate ignored it. A mostly shed batch now counts as wasted, again only with a standing queue:
+otherwise one hot shard would throttle the token's batches to all others. The gate moved into `bursa-gateway`, and the simulator runs it in front of the real admission control.
+A surge of 250 batches then drains, where without the gate more than 250 are unsettled after 30 s.
+
+## HTTP/2
+
+The `h2` library closes a connection after 20 streams that were reset before the server accepted them. Clients that time out during a stall can cause that, and would then all need TLS handshakes. The limit is now the stream limit.
+A connection could also hold 256 heads of 32 KiB that no budget covered, so heads over 2 KiB are charged.
