@@ -25,6 +25,12 @@ impl Default for Pacer {
 }
 
 impl Pacer {
+    /// Blocks a busy thread briefly. Call it whenever the thread's runtime is about to park.
+    pub fn delay_poll(&self) {
+        let delay = self.schedule.lock().take_poll_delay(self.get_open_count(), self.get_time());
+        std::thread::sleep(delay);
+    }
+
     pub(crate) fn get_time(&self) -> Duration {
         self.origin.elapsed()
     }

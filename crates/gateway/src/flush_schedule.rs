@@ -10,10 +10,14 @@ const DELAY_PER_OPEN_REQUEST: Duration = Duration::from_micros(25);
 const DELAY_MIN: Duration = Duration::from_millis(1);
 const DELAY_MAX: Duration = Duration::from_millis(5);
 
+/// A thread whose writes wait anyway polls its sockets at most this often.
+const POLL_INTERVAL: Duration = Duration::from_millis(1);
+
 /// All connections of a thread flush together, so that the thread wakes once for them.
 #[derive(Debug, Default)]
 pub struct FlushSchedule {
     next_flush: Duration,
+    next_poll: Duration,
 }
 
 impl FlushSchedule {
@@ -28,6 +32,17 @@ impl FlushSchedule {
         }
         Some(self.next_flush)
     }
+
+    /// Returns how long a thread that has run out of work should sleep before it polls its sockets.
+    /// Each wake-up by a socket costs about as much as a request.
+    pub fn take_poll_delay(&mut self, open_count: u32, now: Duration) -> Duration {
+        if DELAY_PER_OPEN_REQUEST * open_count < DELAY_MIN {
+            return Duration::ZERO;
+        }
+        let delay = self.next_poll.saturating_sub(now);
+        self.next_poll = now + delay + POLL_INTERVAL;
+        delay
+    }
 }
 
 #[cfg(test)]
@@ -41,5 +56,14 @@ mod tests {
         assert_eq!(schedule.get_flush_time(80, ms(10)), Some(ms(12)));
         assert_eq!(schedule.get_flush_time(160, ms(11)), Some(ms(12)));
         assert_eq!(schedule.get_flush_time(100_000, ms(12)), Some(ms(12) + DELAY_MAX));
+    }
+
+    #[test]
+    fn only_a_busy_thread_sleeps_and_only_for_the_rest_of_its_interval() {
+        let mut schedule = FlushSchedule::default();
+        let delays = [(80, 0), (80, 300), (16, 1100), (80, 2000)].map(|(open_count, now_us)| {
+            schedule.take_poll_delay(open_count, Duration::from_micros(now_us)).as_micros()
+        });
+        assert_eq!(delays, [0, 700, 0, 0]);
     }
 }

@@ -232,7 +232,8 @@ impl Process {
         // A node that lost its state has only its first map, whose tokens may have been revoked.
         let _ = map_confirmation.blocking_recv();
         let _context = clients.runtime.enter();
-        let gateway = start_gateway(node, &network, &sessions, map, thread_count);
+        let gateway =
+            start_gateway(node, &network, &sessions, map, self.client_threads.get_pacers());
         let api = ApiState {
             is_removed: Arc::clone(&network.dialer.is_removed),
             client: gateway.client,

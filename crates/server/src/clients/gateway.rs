@@ -25,7 +25,7 @@ pub fn start_gateway(
     network: &Arc<Network>,
     sessions: &Arc<Sessions>,
     mut map: watch::Receiver<Arc<ClusterMap>>,
-    thread_count: usize,
+    pacers: &[Arc<Pacer>],
 ) -> Gateway {
     let create_connector = |pacer| {
         let (network, sessions) = (Arc::clone(network), Arc::clone(sessions));
@@ -33,11 +33,10 @@ pub fn start_gateway(
     };
     let initial_map = Arc::clone(&map.borrow_and_update());
     let template = Client::with_connector(initial_map, create_connector(Arc::default()));
-    let create_thread_client = |_| {
-        let pacer = Arc::<Pacer>::default();
+    let create_thread_client = |pacer: Arc<Pacer>| {
         template.for_gateway_thread(node, create_connector(Arc::clone(&pacer)), pacer)
     };
-    let thread_clients = Vec::from_iter((0..thread_count).map(create_thread_client));
+    let thread_clients = Vec::from_iter(pacers.iter().cloned().map(create_thread_client));
     tokio::spawn(async move {
         while map.changed().await.is_ok() {
             template.set_map(Arc::clone(&map.borrow_and_update()));

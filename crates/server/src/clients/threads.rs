@@ -2,33 +2,42 @@
 //! that a request wakes no other thread (journal/interactive-gateway.md).
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use bursa_client::Pacer;
 use tokio::runtime::{Builder, Handle};
 
 use crate::process::spawn_thread;
 
 pub struct ClientThreads {
     runtimes: Vec<Handle>,
+    pacers: Vec<Arc<Pacer>>,
     /// Counted apart from the clients' connections, since each carries the requests of many.
     peer_connection_count: AtomicUsize,
 }
 
 impl ClientThreads {
     pub fn start(thread_count: usize) -> io::Result<Self> {
-        let start_thread = |_| {
-            let runtime =
-                Builder::new_current_thread().thread_name("client").enable_all().build()?;
+        let pacers = Vec::from_iter((0..thread_count).map(|_| Arc::<Pacer>::default()));
+        let start_thread = |pacer: Arc<Pacer>| {
+            let mut builder = Builder::new_current_thread();
+            builder.thread_name("client").on_thread_park(move || pacer.delay_poll());
+            let runtime = builder.enable_all().build()?;
             let handle = runtime.handle().clone();
             spawn_thread("client", move || runtime.block_on(std::future::pending()))?;
             Ok(handle)
         };
-        let runtimes = (0..thread_count).map(start_thread).collect::<io::Result<_>>()?;
-        Ok(Self { runtimes, peer_connection_count: AtomicUsize::new(0) })
+        let runtimes = pacers.iter().cloned().map(start_thread).collect::<io::Result<_>>()?;
+        Ok(Self { runtimes, pacers, peer_connection_count: AtomicUsize::new(0) })
     }
 
     pub fn get_runtimes(&self) -> &[Handle] {
         &self.runtimes
+    }
+
+    pub fn get_pacers(&self) -> &[Arc<Pacer>] {
+        &self.pacers
     }
 
     /// Returns the runtime for a new connection from another node's gateway.
