@@ -10,7 +10,7 @@ Clients that resent large batches without waiting kept a cluster overloaded for 
 `LoadShedder` has no I/O. Its tests model one thread that serves 25,000 requests/s or refuses 100,000, and replicas with a queue of their own.
 One token sends 3,000 writes/s and 9,000 reads/s. The table has the share of those reads that is answered within 100 ms, over 120 s of a storm on another token.
 
-| Storm | Equal rates per token, by the thread's delay | Usual rates first, with the reads' latency | Also no growth into a queue (chosen) |
+| Storm | Equal rates per token, by the thread's delay | Usual rates first, with the reads' latency | With the fixes below, and halving the excess (chosen) |
 |---|---|---|---|
 | 15,000/s, five times the status reads | 95.8% | over 99% | 100% |
 | 30,000/s | 77.3% | over 99% | 99.99% |
@@ -22,7 +22,8 @@ One token sends 3,000 writes/s and 9,000 reads/s. The table has the share of tho
 - **The thread's delay misses a queue in the replicas.** Latency shows it, but it also shows a slow disk or a distant region, where a refusal helps nobody.
   So latency limits only what exceeds a token's usual rate. A storm that grows over minutes becomes usual, and then only the thread's delay limits it.
 - **The first version learned the storm's latency as usual,** since under a limit it could only move up. It rose from 41 to 53 ms in two minutes.
-- **A limit that rises until the delay reaches its threshold overshoots:** by 45% in a storm of writes, after which 14% of the other token's writes were late. It now stops rising when the delay grows, and 0.1% are late.
+- **A limit that rises until the delay reaches its threshold overshoots:** by about half in a storm of writes, after which 14% of the other token's writes were late. It now stops rising when the delay grows, and 0.1% are late.
+- **Slow reads at first blocked every increase,** so a limit from a short stall lasted as long as a slow replica did: 33% of the usual reads were served. They now block only the excess.
 
 Not built: a limit on open reads per token, since reads that wait for a dead shard would fill it.
 

@@ -141,13 +141,14 @@ impl LoadShedder {
             let is_tolerable = delay < previous_delay.min(WRITE_DELAY_MAX);
             has_relief =
                 is_draining || reads.lower_excess() || is_tolerable || reads.lower_usual_share();
-        } else if are_reads_slow {
-            has_relief = reads.lower_excess();
-        } else if !writes.is_limited() && !is_delay_growing && !is_latency_growing {
-            reads.raise_limits();
+        } else {
+            has_relief = are_reads_slow && reads.lower_excess();
+            if !writes.is_limited() && !is_delay_growing {
+                reads.raise_limits(!are_reads_slow && !is_latency_growing);
+            }
         }
         if delay <= WRITE_DELAY_MAX && !is_delay_growing {
-            writes.raise_limits();
+            writes.raise_limits(true);
         } else if delay > WRITE_DELAY_MAX && !has_relief && !writes.lower_excess() {
             writes.lower_usual_share();
         }

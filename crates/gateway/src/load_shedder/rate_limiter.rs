@@ -112,12 +112,13 @@ impl RateLimiter {
         true
     }
 
-    /// Restores the usual rates first, and lifts the limits once no token comes near its own.
-    pub fn raise_limits(&mut self) {
+    /// Restores the usual rates first, and then the excess if `allows_excess`. Lifts the limits once no
+    /// token comes near its own.
+    pub fn raise_limits(&mut self, allows_excess: bool) {
         let Some(limits) = &mut self.limits else { return };
         if limits.usual_factor < USUAL_FACTOR_MAX {
             limits.usual_factor = USUAL_FACTOR_MAX.min(limits.usual_factor * INCREASE_FACTOR);
-        } else {
+        } else if allows_excess {
             limits.common_rate *= INCREASE_FACTOR;
         }
         let has_room = |token: &TokenState| token.offered_rate * 1.25 < limits.get_limit(token);

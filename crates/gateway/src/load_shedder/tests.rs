@@ -176,3 +176,19 @@ fn a_light_load_is_admitted_on_a_starved_thread() {
     }
     assert!(shedder.has_standing_queue());
 }
+
+#[test]
+fn slow_replicas_do_not_prolong_the_limits_of_an_earlier_stall() {
+    let mut model = Model::with_usual_load(Duration::ZERO, STEP);
+    model.round_trip_time = 60 * STEP;
+    for index in 1..=30 {
+        for _ in 0..90 {
+            model.shedder.admit_request(Read, 1);
+        }
+        model.shedder.record_delay(20 * STEP, model.now + index * SAMPLE_INTERVAL);
+    }
+    model.now += 30 * SAMPLE_INTERVAL;
+    assert!(model.run_streams(1, &PAYDAY)[1] < 0.9, "the stall has caused no limit");
+    model.run_streams(1, &PAYDAY);
+    assert_eq!(model.run_streams(5, &PAYDAY), [1.0, 1.0]);
+}
