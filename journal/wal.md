@@ -51,6 +51,17 @@ So files are only allocated, and become prewritten by being used. That needs no 
 and no extra writes. The first files were 2 MiB each, which made `init` for 1,000 nodes allocate
 4.1 GB. They now start at 64 KiB and grow fivefold.
 
+Later, a commit had three syncs in sequence and little else, and the first pass mattered. 500 direct writes of 16 KiB, each synced, on ext4 without a journal, twice on a busy machine:
+
+| Blocks | CPU | Context switches | Median |
+|---|---|---|---|
+| Allocated only | 72 to 74 µs | 3 | 232 to 263 µs |
+| Written before | 42 to 43 µs | 2 | 147 to 150 µs |
+| Written before, with `O_DSYNC` in place of the sync | 41 to 44 µs | 2 | 148 to 161 µs |
+
+So an append of up to 32 KiB that reaches unwritten blocks now writes 256 KiB of zeros after itself. That gains nothing once the files are reused, which on a quiet
+node starts with its first snapshots, after 10 minutes. `O_DSYNC` was dropped.
+
 ## Bugs and tests
 
 The crash tests passed on their first run, which proves little, so I planted 15 bugs. The tests caught 11.

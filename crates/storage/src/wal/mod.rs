@@ -259,12 +259,14 @@ impl Wal {
 
         let offset = self.reserve_range(length)?;
         let file = self.current_file.as_deref().expect("a range was reserved");
+        let live = self.live_files.back_mut().expect("a range was reserved");
+        let zeros = vec![0; self.pool.plan_prewrite(live.file, offset..offset + length)];
+        parts.push(&zeros);
         self.buffer.write_parts(file, offset, &parts)?;
         file.sync()?;
         self.position += length;
         self.summary.position = self.position;
         self.summary.states.extend(std::mem::take(&mut self.pending_states));
-        let live = self.live_files.back_mut().expect("a range was reserved");
         live.fingerprint += append::get_fingerprint(&prefix);
         // A start looks for later appends only in the file of the recorded end, and by its salt.
         let is_first = offset == 0 || self.salt != Some(salt);

@@ -1,9 +1,12 @@
 //! The WAL's data files that hold nothing needed, and so are space reserved for later appends.
 //!
-//! New files are allocated, not written, so creating one does not stall an append. Overwriting is
-//! faster than the first write, which is why released files are reused.
+//! New files are allocated, not written, so creating one does not stall an append. The first write of
+//! a block also syncs the file's metadata. So released files are reused, and in a new one, small appends
+//! write zeros ahead.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crate::{BLOCK_BYTES, Disk, DiskFile, OpenMode, StorageError, remove_file_if_present};
@@ -17,6 +20,12 @@ const FILE_BYTES_MIN: u64 = 64 << 10;
 
 /// A file grows by at most the free space divided by this.
 const FREE_SPACE_DIVISOR: u64 = 4;
+
+/// About as fast to write as one block with the metadata.
+const PREWRITE_BYTES: u64 = 256 << 10;
+
+/// A longer append would cost more for writing its blocks twice than for the metadata.
+const PREWRITING_APPEND_BYTES_MAX: u64 = 32 << 10;
 
 const SPARE_FILE_COUNT_MAX: usize = 16;
 
@@ -43,6 +52,8 @@ pub struct FilePool {
     file_bytes: u64,
     spare_files: Vec<DataFile>,
     next_number: u32,
+    /// By file number, how far this process has written the file.
+    written_lengths: BTreeMap<u32, u64>,
 }
 
 impl FilePool {
@@ -50,11 +61,18 @@ impl FilePool {
         let last_number =
             disk.list_files()?.iter().filter_map(|name| DataFile::parse_number(name)).max();
         let next_number = last_number.map_or(0, |number| number.saturating_add(1));
-        Ok(Self { disk, file_bytes, spare_files: Vec::new(), next_number })
+        Ok(Self {
+            disk,
+            file_bytes,
+            spare_files: Vec::new(),
+            next_number,
+            written_lengths: BTreeMap::new(),
+        })
     }
 
     pub fn add_file(&mut self, file: DataFile) -> io::Result<()> {
         if self.spare_files.len() == SPARE_FILE_COUNT_MAX {
+            self.written_lengths.remove(&file.number);
             return remove_file_if_present(&*self.disk, &file.get_name());
         }
         self.spare_files.push(file);
@@ -69,6 +87,19 @@ impl FilePool {
     ) -> io::Result<(DataFile, Box<dyn DiskFile>)> {
         let handle = self.prepare_spare_file(position, length_min)?;
         Ok((self.spare_files.pop().expect("a spare file was prepared"), handle))
+    }
+
+    /// Takes the `range` of an append in `file`, and returns how many zeros to write after it.
+    pub fn plan_prewrite(&mut self, file: DataFile, range: Range<u64>) -> usize {
+        let written_length = self.written_lengths.entry(file.number).or_default();
+        if range.end <= *written_length {
+            return 0;
+        }
+        let is_small = range.end - range.start <= PREWRITING_APPEND_BYTES_MAX;
+        let length =
+            PREWRITE_BYTES.min(file.length.saturating_sub(range.end)) * u64::from(is_small);
+        *written_length = range.end + length;
+        length as usize
     }
 
     /// Makes sure that there is a spare file, unless the disk is full.
@@ -121,5 +152,25 @@ impl FilePool {
             file.length = length;
         }
         Ok(handle)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn only_a_small_append_to_unwritten_blocks_prewrites_and_only_within_its_file() {
+        const KIB: u64 = 1 << 10;
+        let mut pool = FilePool::new(Arc::new(MemoryDisk::default()), 0).unwrap();
+        let file = DataFile { number: 0, length: 600 * KIB };
+        let mut plan_kib = |start, end| pool.plan_prewrite(file, start * KIB..end * KIB) >> 10;
+        assert_eq!(plan_kib(0, 4), 256);
+        assert_eq!(plan_kib(4, 260), 0);
+        assert_eq!(plan_kib(260, 400), 0);
+        assert_eq!(plan_kib(400, 404), 196);
+        // The file is reused.
+        assert_eq!(plan_kib(0, 4), 0);
     }
 }
