@@ -30,8 +30,6 @@ Verification (journal/verification.md) distrusts every disk instead, but needs a
 term. That is two faulty disks, but 0.3.0 survives damage to every WAL, or stops. Verification therefore does not make the second sync unnecessary, and every append has it again.
 The marker files stay deleted. The rest of this section describes the single sync.
 
-Not tried, to win the latency back: the leader could send after its first sync and record its end while the followers write, which leaves three syncs in sequence.
-
 The second sync recorded the end, so that a damaged last append did not pass for a torn one. After a restart the runtime record now gives the end, and each replica's last
 state. After a reboot, a silently shortened log is a rolled-back disk, which verification covers.
 
@@ -62,6 +60,20 @@ Three things assumed the old order:
 - The pacer delayed an append to gather records, which would now count twice. A round's append starts at once.
 - With all disks equally slow, a follower's is idle while its leader syncs. It seemed fit, and leaderships moved back and forth. Peers now report the longest of their last 32 appends. With 8, they still moved.
 
+## Three syncs
+
+The leader sends after the first sync of its append, and records the end while the followers write. Nothing else moved: a follower acknowledges after its
+second sync, and the leader counts its own copy after its own. So every copy that a commit rests on has a recorded end, which is what seed 1799 needed.
+
+The rule above, that a follower's entry is also on its leader, now has one more case. The leader can lose power between its two syncs, find the append damaged, and take it
+for torn. It has then rebooted, so it votes only after a verification, whose floor includes that follower's log. With `trust_rebooted_disks`, or if the operator declares
+that follower lost, it can vote without the entry, which no commit had counted it for.
+
+Reporting the first sync costs a wake-up, and a second packet per peer. So an append is split only if it holds a leader's entry, and takes at least as long as the pause between two appends.
+
+Two syncs in sequence would need a follower to acknowledge before its end is recorded, or the leader to send before it syncs. Both were tried above. Writing each append twice in one sync
+would survive damage to one copy only, so it was not built.
+
 ## Counts
 
 Per node and commit, from `strace` over 1,000 sequential transfers to one shard. The seals are the excess over 1.
@@ -72,4 +84,4 @@ Per node and commit, from `strace` over 1,000 sequential transfers to one shard.
 | One sync, three nodes | 1.02 | 0.05 | 0 | 0.04 | 2: the leader's, then a follower's |
 | One sync, one node | 1.02 | 1.02 | 0 | 0.04 | 2 |
 
-With the second sync back, a commit on three nodes has four in sequence. The machine was loaded, so these runs say nothing about latency. `markers.rs` fell from 202 lines to a reader of about 75. The runtime record, its file and the recovery of an unrecorded end add more than that.
+The machine was loaded, so these runs say nothing about latency. `markers.rs` fell from 202 lines to a reader of about 75. The runtime record, its file and the recovery of an unrecorded end add more than that.

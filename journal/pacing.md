@@ -81,3 +81,47 @@ A cross-shard credit takes three rounds, so a p50 of 20 ms allows rounds of abou
 rounds a second of 125 transfers each, and the goal leaves 1.25 ms of CPU for one. Today it takes about 3 ms, of
 which wake-ups are a quarter of all samples. Closing that needs fewer system calls per round, such as WAL writes
 and sockets on one `io_uring`, which was not tried.
+
+## One packet per append
+
+Each peer's packet still caused an append, an acknowledgement and a packet of receipts. Now followers' entries wait for the next append, of which there are two per round, and
+everything else waits for the packets that it releases. Acknowledgements join the data packet. Waits under 1 ms are omitted, since the timers cannot make them, so an idle node has none.
+
+`normal.toml` for 3 s in the simulator, whose appends take 0.5 to 1.5 ms. A credit across shards still took three commits in every row.
+
+| Transfers/s | Design | Packets per node and second | p50 | Cross-shard p50 |
+|---|---|---|---|---|
+| 150,000 | Before | 8,311 | 8.3 ms | 18.8 ms |
+| 150,000 | Rounds of 4.5 ms | 2,858 | 8.0 ms | 19.5 ms |
+| 150,000 | **Rounds of 6 ms** | 2,374 | 9.3 ms | 22.5 ms |
+| 300 | Before | 781 | 4.0 ms | 9.6 ms |
+| 300 | No wait, and three syncs | 788 | 3.2 ms | 7.8 ms |
+
+On six real nodes for 8 s, with 2 million accounts, one run each, on a machine with a load average of 26 to 29. These also have three syncs, overlapping entries, and polls that skip replicas without input,
+which were not measured apart.
+
+| Rounds | Cores | Per CPU-second | p50 |
+|---|---|---|---|
+| Before, adaptive | 5.0 | 29,900 | 11 ms |
+| 5 ms | 4.2 | 35,600 | 12 ms |
+| 10 ms | 3.0 | 49,400 | 17 ms |
+| 20 ms | 2.3 | 66,200 | 38 ms |
+
+**The goal of 100,000 at 12 ms is missed.** The rows fit 1.6 cores plus 13.5 ms of CPU per round, so no interval reaches it. **Wrong guess:** that packets and syncs were most of the cost. At 4.5 ms the profile is flat:
+
+| Part of the nodes' CPU time | Share |
+|---|---|
+| Peer packets: system calls, TLS, encoding, and waiting for them | 20% |
+| Client threads, and waking them for responses | 16% |
+| The WAL thread | 13% |
+| Raft | 8% |
+| Applying entries, on three replicas | 11% |
+| Building entries | 11% |
+| Sending and receiving pair messages | 6% |
+
+An entry has about 15 records then, and nearly every receipt has its own delivery, feedback and pair update. Most steps probably start with cold caches; the machine had no counters to show that. Fewer, larger entries need fewer shards or longer rounds.
+So the rate of interactive payday, about 185,000 records per node, gets rounds of 15 ms, which its deadline has room for.
+
+One append per round would save half of the syncs and packets. By the fit, that gains about 12% of the rounds' cost at the same overall p50, and makes a credit across shards 20% slower. It was not built.
+
+A large cluster's floor per peer now applies in full only from 2,500 records a second. 32 simulated nodes at 300 transfers/s had a cross-shard p50 of 48 ms before that, and have 7.2 ms with 8% more packets.

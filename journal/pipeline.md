@@ -16,8 +16,9 @@ ids and balances. The links already count sequences and windows as they build.
   followed by none until it is applied. All code for those reads applied state only, as before. The cost is
   one drained pipeline per block.
 - **Credits in flight** are summed only when a payer seems short of funds, which payroll never is.
-- **Only under load.** A second entry needs 16,384 pending records. Below that it would add a WAL write
-  and a packet to save less than a round.
+- **At any load.** At first a second entry needed 16,384 pending records, to save a WAL write and a packet. But the rounds
+  bound those already, and on a long link a transfer waited for a whole commit before its own. Now one record suffices. Entries
+  are an eighth of the last commit's latency apart, or a burst would use up the limit of 8 and the next transfer would wait as before.
 - **Digests.** An entry that follows one in flight cannot carry the digest of its predecessor's state. The
   first entry of each block does, so a diverged replica stops within a block.
 

@@ -73,3 +73,23 @@ term without one, so an extra call can start the election's grace period earlier
 - **The ledger does not use `Record::get_postings`.** The leader changes a balance through the index that its check
   of funds has found, and applying checks an invariant and updates the digest per balance. A loop over postings would
   repeat the lookup or lose the checks. This was judged from the code, and not measured.
+
+## The third split
+
+One import circle held 28 of the 43 top-level modules, and the executor had grown back to 164 methods in 14 files.
+
+| Edge | Removed by |
+|---|---|
+| Constants and small types that lived in their first user | Modules of their own: `timing`, `lane`, `job_class`, `wal_status`, `snapshot_name` |
+| `ReplicaOutput` runs jobs, whose results named the executor's and the pipeline's types | `shard_outcome`, below both |
+| The state machine read the node's context to judge tokens | Those methods are the context's |
+
+A `ReplicaOutput` that is generic in its job results would have put a type parameter on every function of `ConsensusReplica`. A separate
+list of jobs would have changed the order of effects, and so every seed.
+
+Verification, rejoining and the rest all call the same few operations: follow Raft's role, write the state, leave consensus. Those are now
+`LocalReplica`, and each part takes it as an argument and keeps its own state private. A call in the other direction became a return
+value: the held messages of a confirmed leader, the replica that replaces this one, the nodes whose process was superseded. `LocalReplica`'s
+fields are public, so this limits who calls whom, and not what a part can change in the replica.
+
+Seeds 0 to 149 gave the same JSON report before and after, and four seeds the same trace.

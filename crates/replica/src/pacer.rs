@@ -18,10 +18,15 @@ const WAIT_MIN: Duration = Duration::from_millis(1);
 
 /// A round's wake-ups and pair messages mostly cost other threads and nodes, so the core's own load
 /// understates them. The rate of records also keeps the intervals of all nodes alike.
-const RECORDS_PER_SECOND_NORMAL: f64 = 100_000.0;
-const INTERVAL_AT_NORMAL_RATE: Duration = Duration::from_micros(4500);
-const RECORDS_PER_SECOND_HIGH: f64 = 2_000_000.0;
-const INTERVAL_AT_HIGH_RATE: Duration = Duration::from_millis(32);
+/// Each point has a rate per second and an interval, and the interval is linear in between.
+const RATE_POINTS: [(f64, Duration); 5] = [
+    (0.0, Duration::ZERO),
+    (5_000.0, Duration::from_millis(2)),
+    (100_000.0, Duration::from_millis(6)),
+    (200_000.0, Duration::from_millis(16)),
+    (RECORDS_PER_SECOND_MAX, Duration::from_millis(32)),
+];
+const RECORDS_PER_SECOND_MAX: f64 = 2_000_000.0;
 
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
@@ -29,10 +34,13 @@ const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 /// Up to this many peers, each gets a packet after every append, and pair messages share those.
 const SMALL_PEER_COUNT: u32 = 8;
 
+/// From this rate on, a node of a large cluster has something for most of its peers in every round.
+const ALL_PEERS_RECORDS_PER_SECOND: f64 = 2_500.0;
+
 /// Records wait half a round for their append, up to this. From `LONG_INTERVAL_MIN` on, that wait grows
 /// by a third of the interval's excess.
-const SHORT_GATHERING_MAX: Duration = Duration::from_millis(4);
-const LONG_INTERVAL_MIN: Duration = Duration::from_millis(20);
+const SHORT_GATHERING_MAX: Duration = Duration::from_millis(8);
+const LONG_INTERVAL_MIN: Duration = Duration::from_millis(32);
 
 /// An append of this size amortizes its cost, and a hot shard is waiting for it.
 const FULL_APPEND_BYTES: usize = 384 << 10;
@@ -82,7 +90,7 @@ impl Pacer {
         let elapsed = (now - last_time).max(TICK_INTERVAL);
         let rate = event_count.saturating_sub(last_count) as f64 / elapsed.as_secs_f64();
         let average = (3.0 * self.records_per_second + rate) / 4.0;
-        self.records_per_second = average.min(RECORDS_PER_SECOND_HIGH);
+        self.records_per_second = average.min(RECORDS_PER_SECOND_MAX);
     }
 
     /// Returns the time in which the node can afford a packet to every peer. It grows without bound
@@ -90,20 +98,22 @@ impl Pacer {
     fn get_packet_interval(&self) -> Duration {
         let unloaded = INTERVAL_PER_PEER * self.peer_count;
         let loaded = unloaded * 1_000_000 / (1000 - self.busy_permille).max(1).pow(2);
-        if self.is_small() { loaded - unloaded } else { loaded }
+        // With many peers, the packets also cost time that the core's load does not show.
+        let traffic_share = (self.records_per_second / ALL_PEERS_RECORDS_PER_SECOND).min(1.0);
+        loaded - unloaded + unloaded.mul_f64(if self.is_small() { 0.0 } else { traffic_share })
     }
 
     fn is_small(&self) -> bool {
         self.peer_count <= SMALL_PEER_COUNT
     }
 
-    /// Up to the normal rate, the cost of the rounds and their latency both grow with its square root.
     fn get_rate_interval(&self) -> Duration {
-        let normal_share = (self.records_per_second / RECORDS_PER_SECOND_NORMAL).min(1.0);
-        let excess = (self.records_per_second - RECORDS_PER_SECOND_NORMAL).max(0.0);
-        let high_share = excess / (RECORDS_PER_SECOND_HIGH - RECORDS_PER_SECOND_NORMAL);
-        INTERVAL_AT_NORMAL_RATE.mul_f64(normal_share.sqrt())
-            + (INTERVAL_AT_HIGH_RATE - INTERVAL_AT_NORMAL_RATE).mul_f64(high_share)
+        let get_increase = |points: &[(f64, Duration)]| {
+            let ((low_rate, low), (high_rate, high)) = (points[0], points[1]);
+            let share = (self.records_per_second - low_rate) / (high_rate - low_rate);
+            (high - low).mul_f64(share.clamp(0.0, 1.0))
+        };
+        RATE_POINTS.windows(2).map(get_increase).sum()
     }
 
     /// Returns the least time between two rounds.
@@ -183,12 +193,14 @@ mod tests {
     fn the_interval_grows_with_each_cost_up_to_a_fifth_of_a_block() {
         let base = get_interval(5, 200, 0);
         assert_eq!(get_interval(5, 100, 200), Duration::ZERO);
+        assert_eq!(get_interval(31, 10, 1), Duration::ZERO);
+        assert_eq!(get_interval(31, 0, 300).as_millis(), 24);
         assert!(get_interval(14, 200, 0) > base);
         assert!(get_interval(5, 400, 0) > base);
         assert_eq!(get_interval(5, 200, 100), base);
-        assert_eq!(get_interval(5, 200, 10_000).as_millis(), 4);
-        assert_eq!(get_interval(5, 200, 105_000).as_millis(), 18);
-        assert_eq!(get_interval(5, 200, 1_000_000), INTERVAL_AT_HIGH_RATE);
+        assert_eq!(get_interval(5, 200, 10_500).as_millis(), 6);
+        assert_eq!(get_interval(5, 200, 115_000).as_millis(), 24);
+        assert_eq!(get_interval(5, 200, 1_000_000), Duration::from_millis(32));
         assert_eq!(get_interval(5, 1000, 0), Duration::from_millis(100));
     }
 
