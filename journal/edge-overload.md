@@ -24,6 +24,8 @@ One token sends 3,000 writes/s and 9,000 reads/s. The table has the share of tho
 - **The first version learned the storm's latency as usual,** since under a limit it could only move up. It rose from 41 to 53 ms in two minutes.
 - **A limit that rises until the delay reaches its threshold overshoots:** by about half in a storm of writes, after which 14% of the other token's writes were late. It now stops rising when the delay grows, and 0.1% are late.
 - **Slow reads at first blocked every increase,** so a limit from a short stall lasted as long as a slow replica did: 33% of the usual reads were served. They now block only the excess.
+- **One quiet interval lifted every limit,** and a thread forgot its usual rates after 1 s without requests, which an ejection by a load balancer causes. A storm with pauses then left 86% on time.
+  Limits now end after 2 s of quiet, and a usual rate grows by at most a quarter per second.
 
 Not built: a limit on open reads per token, since reads that wait for a dead shard would fill it.
 

@@ -32,7 +32,8 @@ const LIMITED_AVERAGING_TIME: Duration = Duration::from_secs(60);
 /// The averages are unreliable until this long after the first request.
 const WARMUP_TIME: Duration = Duration::from_secs(1);
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The usual rates must outlast the time for which a load balancer ejects an overloaded node.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestClass {
@@ -135,7 +136,7 @@ impl LoadShedder {
         let interval_count = duration.div_duration_f64(INTERVAL);
         reads.measure_rates(interval_count);
         writes.measure_rates(interval_count);
-        let mut has_relief = false;
+        let has_relief;
         if delay > READ_DELAY_MAX {
             // The usual reads yield only to a queue that is long or does not shrink.
             let is_tolerable = delay < previous_delay.min(WRITE_DELAY_MAX);
@@ -156,8 +157,10 @@ impl LoadShedder {
         let is_limited = reads.is_limited() || writes.is_limited();
         let averaging_time = if is_limited { LIMITED_AVERAGING_TIME } else { AVERAGING_TIME };
         let weight = duration.div_duration_f64(averaging_time.min(now)).min(1.0);
-        reads.update_usual_rates(weight);
-        writes.update_usual_rates(weight);
+        if flow_count > 0 {
+            reads.update_usual_rates(weight, now < WARMUP_TIME);
+            writes.update_usual_rates(weight, now < WARMUP_TIME);
+        }
         // Under a limit, a longer latency is usual only if no further refusal can shorten it.
         if let Some(latency) = latency
             && (!is_limited || latency < self.usual_latency || are_reads_slow && !has_relief)

@@ -11,6 +11,13 @@ const CREDIT_MAX: f64 = 256.0;
 /// Covers random arrivals, and the clients of a failed node.
 const USUAL_FACTOR_MAX: f64 = 1.5;
 
+/// A storm arrives in bursts, so one quiet interval must not lift the limits.
+const QUIET_INTERVAL_COUNT_MIN: u32 = 40;
+
+/// A higher rate counts as this multiple of the usual one, so that a storm does not become usual before
+/// it is noticed.
+const SAMPLE_FACTOR_MAX: f64 = 2.0;
+
 const EXCESS_DECREASE_FACTOR: f64 = 0.5;
 const USUAL_DECREASE_FACTOR: f64 = 0.8;
 const INCREASE_FACTOR: f64 = 1.07;
@@ -20,6 +27,8 @@ pub(super) struct RateLimiter {
     /// Absent while nothing is refused.
     limits: Option<Limits>,
     tokens: HashMap<u64, TokenState>,
+    /// The consecutive intervals in which no token came near its limit.
+    quiet_interval_count: u32,
 }
 
 /// A token gets the higher of the two.
@@ -83,6 +92,10 @@ impl RateLimiter {
             token.offered_rate =
                 f64::from(std::mem::take(&mut token.offered_count)) / interval_count;
         }
+        let is_quiet = self.limits.is_some_and(|limits| {
+            self.tokens.values().all(|token| token.offered_rate * 1.25 < limits.get_limit(token))
+        });
+        self.quiet_interval_count = if is_quiet { self.quiet_interval_count + 1 } else { 0 };
     }
 
     /// Limits the busiest of the tokens that exceed their usual rates. Returns false if there is none.
@@ -112,27 +125,27 @@ impl RateLimiter {
         true
     }
 
-    /// Restores the usual rates first, and then the excess if `allows_excess`. Lifts the limits once no
-    /// token comes near its own.
+    /// Restores the usual rates first, and then the excess if `allows_excess`.
     pub fn raise_limits(&mut self, allows_excess: bool) {
         let Some(limits) = &mut self.limits else { return };
-        if limits.usual_factor < USUAL_FACTOR_MAX {
-            limits.usual_factor = USUAL_FACTOR_MAX.min(limits.usual_factor * INCREASE_FACTOR);
-        } else if allows_excess {
-            limits.common_rate *= INCREASE_FACTOR;
-        }
-        let has_room = |token: &TokenState| token.offered_rate * 1.25 < limits.get_limit(token);
-        if self.tokens.values().all(has_room) {
+        if self.quiet_interval_count >= QUIET_INTERVAL_COUNT_MIN {
             self.limits = None;
+        } else if limits.usual_factor < USUAL_FACTOR_MAX {
+            limits.usual_factor = USUAL_FACTOR_MAX.min(limits.usual_factor * INCREASE_FACTOR);
+        } else if allows_excess && self.quiet_interval_count == 0 {
+            limits.common_rate *= INCREASE_FACTOR;
         }
     }
 
     /// Moves the usual rate of each token that is within its limit toward its last rate, by `weight`.
-    pub fn update_usual_rates(&mut self, weight: f64) {
+    pub fn update_usual_rates(&mut self, weight: f64, is_warmup: bool) {
         let limits = self.limits.unwrap_or(Limits::NONE);
         self.tokens.retain(|_, token| {
             if token.offered_rate <= limits.get_limit(token) {
-                token.usual_rate += (token.offered_rate - token.usual_rate) * weight;
+                let rate_max = SAMPLE_FACTOR_MAX * token.usual_rate.max(LIMIT_MIN);
+                let rate =
+                    if is_warmup { token.offered_rate } else { token.offered_rate.min(rate_max) };
+                token.usual_rate += (rate - token.usual_rate) * weight;
             }
             token.offered_rate > 0.0 || token.usual_rate >= 1.0
         });

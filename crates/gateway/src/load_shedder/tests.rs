@@ -124,6 +124,18 @@ fn a_read_storm_beyond_the_replicas_spares_the_reads_of_other_tokens() {
     }
 }
 
+/// A load balancer ejects a node that is slow to answer, and readmits it.
+#[test]
+fn a_storm_that_pauses_stays_limited() {
+    let mut model = Model::with_usual_load(2 * REQUEST_TIME, STEP);
+    let streams = add_streams(&[(Read, 2, 15)]);
+    model.run_streams(2, &streams);
+    for _ in 0..10 {
+        model.run_streams(1, &[]);
+        assert_payday_is_on_time(&model.run_streams(2, &streams));
+    }
+}
+
 #[test]
 fn two_storms_get_equal_rates() {
     let mut model = Model::with_usual_load(Duration::ZERO, STEP);
@@ -140,7 +152,7 @@ fn a_threefold_surge_spares_the_writes_and_every_limit_ends_with_it() {
     assert!(fractions[0] >= 0.99 && fractions[1] > 0.25, "the on-time fractions are {fractions:?}");
     model.run_streams(2, &PAYDAY);
     assert_payday_is_on_time(&model.run_streams(5, &PAYDAY));
-    model.run_streams(2, &[]);
+    model.run_streams(11, &[]);
     assert!(model.shedder.is_idle());
 }
 
