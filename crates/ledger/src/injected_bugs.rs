@@ -63,6 +63,8 @@ pub enum InjectedBug {
     VoteNotSpent,
     /// Raft receives the messages of a process whose replica has been verified again since.
     EarlierIncarnationAdmitted,
+    /// Shard 0 commits a cluster version that a member has not stored as its fence.
+    FencesIgnored,
 }
 
 #[cfg(feature = "injected-bugs")]

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bursa_ledger::{InjectedBug, is_injected};
 use bursa_placement::{Observation, plan_placement};
 use bursa_protocol::{ClusterMap, NodeId, NodeState, NodeVersions, RequestError};
 
@@ -148,8 +149,8 @@ impl Controller {
     fn can_activate_target(&self, map: &ClusterMap) -> bool {
         let target = map.target_cluster_version;
         let get_fence = |node| Some(self.nodes.get(&node)?.versions?.fence);
-        map.cluster_version < target
-            && map.get_members().all(|(node, _)| get_fence(node) >= Some(target))
+        let is_fenced = map.get_members().all(|(node, _)| get_fence(node) >= Some(target));
+        map.cluster_version < target && (is_fenced || is_injected(InjectedBug::FencesIgnored))
     }
 
     /// Returns the successor of `map`, if the placement should change, or a removal or an upgrade can

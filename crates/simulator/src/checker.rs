@@ -22,6 +22,7 @@ mod reports;
 mod retained;
 mod timeline;
 mod transfers;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -48,6 +49,7 @@ use self::recovery::RecoveryChecker;
 use self::replicas::{ReplicaCursor, ShardTrace};
 use self::retained::RetainedTrace;
 use self::transfers::KeyHistory;
+use self::versions::VersionTrace;
 use crate::counters::Counters;
 use crate::violation::{Verdict, violate};
 
@@ -72,6 +74,7 @@ pub struct Checker {
     backlogs: BTreeMap<(NodeId, ShardId), BacklogTrace>,
     traces: Vec<ShardTrace>,
     map_trace: MapTrace,
+    version_trace: VersionTrace,
     /// Segment files that were damaged on purpose, with their nodes.
     pub damaged_files: BTreeMap<String, BTreeSet<NodeId>>,
     /// The node, shard and recovery epoch of each replica of a clone. It is not a part of any history.
@@ -118,6 +121,7 @@ impl Checker {
             backlogs: BTreeMap::new(),
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
             map_trace: MapTrace::default(),
+            version_trace: VersionTrace::default(),
             damaged_files: BTreeMap::new(),
             clone_epochs: BTreeSet::new(),
             observed_leaders: BTreeMap::new(),

@@ -1,5 +1,6 @@
 //! Production nodes on simulated machines, driven by one seeded event loop.
 
+mod binaries;
 mod clone;
 mod costs;
 mod duplicate;
@@ -16,8 +17,8 @@ use bursa_ledger::RequestId;
 use bursa_placement::create_placement;
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::{
-    ArchiveConfig, ClusterMap, LedgerConfig, NodeId, NodeInfo, NodeState, NodeStatus, RequestError,
-    Response, Scope, ShardId, Time, TokenInfo,
+    ArchiveConfig, ClusterMap, ClusterVersion, LedgerConfig, NodeId, NodeInfo, NodeState,
+    NodeStatus, RequestError, Response, Scope, ShardId, Time, TokenInfo,
 };
 use bursa_replica::{
     Effect, Input, Job, JobClass, Lane, Node, NodeOptions, OpenStore, Packet, create_state,
@@ -27,6 +28,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;
 
+pub use self::binaries::{NEW_BINARY, OLD_BINARY};
 pub use self::clone::RecoveredClone;
 pub use self::costs::CostModel;
 pub use self::duplicate::SuspendedMachine;
@@ -61,6 +63,8 @@ pub struct ClusterOptions {
     pub seed: u64,
     pub ledger: LedgerConfig,
     pub node_count: u32,
+    /// The version at which the cluster starts.
+    pub cluster_version: ClusterVersion,
     pub node: NodeOptions,
     /// One way, between any two machines.
     pub network_latency: RangeInclusive<Duration>,
@@ -84,6 +88,7 @@ impl ClusterOptions {
             seed,
             ledger,
             node_count,
+            cluster_version: ClusterVersion::LATEST,
             node: NodeOptions::default(),
             network_latency: Duration::from_micros(100)..=Duration::from_micros(300),
             wal_latency: Duration::from_micros(500)..=Duration::from_micros(1500),
@@ -104,6 +109,8 @@ pub struct Cluster {
     pub store: MemoryObjectStore,
     /// Added to each job that uses the store.
     pub archive_delay: Duration,
+    /// The highest version whose finalization was requested. No node may exit for a later one.
+    pub requested_version: ClusterVersion,
     /// For the checker, which reads despite outages and damaged objects.
     observed_archive: Arc<Archive>,
     options: ClusterOptions,
@@ -166,6 +173,7 @@ impl Cluster {
             counters: Counters::default(),
             store,
             archive_delay: Duration::ZERO,
+            requested_version: options.cluster_version,
             observed_archive: Arc::new(archive),
             machines: Vec::new(),
             copies: CopyTracker::default(),
@@ -342,6 +350,10 @@ impl Cluster {
         let now = self.get_local_time(node);
         let process = self.machines[node as usize].process.as_mut()?;
         process.next_poll.take_if(|time| *time <= self.now)?;
+        if let Some(refusal) = process.version_refusal {
+            self.handle_version_exit(node, refusal);
+            return None;
+        }
         let mut effects = Vec::new();
         if let Err(error) = process.node.poll(now, &mut effects) {
             self.handle_node_error(node, &error);
@@ -415,6 +427,9 @@ impl Cluster {
     }
 
     fn send_packet(&mut self, sender: NodeId, receiver: NodeId, lane: Lane, mut packet: Packet) {
+        if !self.run_handshake(sender, receiver) {
+            return;
+        }
         self.counters.add("network/packets", 1);
         let vote_requests = packet.list_vote_requests().map(|(shard, term)| (sender, shard, term));
         self.network.vote_requests.extend(vote_requests);
@@ -520,6 +535,8 @@ fn create_map(options: &ClusterOptions) -> ClusterMap {
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
         archive: options.local_history_mib.map(create_archive_config),
+        cluster_version: options.cluster_version,
+        target_cluster_version: options.cluster_version,
         ..ClusterMap::new(uuid::Uuid::from_u64_pair(0, options.seed), options.ledger)
     }
 }

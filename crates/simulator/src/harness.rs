@@ -3,6 +3,7 @@
 mod call;
 mod convergence;
 mod recovery;
+mod upgrade;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

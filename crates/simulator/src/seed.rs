@@ -12,6 +12,7 @@ mod past_reads;
 mod restores;
 mod rollbacks;
 mod state_loss;
+mod upgrade;
 mod wal_damage;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -73,6 +74,7 @@ struct SeedRun {
     loss: StateLoss,
     damage: DamageState,
     backups: Backups,
+    has_upgrade: bool,
     rng: StdRng,
 }
 
@@ -111,6 +113,7 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         options = config::draw_cluster_options(&mut rng);
     }
     options.mount_disk = overrides.mount_disk.unwrap_or(options.mount_disk);
+    let has_upgrade = overrides.focus.is_none() && upgrade::draw_upgrade(seed, &mut options);
     tracing::info!(?options, "drew the configuration");
     let ClusterOptions { ledger, node_count, .. } = options;
     let mut run = SeedRun {
@@ -120,6 +123,7 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         loss: StateLoss::new(node_count, overrides.is_healthy.unwrap_or(Harness::is_healthy)),
         damage: DamageState::default(),
         backups: Backups::default(),
+        has_upgrade,
         rng,
     };
     // Production code asserts its invariants, so a panic is a finding like any other.
@@ -173,9 +177,16 @@ impl SeedRun {
 
     fn run_phases(&mut self) -> Verdict {
         let end = self.rng.random_range(Duration::from_secs(3)..Duration::from_secs(15));
+        if self.has_upgrade {
+            self.install_old_binaries();
+        }
         while self.harness.get_time() < end {
             let gap = self.faults.draw_gap(&mut self.rng);
             self.run_with_load(gap)?;
+            if self.has_upgrade {
+                self.take_upgrade_step();
+                self.run_with_load(gap / 4)?;
+            }
             self.inject_fault()?;
         }
         self.run_with_load(Duration::from_millis(200))?;
@@ -185,6 +196,9 @@ impl SeedRun {
 
         self.harness.cluster.network.clear_faults();
         self.start_all_nodes();
+        if self.has_upgrade {
+            self.complete_upgrade()?;
+        }
         // The nodes that remain must recognize every id, whichever of them leads now.
         let timeout = self.get_progress_timeout();
         self.harness.execute_all(

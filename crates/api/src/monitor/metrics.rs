@@ -26,6 +26,8 @@ const CONFIG_METRICS: &[Metric<ClusterMap>] = &[
     ("shards", Gauge, "Shards in the cluster.", |map| map.ledger.shard_count.into()),
     ("block_interval_seconds", Gauge, "Time between blocks.", |map| map.ledger.get_block_interval().as_secs_f64()),
     ("map_version", Gauge, "Version of the node's cluster map.", |map| map.version as f64),
+    ("cluster_version", Gauge, "The active cluster version.", |map| map.cluster_version.0.into()),
+    ("target_cluster_version", Gauge, "Above the active version while an upgrade is being finalized.", |map| map.target_cluster_version.0.into()),
     ("archive_enabled", Gauge, "The cluster has an archive.", |map| map.archive.is_some().into()),
     ("last_backup_age_seconds", Gauge, "Time since the cut of the last backup. Infinite without one.", get_backup_age_seconds),
 ];
@@ -33,6 +35,8 @@ const CONFIG_METRICS: &[Metric<ClusterMap>] = &[
 #[rustfmt::skip]
 const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("node_ready", Gauge, "Every local replica is a committed, caught-up voter.", |node| node.ready.into()),
+    ("supported_version_min", Gauge, "The lowest cluster version of the node's binary.", |node| node.versions.supported.min.0.into()),
+    ("supported_version_max", Gauge, "The highest cluster version of the node's binary.", |node| node.versions.supported.max.0.into()),
     ("disk_free_bytes", Gauge, "Free space on the state directory's file system.", |node| node.disk_free_bytes as f64),
     ("disk_used_bytes", Gauge, "Size of the state directory.", |node| node.process.disk_bytes as f64),
     ("disk_full", Gauge, "Free space is below the reserve.", |node| node.disk_full.into()),
@@ -93,6 +97,7 @@ const REPLICA_METRICS: &[Metric<ReplicaStatus>] = &[
 #[rustfmt::skip]
 const SHARD_METRICS: &[Metric<ShardSummary>] = &[
     ("shard_height", Gauge, "Block height.", |shard| shard.height as f64),
+    ("shard_cluster_version", Gauge, "The cluster version that the shard's log has activated.", |shard| shard.cluster_version.0.into()),
     ("shard_accounts", Gauge, "Accounts.", |shard| shard.account_count as f64),
     ("shard_backlog_receipts", Gauge, "Receipts that have arrived and are not credited yet.", |shard| shard.backlog as f64),
     ("shard_quota_receipts", Gauge, "Receipts that can be credited per block.", |shard| shard.receipt_quota as f64),

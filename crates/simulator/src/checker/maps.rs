@@ -67,6 +67,7 @@ impl MapTrace {
         let is_kept = previous.as_ref().is_none_or(|previous| {
             list_changes(previous).is_subset(&changes)
                 && previous.cluster_version <= map.cluster_version
+                && previous.target_cluster_version <= map.target_cluster_version
         });
         require!(is_kept, "one map", "node {node} went from {previous:?} to {map:?}");
         let expected = self.maps.entry(map.version).or_insert_with(|| map.clone()).clone();

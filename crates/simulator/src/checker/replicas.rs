@@ -72,6 +72,7 @@ impl Checker {
         }
         let new_nodes = cluster.get_node_ids().skip(self.disks.len());
         self.disks.extend(new_nodes.map(|node| cluster.get_disk(node).clone()));
+        self.version_trace.observe_node(cluster, node, process)?;
         self.map_trace.observe_version(node, boot_count, process.get_map().version)?;
         if let Some(map) = process.get_verified_map() {
             self.map_trace.observe_verified_map(node, boot_count, map)?;

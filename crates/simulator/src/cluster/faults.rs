@@ -58,7 +58,7 @@ impl Cluster {
     fn start_process(&mut self, node: NodeId, recover: bool) {
         let disks: Vec<_> = self.machines.iter().map(Machine::get_mounted_disk).collect();
         self.copies.account_for_faults(&disks, self.options.ledger.shard_count);
-        let _span = self.enter_span(node);
+        let (_span, versions) = (self.enter_span(node), self.get_binary(node));
         let machine = &mut self.machines[node as usize];
         if machine.process.is_some() {
             return;
@@ -75,6 +75,7 @@ impl Cluster {
             seed: self.rng.random(),
             options: NodeOptions {
                 runtime_store: Some(Arc::new(machine.runtime_store.clone())),
+                versions,
                 ..self.options.node.clone()
             },
         };
@@ -253,6 +254,9 @@ impl Cluster {
     }
 
     pub(super) fn handle_node_error(&mut self, node: NodeId, error: &StorageError) {
+        if let StorageError::ClusterVersion(error) = error {
+            return self.handle_version_exit(node, *error);
+        }
         if self.stop_if_write_failed(node) {
             return;
         }

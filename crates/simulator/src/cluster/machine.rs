@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
-use bursa_protocol::{ClusterMap, Time};
+use bursa_protocol::{ClusterMap, NodeId, Time, UnsupportedVersion, VersionRange};
 use bursa_replica::{JobClass, Node};
 use bursa_storage::{MemoryDisk, MemoryRuntimeStore};
 
@@ -19,6 +19,8 @@ pub struct Machine {
     pub runtime_store: MemoryRuntimeStore,
     /// The map in the node's configuration.
     pub initial_map: Arc<ClusterMap>,
+    /// Replaces the range in the cluster's node options.
+    pub binary: Option<VersionRange>,
     pub process: Option<Process>,
     pub boot_count: u64,
     /// Without a process, a powered machine refuses connections and an unpowered one is silent.
@@ -48,6 +50,10 @@ pub struct Process {
     pub is_paused: bool,
     /// Events that wait for the end of a pause or of a disk stall.
     pub deferred_events: Vec<Event>,
+    /// The processes of another binary that have accepted this one, by node and boot count.
+    pub connections: BTreeSet<(NodeId, u64)>,
+    /// Ends the process at its next poll.
+    pub version_refusal: Option<UnsupportedVersion>,
 }
 
 impl Machine {
@@ -56,6 +62,7 @@ impl Machine {
             disk: MemoryDisk::new(),
             runtime_store: MemoryRuntimeStore::default(),
             initial_map,
+            binary: None,
             process: None,
             boot_count: 0,
             is_powered: true,
@@ -106,6 +113,8 @@ impl Process {
             ingress: Ingress::default(),
             is_paused: false,
             deferred_events: Vec::new(),
+            connections: BTreeSet::new(),
+            version_refusal: None,
         }
     }
 }

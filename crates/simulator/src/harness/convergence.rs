@@ -96,6 +96,9 @@ impl Harness {
             obstacle
                 .or_else(|| harness.find_incomplete_group())
                 .or_else(|| harness.find_unrepaired_file())
+                .or_else(|| {
+                    harness.find_other_version(harness.cluster.get_map().target_cluster_version)
+                })
         })?;
         self.checker.check_retained_histories(&self.cluster)?;
         self.checker.damaged_files.clear();

@@ -35,6 +35,7 @@ mod scenario;
 mod seeds;
 mod slow_links;
 mod tokens;
+mod upgrades;
 mod verification;
 mod witness_shards;
 mod workloads;
