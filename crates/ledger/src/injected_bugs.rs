@@ -65,6 +65,10 @@ pub enum InjectedBug {
     EarlierIncarnationAdmitted,
     /// Shard 0 commits a cluster version that a member has not stored as its fence.
     FencesIgnored,
+    /// A replica answers a read although no quorum has confirmed its term.
+    ReadWithoutQuorum,
+    /// A replica answers a read before it has applied the read index.
+    ReadIndexNotAwaited,
 }
 
 #[cfg(feature = "injected-bugs")]

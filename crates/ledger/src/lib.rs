@@ -26,6 +26,7 @@ mod message;
 mod pair;
 mod payroll;
 mod policy;
+mod reads;
 mod receipt;
 mod receipt_details;
 mod refunds;

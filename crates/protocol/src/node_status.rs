@@ -70,6 +70,9 @@ pub struct NodeCounters {
     pub entries_proposed: u64,
     /// Those that followed an entry in flight.
     pub entries_pipelined: u64,
+    /// Reads that need no log entry, and the rounds in which they were confirmed.
+    pub reads: u64,
+    pub read_rounds: u64,
     pub wal_writes: u64,
     pub wal_bytes: u64,
     pub packets_sent: u64,

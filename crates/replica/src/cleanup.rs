@@ -73,7 +73,7 @@ fn start_tail_read(
     let read = read_view(machine.history.get_view(), move |view| {
         read_tail(view, ledger.clone(), &entries)
     });
-    replica.output.run_history_job(JobClass::Read, None, read, move |result| {
+    replica.output.run_history_job(JobClass::Read, read, move |result| {
         ShardOutcome::Cleanup(CleanupOutcome::Tail { nonce, result })
     });
 }
@@ -106,7 +106,7 @@ pub fn answer_containment_query(
     }
     let view = machine.history.get_view();
     let read = read_view(view, move |view| EventTail::read(view, expected.event_count));
-    replica.output.run_history_job(JobClass::Read, None, read, move |result| {
+    replica.output.run_history_job(JobClass::Read, read, move |result| {
         let containment = match result {
             Ok(tail) if tail == expected => Containment::Contained,
             Ok(_) if is_injected(InjectedBug::HistoryNotRetained) => Containment::Contained,

@@ -23,6 +23,7 @@ use crate::leader_check::LeaderChecker;
 use crate::local_replica::{LocalReplica, StoredReplica};
 use crate::output::ReplicaOutput;
 use crate::peer_check::PeerCheck;
+use crate::read_service::{ReadService, Standing};
 use crate::recovery::StateLossEvidence;
 use crate::retention_log::RetentionLog;
 use crate::shard_input::ShardInput;
@@ -42,6 +43,7 @@ pub struct ShardExecutor {
     recovery: ShardRecovery,
     retention_log: RetentionLog,
     follower_delivery: FollowerDelivery,
+    reads: ReadService,
     next_retry: Duration,
 }
 
@@ -53,6 +55,7 @@ impl ShardExecutor {
 
     fn with_replica(mut replica: LocalReplica, context: &NodeContext) -> Self {
         let retention_log = RetentionLog::new(replica.rng.random());
+        let reads = ReadService::new(replica.consensus.query_nonce);
         replica.initialize(context);
         Self {
             replica,
@@ -63,12 +66,14 @@ impl ShardExecutor {
             recovery: ShardRecovery::default(),
             retention_log,
             follower_delivery: FollowerDelivery::default(),
+            reads,
             next_retry: Duration::ZERO,
         }
     }
 
     fn replace_replica(&mut self, stored: StoredReplica, context: &NodeContext) {
         let old = &mut self.replica;
+        self.reads.redirect_all_reads(old, context);
         let (output, seed) = (mem::take(&mut old.output), old.rng.random());
         let mut executor = Self::with_replica(
             LocalReplica::new(old.shard, stored, output, seed, context),
@@ -87,6 +92,16 @@ impl ShardExecutor {
             self.leader_checker.invalidate(node);
         }
         result
+    }
+
+    fn get_standing(&self, context: &NodeContext) -> Standing {
+        let replica = &self.replica;
+        Standing {
+            is_serving_leader: replica.get_leader().is_some()
+                && !self.peer_check.is_awaiting_peers(replica),
+            is_leader_confirmed: !replica.is_leading()
+                && self.leader_checker.is_leader_confirmed(replica, context.get_time()),
+        }
     }
 
     fn poll_peer_check(&mut self, context: &NodeContext) {
@@ -130,6 +145,10 @@ impl ShardExecutor {
                 self.replica.submit_request(id, context, |pipeline, context| {
                     pipeline.submit_for_caller(id, caller, operation, context)
                 })
+            }
+            ShardInput::Reads(reads) => {
+                let standing = self.get_standing(context);
+                self.reads.start_round(&mut self.replica, reads, standing, context)
             }
             ShardInput::Fence { id, fence } => {
                 self.recovery.request_fence(&mut self.replica, id, fence, context)
@@ -207,6 +226,9 @@ impl ShardExecutor {
     fn complete_job(&mut self, outcome: ShardOutcome, context: &NodeContext) {
         match outcome {
             ShardOutcome::Pipeline(outcome) => self.replica.complete_pipeline_job(outcome, context),
+            ShardOutcome::Read(result) => {
+                self.reads.complete_job(&mut self.replica, *result, context)
+            }
             ShardOutcome::File(outcome) => self.complete_file_job(outcome, context),
             ShardOutcome::SegmentRead(read) => self.replica.complete_segment_read(read, context),
             ShardOutcome::ArchiveNeeded(read) => {
@@ -247,6 +269,7 @@ impl ShardExecutor {
         }
         replica.consensus.tick_readiness(context);
         self.verifier.tick(replica, context);
+        self.reads.tick(replica, context);
         if context.get_time() >= self.next_retry {
             self.next_retry = context.get_time() + RETRY_INTERVAL;
             rejoin::send_membership_queries(replica, context);
@@ -274,6 +297,7 @@ impl ShardExecutor {
             {
                 replica.update_leadership(context);
             }
+            self.reads.commit_read_indexes(replica);
             replica.process_ready(context);
         } else if replica.consensus.state.is_unverified() {
             // A repair may have committed the membership that the verification needs.
@@ -301,6 +325,10 @@ impl ShardExecutor {
             self.replica.process_ready(context);
             self.replica.consensus.poll_readiness(context);
         }
+        if !self.reads.is_idle() {
+            let standing = self.get_standing(context);
+            self.reads.poll(&mut self.replica, standing, context);
+        }
         self.recovery.poll_fence_requests(&mut self.replica, context);
         self.replica.poll_repairs(context);
         self.start_file_job(context);
@@ -324,7 +352,7 @@ impl ShardExecutor {
         {
             Some(Duration::ZERO)
         } else {
-            replica.consensus.get_next_campaign()
+            replica.consensus.get_next_campaign().into_iter().chain(self.reads.get_deadline()).min()
         }
     }
 }

@@ -8,6 +8,7 @@ use bursa_protocol::{ClusterMap, NodeId, Request, Response, RetainedId, ShardId}
 use bursa_storage::{StorageError, Wal, WalRecord};
 
 use crate::executor::ShardExecutor;
+use crate::reads::ReadJobGroup;
 use crate::shard_outcome::ShardOutcome;
 use crate::wal_scrubber::WalScrubOutcome;
 use crate::{JobClass, Lane, Packet};
@@ -32,6 +33,8 @@ pub enum Input {
         id: RequestId,
         request: Request,
     },
+    /// Nobody waits for this request any more. If it is a queued read, it fails soon.
+    AbandonedRequest(RequestId),
     Completion(Completion),
     /// The share of recent time in which the thread that calls the node was busy.
     Load {
@@ -89,6 +92,7 @@ pub(crate) enum Outcome {
         wal: Box<Wal>,
         result: Result<(), (StorageError, Vec<WalRecord>)>,
     },
+    ReadJobsDone(ReadJobGroup),
     WalScrubbed(WalScrubOutcome),
     NodeFileWritten(Result<(), StorageError>),
     MapFileWritten(Result<(), StorageError>),

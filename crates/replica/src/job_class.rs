@@ -16,8 +16,19 @@ pub enum JobClass {
     Bulk,
     /// A search for the ids of transfers, which wait for it.
     Prefetch,
-    /// A read of many records for this request. It must not delay the other reads.
-    Scan(RequestId),
+    /// Clients' reads of single records.
+    Lookup(ReadFlow),
+    /// Clients' reads of many records. They must delay nothing else.
+    Scan(ReadFlow),
     /// Can block for as long as the object store's timeouts.
     Archive,
+}
+
+/// Whose share of the threads a job takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum ReadFlow {
+    /// That of the connection of this request.
+    Request(RequestId),
+    /// That of the token whose digest has this prefix.
+    Token(u64),
 }

@@ -86,6 +86,16 @@ impl LeaderChecker {
         check.pending.is_none()
     }
 
+    /// Like [`Self::confirm_leader`] for the leader of the replica's term, but starts no check.
+    pub fn is_leader_confirmed(&self, replica: &LocalReplica, now: Duration) -> bool {
+        let is_confirmed = |check: &LeaderCheck| {
+            check.term == replica.consensus.raft.get_term()
+                && check.pending.is_none()
+                && now <= check.last_heard + CONFIRMATION_TIMEOUT
+        };
+        replica.machine.is_none() || self.check.as_ref().is_some_and(is_confirmed)
+    }
+
     /// Discards the check of a leader on `peer`. After a rollback, that leader can win the same
     /// term again in less than [`CONFIRMATION_TIMEOUT`].
     pub fn invalidate(&mut self, peer: NodeId) {
@@ -232,7 +242,7 @@ fn read_tail(replica: &mut LocalReplica, probe: CommitProbe, leader_tail: Option
     let view = replica.machine.as_ref().expect("a probe is between states").history.get_view();
     let event_count = probe.event_count;
     let read = read_view(view, move |view| EventTail::read(view, event_count));
-    replica.output.run_history_job(JobClass::Read, None, read, move |result| {
+    replica.output.run_history_job(JobClass::Read, read, move |result| {
         ShardOutcome::EventRead(EventRead { probe, leader_tail, result })
     });
 }

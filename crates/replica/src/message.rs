@@ -15,7 +15,8 @@ use crate::log_fragments::{LinkedEntry, LogGap};
 use crate::node_map::MapSummary;
 use crate::raft_group::LogPromise;
 use crate::raft_types::{
-    LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId, SnapshotOffer,
+    IncarnationTable, LogPosition, Membership, RaftMessage, RaftMessageKind, ReplicaId,
+    SnapshotOffer,
 };
 use crate::recovery::Containment;
 use crate::verification::{IncarnationNotice, VerificationReply, VerificationRequest};
@@ -164,6 +165,35 @@ pub enum ShardMessage {
         part: Part,
         data: Bytes,
     },
+    ReadIndex(ReadIndexMessage),
+}
+
+/// Confirms a round of reads. A member answers only in the same term.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadIndexMessage {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: u64,
+    pub round: ReadRoundId,
+    pub kind: ReadIndexKind,
+    /// As in a [`RaftMessage`].
+    pub incarnations: IncarnationTable,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ReadIndexKind {
+    Query,
+    /// Only the leader gives `commit_index`, once it has committed an entry of its term.
+    Reply {
+        commit_index: Option<u64>,
+    },
+}
+
+/// Repeated in the reply, which proves that the reply is fresh.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ReadRoundId {
+    pub nonce: u64,
+    pub number: u64,
 }
 
 /// Sent by a replica that is not a voter with a leader, to find out where it stands.

@@ -9,6 +9,7 @@ mod maintenance;
 mod map_gossip;
 mod messages;
 mod open;
+mod reads;
 mod restore;
 mod retained;
 mod scheduler;
@@ -83,6 +84,7 @@ impl Node {
                     self.services.fail_request(id, error);
                 }
             }
+            Input::AbandonedRequest(id) => self.services.reads.abandon_request(id),
             Input::Completion(completion) => self.complete_job(*completion.0),
             Input::Load { busy_permille } => self.pacer.record_load(busy_permille),
         }
@@ -104,7 +106,9 @@ impl Node {
         if now >= self.next_tick {
             self.tick();
         }
+        self.start_read_round();
         self.poll_replicas(now);
+        self.flush_reads(effects);
 
         self.push_map();
 
@@ -148,6 +152,7 @@ impl Node {
         let append_time = Some(self.pacer.get_append_time(pending_bytes))
             .filter(|&time| pending_bytes > 0 && time > self.services.get_time());
         self.get_replica_deadlines()
+            .chain(self.services.reads.get_deadline())
             .chain(flush_time)
             .chain(append_time)
             .fold(self.next_tick, Duration::min)
@@ -156,6 +161,11 @@ impl Node {
     /// Returns the monotonic time before which only a full entry is built.
     pub fn get_next_round(&self) -> Duration {
         self.pacer.next_round
+    }
+
+    /// Returns the monotonic time before which new reads only wait.
+    pub fn get_next_read_round(&self) -> Duration {
+        self.services.reads.get_next_round()
     }
 
     fn get_summaries(&self) -> Vec<ExecutorSummary> {
@@ -177,6 +187,12 @@ impl Node {
             )));
         }
         match request {
+            Request::Shard { shard, operation } if operation.is_replica_read() => {
+                self.services.reads.submit_read(id, shard, None, operation)
+            }
+            Request::Forwarded { shard, caller, operation } if operation.is_replica_read() => {
+                self.services.reads.submit_read(id, shard, Some(caller), operation)
+            }
             Request::Shard { shard, operation } => {
                 self.dispatch(shard, ShardInput::Request { id, operation })
             }
@@ -197,8 +213,10 @@ impl Node {
                 self.check_revocation(&digest)?;
                 self.services.respond(id, Response::RevocationConfirmed)
             }
-            Request::Reads(_) => {
-                return Err(RequestError::Invalid("the node serves no batch of reads".into()));
+            Request::Reads(batch) => {
+                let (shard_count, now) =
+                    (self.get_map().ledger.shard_count, self.services.get_time());
+                self.services.reads.submit_batch(id, batch, shard_count, now)
             }
             Request::Delegate(_) => {
                 return Err(RequestError::Invalid("only the server runs delegated queries".into()));
@@ -257,6 +275,7 @@ impl Node {
                 }
                 services.update_wal_status();
             }
+            Outcome::ReadJobsDone(group) => self.complete_read_jobs(group),
             Outcome::WalScrubbed(outcome) => self.complete_wal_scrub(outcome),
             Outcome::NodeFileWritten(result) => {
                 self.file_writer.complete_write(result, services.get_time())

@@ -17,6 +17,7 @@ use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
 use crate::node_map::MapSource;
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
+use crate::reads::ReadScheduler;
 use crate::wal_queue::WalQueue;
 use crate::{Effect, Job, JobClass, Lane};
 
@@ -25,6 +26,7 @@ pub struct NodeServices {
     /// After changing it, call [`Self::update_wal_status`].
     pub wal: WalQueue,
     pub outbox: Outbox,
+    pub reads: ReadScheduler,
     pub effects: Vec<Effect>,
     /// Routed messages whose target is this node.
     pub loopback: Vec<RoutedMessage>,
@@ -79,6 +81,12 @@ impl NodeServices {
                 RoutedMessage::Arrival { source, destination: shard, arrived_end },
             ),
             Action::Respond { id, response } => self.respond(id, response),
+            Action::AnswerRead(answer) => self.reads.record_answer(answer, self.get_time()),
+            Action::RunRead(job) => {
+                if let Some(refusal) = self.reads.jobs.push_job(job) {
+                    self.reads.record_answer(refusal, self.get_time());
+                }
+            }
             Action::Run { class, work } => {
                 self.run_job(class, move || Outcome::Shard { shard, outcome: work() })
             }

@@ -14,6 +14,7 @@ use crate::history_maintainer::{HistoryRead, read_local_first};
 use crate::message::{LeaderHint, ShardMessage};
 use crate::node_map::MapSource;
 use crate::raft_types::LogPosition;
+use crate::reads::{ReadAnswer, ReadJob};
 use crate::shard_outcome::ShardOutcome;
 use crate::wal_writer::WalWriter;
 use crate::{JobClass, Lane};
@@ -56,6 +57,9 @@ pub enum Action {
         id: RequestId,
         response: Response,
     },
+    AnswerRead(ReadAnswer),
+    /// Runs together with the reads of other shards.
+    RunRead(ReadJob),
     Run {
         class: JobClass,
         work: Box<dyn FnOnce() -> ShardOutcome + Send>,
@@ -130,12 +134,11 @@ impl ReplicaOutput {
     pub fn run_history_job<T: 'static, Outcome: Into<ShardOutcome>>(
         &mut self,
         class: JobClass,
-        request: Option<RequestId>,
         read: HistoryRead<T>,
         to_outcome: impl FnOnce(Result<T, StorageError>) -> Outcome + Send + 'static,
     ) {
         self.run_job(class, move || {
-            read_local_first(read, request, |result| to_outcome(result).into())
+            read_local_first(read, |result| to_outcome(result).into())
                 .unwrap_or_else(ShardOutcome::ArchiveNeeded)
         });
     }

@@ -37,9 +37,7 @@ impl PeerCheck {
         else {
             return Some(input);
         };
-        if !self.is_awaiting_peers(replica)
-            || !matches!(operation, Operation::Ledger(_) | Operation::History(_))
-        {
+        if !self.is_awaiting_peers(replica) || !matches!(operation, Operation::Ledger(_)) {
             return Some(input);
         }
         // No answer of a peer could make a revoked token valid.

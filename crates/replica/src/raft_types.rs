@@ -102,6 +102,14 @@ impl Membership {
             && (!self.is_joint() || self.outgoing_voters.contains(&replica))
     }
 
+    /// Whether the members that satisfy `is_included` are a majority of each set of voters.
+    pub fn is_quorum(&self, is_included: impl Fn(ReplicaId) -> bool) -> bool {
+        let is_majority = |voters: &[ReplicaId]| {
+            voters.iter().filter(|&&voter| is_included(voter)).count() > voters.len() / 2
+        };
+        is_majority(&self.voters) && (!self.is_joint() || is_majority(&self.outgoing_voters))
+    }
+
     pub fn contains(&self, replica: ReplicaId) -> bool {
         self.is_voter(replica) || self.learners.contains(&replica)
     }

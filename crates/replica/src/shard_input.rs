@@ -5,6 +5,7 @@ use bursa_protocol::{BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPl
 
 use crate::history_maintainer::ScrubTarget;
 use crate::message::{Report, ShardMessage};
+use crate::reads::PendingRead;
 use crate::shard_outcome::ShardOutcome;
 
 /// Everything that can change an executor, apart from polls.
@@ -37,6 +38,8 @@ pub enum ShardInput {
         caller: Caller,
         operation: Operation,
     },
+    /// The replica's part of a round of reads.
+    Reads(Vec<PendingRead>),
     Fence {
         id: RequestId,
         fence: Fence,
@@ -76,6 +79,15 @@ pub enum ShardInput {
 }
 
 impl ShardInput {
+    /// Returns the reads that wait for this input to be handled.
+    pub fn into_reads(self) -> Vec<PendingRead> {
+        match self {
+            Self::Reads(reads) => reads,
+            Self::Completion(ShardOutcome::Read(result)) => vec![result.job.read],
+            _ => Vec::new(),
+        }
+    }
+
     /// Returns the request that waits for this input to be handled.
     pub fn get_request(&self) -> Option<RequestId> {
         match self {
@@ -84,7 +96,6 @@ impl ShardInput {
             | Self::Fence { id, .. }
             | Self::Recover { id, .. }
             | Self::Backup { id, .. } => Some(*id),
-            Self::Completion(outcome) => outcome.get_request(),
             _ => None,
         }
     }

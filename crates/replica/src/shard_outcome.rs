@@ -2,16 +2,16 @@
 
 mod pipeline;
 
-use bursa_ledger::RequestId;
 use bursa_protocol::{NodeId, RetainedId};
 use bursa_storage::{RepairReport, Segment, StorageError};
 use bytes::Bytes;
 
-pub use self::pipeline::{HistoryAnswer, PipelineOutcome, RefundReadOutcome, RunningSum};
+pub use self::pipeline::{PipelineOutcome, RefundReadOutcome, RunningSum};
 use crate::event_tail::EventTail;
 use crate::history_maintainer::{ArchiveRead, HistoryFileOutcome, MaintenanceOutcome};
 use crate::message::{CommitProbe, Part};
 use crate::raft_types::LogPosition;
+use crate::reads::ReadJobResult;
 use crate::recovery::Containment;
 use crate::snapshot::SnapshotHeader;
 use crate::state_machine::StateMachine;
@@ -19,6 +19,7 @@ use crate::state_machine::StateMachine;
 pub enum ShardOutcome {
     File(FileOutcome),
     Pipeline(PipelineOutcome),
+    Read(Box<ReadJobResult>),
     SegmentRead(SegmentRead),
     ArchiveNeeded(ArchiveRead<Self>),
     Maintenance(MaintenanceOutcome),
@@ -70,21 +71,6 @@ pub enum CleanupOutcome {
         nonce: u64,
         containment: Containment,
     },
-}
-
-impl ShardOutcome {
-    pub fn get_request(&self) -> Option<RequestId> {
-        match self {
-            Self::Pipeline(PipelineOutcome::HistoryRead { request, .. }) => Some(*request),
-            Self::ArchiveNeeded(read) => read.request,
-            Self::File(_)
-            | Self::Pipeline(_)
-            | Self::SegmentRead(_)
-            | Self::Maintenance(_)
-            | Self::EventRead(_)
-            | Self::Cleanup(_) => None,
-        }
-    }
 }
 
 impl From<PipelineOutcome> for ShardOutcome {

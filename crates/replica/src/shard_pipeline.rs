@@ -1,15 +1,14 @@
 //! The leader's work during one term: taking requests, proposing ledger entries, and answering.
 //!
-//! Every answer waits for an entry that was built after its request arrived. That entry's commit
-//! proves that the replica still led, which makes reads and refusals linearizable.
+//! Each result waits for an entry that was built after its request arrived. That entry's commit
+//! proves that the replica still led, which makes refusals linearizable too. Most reads do not come
+//! here; see `crate::reads`.
 
 mod cluster_map;
 mod entries;
-mod feed_waits;
 mod ids;
 mod reads;
 mod refund_reads;
-mod statements;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -26,7 +25,6 @@ use bursa_protocol::{
 
 use self::entries::EntryInFlight;
 pub use self::entries::RECORD_BYTES;
-use self::feed_waits::FeedWait;
 pub use self::reads::Read;
 use self::refund_reads::RunningSums;
 use self::tokens::TokenState;
@@ -59,7 +57,8 @@ pub struct ShardPipeline {
     id_prefetch: IdPrefetch,
     running_sums: RunningSums,
     waiting_reads: Vec<(RequestId, Read)>,
-    feed_waits: Vec<FeedWait>,
+    /// A read waits for the shard's time to advance.
+    is_entry_requested: bool,
     /// The index of a proposed cluster map, and who asked for it.
     map_proposal: Option<(u64, Option<RequestId>)>,
     /// The committed map's version and the node's map, when they were last compared.
@@ -97,7 +96,7 @@ impl ShardPipeline {
             id_prefetch: IdPrefetch::default(),
             running_sums: RunningSums::default(),
             waiting_reads: Vec::new(),
-            feed_waits: Vec::new(),
+            is_entry_requested: false,
             map_proposal: None,
             compared_maps: None,
             controller: (shard == CLUSTER_MAP_SHARD).then(|| Controller::new(&context.map)),
@@ -141,7 +140,6 @@ impl ShardPipeline {
             .chain(self.in_flight.into_iter().flat_map(|entry| entry.reads).map(|(id, _)| id))
             .chain(self.tokens.into_held_requests())
             .chain(self.waiting_reads.into_iter().map(|(id, _)| id))
-            .chain(self.feed_waits.into_iter().map(|wait| wait.request))
             .chain(self.map_proposal.and_then(|(_, id)| id))
     }
 
@@ -178,7 +176,7 @@ impl ShardPipeline {
             Operation::UpdateClusterMap(map) => self.queue_read(id, Read::MapUpdate(map)),
             Operation::GetClusterMap => self.queue_read(id, Read::ClusterMap),
             Operation::GetShardStatus => self.queue_read(id, Read::ShardStatus),
-            Operation::History(query) => self.queue_read(id, Read::History(query)),
+            Operation::History(_) => unreachable!("the read service takes it"),
         };
         if let Err(error) = result {
             context.output.fail_request(id, error);
@@ -208,6 +206,11 @@ impl ShardPipeline {
         self.run_leader(context, |leader, ledger, output| {
             leader.handle_peer_leader_change(ledger, peer, output);
         });
+    }
+
+    /// Makes the next round build an entry.
+    pub fn request_entry(&mut self) {
+        self.is_entry_requested = true;
     }
 
     fn queue_read(&mut self, id: RequestId, read: Read) -> Result<(), RequestError> {

@@ -403,7 +403,10 @@ impl Cluster {
                     let delay = time - self.now + self.machines[node as usize].append_delay;
                     time = self.now + delay * sync_count / 2;
                 }
-                if matches!(job.get_class(), JobClass::Read | JobClass::Bulk | JobClass::Prefetch) {
+                if matches!(
+                    job.get_class(),
+                    JobClass::Read | JobClass::Lookup(_) | JobClass::Bulk | JobClass::Prefetch
+                ) {
                     time += self.machines[node as usize].read_delay;
                 }
                 if job.get_class() == JobClass::Archive {

@@ -49,6 +49,8 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("leader_handovers", Counter, "Leaderships handed to another node.", |node| node.counters.leader_handovers as f64),
     ("entries_proposed", Counter, "Log entries proposed.", |node| node.counters.entries_proposed as f64),
     ("entries_pipelined", Counter, "Log entries proposed while another was in flight.", |node| node.counters.entries_pipelined as f64),
+    ("reads", Counter, "Reads that need no log entry.", |node| node.counters.reads as f64),
+    ("read_rounds", Counter, "Quorum rounds for reads.", |node| node.counters.read_rounds as f64),
     ("wal_writes", Counter, "Synced WAL writes.", |node| node.counters.wal_writes as f64),
     ("wal_bytes", Counter, "Bytes written to the WAL.", |node| node.counters.wal_bytes as f64),
     ("packets_sent", Counter, "Packets sent to peers.", |node| node.counters.packets_sent as f64),

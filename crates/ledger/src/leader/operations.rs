@@ -40,27 +40,12 @@ pub enum Query {
         freeze_version: u64,
         probe_number: u64,
     },
-    GetAccounts(Vec<AccountId>),
-    FindAccounts(Vec<String>),
-    ResolveAccounts(Vec<AccountId>),
-    ResolveExternalIds(Vec<String>),
-    GetBalances {
-        first_index: u64,
-        limit: u32,
-    },
-    GetBlocks {
-        first_height: u64,
-    },
+    /// The replicated state alone answers it.
+    Read(LedgerOperation),
     Audit {
         epoch: u64,
     },
     Payroll(PayrollResponse),
-    GetIdPaddings,
-    GetRecoveryDetails,
-    FindPendingPayment {
-        payee: AccountId,
-        id: TransferId,
-    },
     /// Waits for the feedback to `probe_number`.
     GetQuote {
         destination: ShardId,
@@ -208,21 +193,15 @@ impl Planner<'_, '_> {
                     Err(message) => Query::Fail(RequestError::Invalid(message)),
                 }
             }
-            LedgerOperation::FindPendingPayment { payee, id } => {
-                Query::FindPendingPayment { payee, id }
-            }
-            LedgerOperation::GetIdPaddings => Query::GetIdPaddings,
-            LedgerOperation::GetRecoveryDetails => Query::GetRecoveryDetails,
-            LedgerOperation::GetAccounts { accounts } => Query::GetAccounts(accounts),
-            LedgerOperation::FindAccounts { external_ids } => Query::FindAccounts(external_ids),
-            LedgerOperation::ResolveAccounts { accounts } => Query::ResolveAccounts(accounts),
-            LedgerOperation::ResolveExternalIds { external_ids } => {
-                Query::ResolveExternalIds(external_ids)
-            }
-            LedgerOperation::GetBalances { first_index, limit } => {
-                Query::GetBalances { first_index, limit }
-            }
-            LedgerOperation::GetBlocks { first_height } => Query::GetBlocks { first_height },
+            LedgerOperation::FindPendingPayment { .. }
+            | LedgerOperation::GetIdPaddings
+            | LedgerOperation::GetRecoveryDetails
+            | LedgerOperation::GetAccounts { .. }
+            | LedgerOperation::FindAccounts { .. }
+            | LedgerOperation::ResolveAccounts { .. }
+            | LedgerOperation::ResolveExternalIds { .. }
+            | LedgerOperation::GetBalances { .. }
+            | LedgerOperation::GetBlocks { .. } => Query::Read(operation),
             LedgerOperation::GetQuote { destination } => {
                 let is_remote = ledger.is_peer(destination);
                 let probe_number = if is_remote { self.sender.send_probe(destination) } else { 0 };
@@ -299,37 +278,7 @@ impl Query {
                 )
             }
             Self::Payroll(ref response) => Response::Payroll(response.clone()),
-            Self::GetRecoveryDetails => {
-                Response::RecoveryDetails(ledger.get_recovery_details().clone())
-            }
-            Self::FindPendingPayment { payee, id } => {
-                Response::PendingPayment(ledger.find_pending_payment(payee, id))
-            }
-            Self::GetIdPaddings => Response::IdPaddings(ledger.accounts.get_id_paddings()),
-            Self::GetAccounts(ref ids) => {
-                Response::Accounts(ids.iter().map(|&id| ledger.get_account(id)).collect())
-            }
-            Self::FindAccounts(ref external_ids) => {
-                let ids = external_ids.iter().map(find_account);
-                Response::Accounts(ids.map(|id| ledger.get_account(id?)).collect())
-            }
-            Self::ResolveAccounts(ref ids) => {
-                let resolve = |&id: &AccountId| {
-                    ledger.accounts.get_balance(id).map(|_| ledger.closures.get_status(id))
-                };
-                Response::AccountStatuses(ids.iter().map(resolve).collect())
-            }
-            Self::ResolveExternalIds(ref external_ids) => {
-                Response::ResolvedExternalIds(external_ids.iter().map(find_account).collect())
-            }
-            Self::GetBalances { first_index, limit } => {
-                Response::Balances(ledger.get_balances(first_index as usize, limit as usize))
-            }
-            Self::GetBlocks { first_height } => {
-                let blocks = &ledger.progress.sealed_blocks;
-                let start = blocks.partition_point(|block| block.height < first_height);
-                Response::Blocks(blocks.range(start..).copied().collect())
-            }
+            Self::Read(ref operation) => ledger.answer_read(operation),
             Self::Audit { .. } if ledger.has_halted_pair() => {
                 let message =
                     format!("shard {} has a halted pair, so no cut is consistent", ledger.shard);

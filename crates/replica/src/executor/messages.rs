@@ -6,7 +6,7 @@ use super::ShardExecutor;
 use crate::context::NodeContext;
 use crate::leader_check::ReleasedMessages;
 use crate::local_replica::{LocalReplica, StoredReplica};
-use crate::message::ShardMessage;
+use crate::message::{ReadIndexMessage, ShardMessage};
 use crate::raft_types::{RaftMessage, RaftMessageKind, SnapshotOffer, get_first_term};
 use crate::{cleanup, epoch_guard, leader_check, rejoin};
 
@@ -14,6 +14,7 @@ impl ShardExecutor {
     pub(super) fn receive(&mut self, peer: NodeId, message: ShardMessage, context: &NodeContext) {
         match message {
             ShardMessage::Raft(message) => self.receive_raft_message(message, context),
+            ShardMessage::ReadIndex(message) => self.receive_read_index_message(&message, context),
             ShardMessage::Committed(position) => {
                 self.replica.consensus.receive_commit_notice(peer, position)
             }
@@ -145,6 +146,19 @@ impl ShardExecutor {
             }
         }
         self.replica.step_raft(message, context);
+    }
+
+    /// It stands for a vote of its sender, so it passes the same checks.
+    fn receive_read_index_message(&mut self, message: &ReadIndexMessage, context: &NodeContext) {
+        let &ReadIndexMessage { from, to, term, .. } = message;
+        if self.epoch_guard.admit_message(&mut self.replica, from, to, term, context)
+            && self.run_verifier(|verifier, replica| {
+                verifier.admit_incarnations(replica, from, &message.incarnations, context)
+            })
+        {
+            let standing = self.get_standing(context);
+            self.reads.receive_message(&mut self.replica, message, standing);
+        }
     }
 
     fn receive_snapshot_offer(&mut self, offer: SnapshotOffer, context: &NodeContext) {

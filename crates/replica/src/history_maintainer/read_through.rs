@@ -1,9 +1,8 @@
-//! Reads of the history run on the disk's threads first. One that turns out to need the archive runs
+//! A replica's own reads of the history run on the disk's threads first. One that turns out to need the archive runs
 //! again on the archive's threads, where it can delay no read of the disk.
 
 use std::sync::Arc;
 
-use bursa_ledger::RequestId;
 use bursa_storage::{Archive, HistoryView, StorageError};
 
 use crate::context::NodeContext;
@@ -12,8 +11,6 @@ use crate::context::NodeContext;
 pub type HistoryRead<T> = Box<dyn Fn(Option<Arc<Archive>>) -> Result<T, StorageError> + Send>;
 
 pub struct ArchiveRead<Outcome> {
-    /// The client's request that waits for it.
-    pub request: Option<RequestId>,
     /// Without an archive it reports a failure, and does no I/O.
     run: Box<dyn FnOnce(Option<Arc<Archive>>) -> Outcome + Send>,
 }
@@ -31,7 +28,6 @@ pub fn read_view<T>(
 /// Runs `read` on the disk, and returns it as an error if it needs the archive.
 pub fn read_local_first<T: 'static, Outcome>(
     read: HistoryRead<T>,
-    request: Option<RequestId>,
     to_outcome: impl FnOnce(Result<T, StorageError>) -> Outcome + Send + 'static,
 ) -> Result<Outcome, ArchiveRead<Outcome>> {
     match read(None) {
@@ -39,7 +35,7 @@ pub fn read_local_first<T: 'static, Outcome>(
             let run = Box::new(move |archive: Option<_>| {
                 to_outcome(archive.map_or(Err(StorageError::Archived), |it| read(Some(it))))
             });
-            Err(ArchiveRead { request, run })
+            Err(ArchiveRead { run })
         }
         result => Ok(to_outcome(result)),
     }
@@ -51,10 +47,7 @@ impl<Outcome> ArchiveRead<Outcome> {
         self,
         context: &NodeContext,
     ) -> Result<impl FnOnce() -> Outcome + Send + use<Outcome>, Outcome> {
-        let permits = match self.request {
-            Some(_) => &context.limits.archive_reads,
-            None => &context.limits.internal_archive_reads,
-        };
+        let permits = &context.limits.internal_archive_reads;
         match context.archive.clone().zip(permits.try_acquire()) {
             Some((archive, permit)) => Ok(move || {
                 let _permit = permit;

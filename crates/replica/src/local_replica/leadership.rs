@@ -68,7 +68,6 @@ impl LocalReplica {
     pub fn tick_leadership(&mut self, context: &NodeContext) {
         let Some(pipeline) = &mut self.pipeline else { return };
         pipeline.forget_finished_callers();
-        self.run_pipeline(context, ShardPipeline::release_feed_waits);
         self.update_leader_conditions(context);
         self.consensus.tick_membership(self.get_id_index_state(), context, &mut self.output);
     }
@@ -148,7 +147,6 @@ impl LocalReplica {
         let needs_members = entry.reads.iter().any(|(_, read)| matches!(read, Read::ShardStatus));
         let members = if needs_members { self.consensus.get_member_statuses() } else { Vec::new() };
         self.run_pipeline(context, |pipeline, context| {
-            pipeline.release_feed_waits(context);
             for (id, read) in entry.reads {
                 pipeline.answer_read(id, read, &members, context);
             }
@@ -164,15 +162,6 @@ impl LocalReplica {
                     .as_mut()
                     .map(|it| it.complete_prefetch(outcome, context.get_time()));
                 errors.iter().flatten().for_each(|error| self.record_read_error(error, context));
-            }
-            PipelineOutcome::HistoryRead { request, result: Ok(answer) } => {
-                let machine = self.machine.as_ref().filter(|_| self.is_leading());
-                self.output.respond(request, answer.into_response(machine.map(|it| &it.ledger)));
-            }
-            PipelineOutcome::HistoryRead { request, result: Err(error) } => {
-                self.record_read_error(&error, context);
-                self.output
-                    .fail_request(request, self.maintainer.classify_read_error(&error, context));
             }
             PipelineOutcome::RefundRead(outcome) => {
                 let errors = self.run_pipeline(context, |pipeline, context| {

@@ -164,6 +164,7 @@ impl Node {
             context,
             wal,
             outbox: Outbox::default(),
+            reads: Default::default(),
             effects: vec![Effect::MapChanged(map)],
             loopback: Vec::new(),
             retained_ids,

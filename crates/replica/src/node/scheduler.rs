@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::ShardId;
+use bursa_protocol::{RequestError, Response, ShardId};
 use rand::Rng;
 
 use super::Node;
@@ -57,10 +57,17 @@ impl Node {
             let message = ShardMessage::EpochReport { nonce: Some(nonce), held_epoch: None };
             self.services.send(peer, Message::Shard { shard, message });
         } else if let ShardInput::Fence { id, .. } = input {
-            self.services.respond(id, bursa_protocol::Response::ShardFenced);
-        } else if let Some(id) = input.get_request() {
+            self.services.respond(id, Response::ShardFenced);
+        } else {
             let leader = Some(self.services.context.router.get_leader(shard).node);
-            self.services.fail_request(id, bursa_protocol::RequestError::NotLeader { leader });
+            let (response, now) =
+                (Response::Failed(RequestError::NotLeader { leader }), self.services.get_time());
+            if let Some(id) = input.get_request() {
+                return self.services.respond(id, response);
+            }
+            for read in input.into_reads() {
+                self.services.reads.record_answer(read.into_answer(response.clone()), now);
+            }
         }
     }
 

@@ -3,8 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use bursa_ledger::{Ledger, Original, RefundRead, RefundTotals, RequestId, StreamPage, StreamRead};
-use bursa_protocol::{Event, RequestError, Response};
+use bursa_ledger::{Original, RefundRead, RefundTotals, StreamPage, StreamRead};
 use bursa_storage::StorageError;
 
 use crate::id_prefetch::PrefetchOutcome;
@@ -13,17 +12,7 @@ use crate::id_prefetch::PrefetchOutcome;
 pub enum PipelineOutcome {
     Prefetch(PrefetchOutcome),
     RefundRead(RefundReadOutcome),
-    HistoryRead { request: RequestId, result: Result<HistoryAnswer, StorageError> },
     StreamRead { read: StreamRead, result: Result<StreamPage, StorageError> },
-}
-
-pub enum HistoryAnswer {
-    Complete(Response),
-    /// The transfer's current result still has to come from the ledger and the id's events.
-    Transfer(Vec<Event>),
-    Transfers(Vec<Vec<Event>>),
-    Legs(Vec<Event>),
-    EndedHold(Vec<Event>),
 }
 
 pub struct RefundReadOutcome {
@@ -36,26 +25,3 @@ pub struct RefundReadOutcome {
 
 /// The originals whose refunds a job sums. The job and then its outcome hold the only reference.
 pub type RunningSum = Option<Arc<BTreeSet<Original>>>;
-
-impl HistoryAnswer {
-    /// `ledger` is absent unless the replica leads, in which case it has only advanced since the
-    /// read was confirmed.
-    pub fn into_response(self, ledger: Option<&Ledger>) -> Response {
-        match (self, ledger) {
-            (Self::Complete(response), _) => response,
-            (Self::Transfer(events), Some(ledger)) => {
-                Response::TransferStatus(ledger.get_transfer_status(&events))
-            }
-            (Self::Transfers(events), Some(ledger)) => Response::TransferStatuses(
-                events.iter().map(|events| ledger.get_transfer_status(events)).collect(),
-            ),
-            (Self::Legs(events), Some(ledger)) => {
-                Response::TransferStatuses(ledger.get_leg_statuses(&events))
-            }
-            (Self::EndedHold(events), Some(ledger)) => {
-                Response::HoldStatus(ledger.get_ended_hold(&events))
-            }
-            (_, None) => Response::Failed(RequestError::NotLeader { leader: None }),
-        }
-    }
-}

@@ -40,7 +40,10 @@ impl ShardPipeline {
         let earliest = self.in_flight.back().map_or(Duration::ZERO, |last| last.built_at + spacing);
         if leader.has_full_entry() {
             Some(Duration::ZERO)
-        } else if !self.waiting_reads.is_empty() || leader.has_work(context.now) {
+        } else if self.is_entry_requested
+            || !self.waiting_reads.is_empty()
+            || leader.has_work(context.now)
+        {
             Some(earliest)
         } else {
             Some(leader.get_next_seal().max(earliest))
@@ -53,6 +56,7 @@ impl ShardPipeline {
 
     pub fn propose_entry(&mut self, context: &mut PipelineContext) {
         let leader = self.leader.as_mut().expect("only a serving leader has an entry due");
+        self.is_entry_requested = false;
         let machine = &mut *context.machine;
         let data = leader.build_entry(
             &machine.ledger,

@@ -55,6 +55,13 @@ pub struct Batch {
     pub requests: Vec<QueuedRequest>,
 }
 
+/// Requests only wait before the core's next round of their kind.
+#[derive(Clone, Copy)]
+pub struct NextRounds {
+    pub entries: Instant,
+    pub reads: Instant,
+}
+
 struct Queues {
     events: Vec<Event>,
     writes: VecDeque<QueuedRequest>,
@@ -64,7 +71,7 @@ struct Queues {
     pace_reads_until: Instant,
     /// Set while the thread waits and has not been notified.
     waiting_until: Option<Instant>,
-    next_round: Instant,
+    next_rounds: NextRounds,
 }
 
 struct ReadQueue {
@@ -87,7 +94,7 @@ impl Inbox {
             }),
             pace_reads_until: now,
             waiting_until: None,
-            next_round: now,
+            next_rounds: NextRounds { entries: now, reads: now },
         };
         Self { queues: Mutex::new(queues), wake: Notify::new() }
     }
@@ -101,12 +108,16 @@ impl Inbox {
     /// Answers with `Overloaded` if the request's queue is full.
     pub fn push_request(&self, request: QueuedRequest) {
         let mut queues = self.queues.lock();
+        let next_round = match request.request.is_replica_read() {
+            true => queues.next_rounds.reads,
+            false => queues.next_rounds.entries,
+        };
         if let Some(refused) = queues.push_request(request) {
             drop(queues);
             return refused.responder.send_last(OVERLOADED);
         }
-        // No entry is built before the next round, so an earlier wake-up would only cost CPU time.
-        if queues.waiting_until.is_some_and(|wake_time| wake_time > queues.next_round) {
+        // A wake-up before the round would only cost CPU time.
+        if queues.waiting_until.is_some_and(|wake_time| wake_time > next_round) {
             self.wake_driver(queues);
         }
     }
@@ -119,8 +130,8 @@ impl Inbox {
     }
 
     /// Waits for input or until `deadline`, and moves the input into the empty `batch`.
-    pub async fn take_batch(&self, deadline: Instant, next_round: Instant, batch: &mut Batch) {
-        let wake_time = self.queues.lock().begin_wait(deadline, next_round);
+    pub async fn take_batch(&self, deadline: Instant, next_rounds: NextRounds, batch: &mut Batch) {
+        let wake_time = self.queues.lock().begin_wait(deadline, next_rounds);
         if let Some(wake_time) = wake_time {
             // Waking without input is harmless.
             let _ = timeout_at(wake_time.into(), self.wake.notified()).await;
@@ -135,8 +146,8 @@ impl Inbox {
 
 impl Queues {
     /// Returns until when the driver must wait, unless it has work now.
-    fn begin_wait(&mut self, deadline: Instant, next_round: Instant) -> Option<Instant> {
-        self.next_round = next_round;
+    fn begin_wait(&mut self, deadline: Instant, next_rounds: NextRounds) -> Option<Instant> {
+        self.next_rounds = next_rounds;
         let waiting_reads = self.reads.iter().filter(|queue| !queue.requests.is_empty());
         let wake_time = waiting_reads.map(|queue| queue.next_read).fold(deadline, Instant::min);
         let is_empty = self.events.is_empty() && self.writes.is_empty();

@@ -3,10 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
-use bursa_replica::{Input, Job, JobClass};
+use bursa_replica::{Input, Job, JobClass, ReadFlow};
 use crossbeam_channel::Sender;
 
-use super::scans::ScanPool;
+use super::fair_pool::FairPool;
 use super::{Event, Flow, Inbox};
 use crate::process::spawn_thread;
 
@@ -16,7 +16,7 @@ const ARCHIVE_THREAD_COUNT: usize = 15;
 const BULK_THREAD_COUNT: usize = 2;
 
 /// Each class has its own threads, so that no job delays one of another class. The core bounds
-/// the WAL, background and archive queues, and the memory budget for reads bounds the others.
+/// every queue.
 pub struct JobPools {
     wal: Pool,
     workers: Pool,
@@ -25,7 +25,8 @@ pub struct JobPools {
     bulk: Pool,
     archive: Pool,
     prefetch: Pool,
-    scans: Arc<ScanPool>,
+    lookups: Arc<FairPool>,
+    scans: Arc<FairPool>,
 }
 
 impl JobPools {
@@ -38,12 +39,13 @@ impl JobPools {
             bulk: start_pool("bulk", BULK_THREAD_COUNT, inbox)?,
             // These mostly wait for the disk, so even one core has several.
             prefetch: start_pool("prefetch", core_count.clamp(4, 8), inbox)?,
-            scans: ScanPool::start((core_count / 4).clamp(2, 8), inbox)?,
+            lookups: FairPool::start("lookup", (core_count / 4).clamp(2, 8), false, inbox)?,
+            scans: FairPool::start("scan", (core_count / 4).clamp(2, 8), true, inbox)?,
             archive: start_pool("archive", ARCHIVE_THREAD_COUNT, inbox)?,
         })
     }
 
-    pub fn submit_job(&self, job: Job, get_flow: impl FnOnce(u64) -> Flow) {
+    pub fn submit_job(&self, job: Job, get_flow: impl FnOnce(ReadFlow) -> Flow) {
         let pool = match job.get_class() {
             JobClass::Wal { .. } => &self.wal,
             JobClass::Shard => &self.workers,
@@ -52,7 +54,8 @@ impl JobPools {
             JobClass::Bulk => &self.bulk,
             JobClass::Archive => &self.archive,
             JobClass::Prefetch => &self.prefetch,
-            JobClass::Scan(request) => return self.scans.submit_scan(get_flow(request), job),
+            JobClass::Lookup(flow) => return self.lookups.submit_job(get_flow(flow), job),
+            JobClass::Scan(flow) => return self.scans.submit_job(get_flow(flow), job),
         };
         pool.send(job).expect("job threads outlive their pool");
     }

@@ -3,11 +3,11 @@
 //! It shares a thread with the peer connections, so a packet wakes one thread instead of two.
 
 mod admission;
+mod fair_pool;
 mod inbox;
 mod jobs;
 mod load;
 mod request;
-mod scans;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -15,13 +15,13 @@ use std::time::{Duration, Instant, SystemTime};
 use bursa_api::TokenLease;
 pub use bursa_protocol::ops::RequestCost;
 use bursa_protocol::{ClusterMap, Response, Time, UnsupportedVersion};
-use bursa_replica::{Effect, Input, Node};
+use bursa_replica::{Effect, Input, Node, ReadFlow};
 use bursa_storage::StorageError;
 use foldhash::HashMap;
 use tokio::sync::{oneshot, watch};
 
 pub use self::admission::{ShardQueues, TransferPermit};
-use self::inbox::Batch;
+use self::inbox::{Batch, NextRounds};
 pub use self::inbox::{Event, Inbox};
 pub use self::jobs::JobPools;
 use self::load::LoadMeter;
@@ -37,6 +37,8 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A node that a peer refuses for its version has this long after its start to reach the others.
 const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(3);
 
+const ABANDONMENT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
 pub struct Driver {
     node: Node,
     clock: Clock,
@@ -46,6 +48,7 @@ pub struct Driver {
     map: watch::Sender<Arc<ClusterMap>>,
     responders: HashMap<u64, Responder>,
     next_request_id: u64,
+    next_abandonment_check: Duration,
     handover: Option<Handover>,
     token_lease: Arc<TokenLease>,
     /// Dropped once the core has confirmed its map.
@@ -79,6 +82,7 @@ impl Driver {
             map,
             responders,
             next_request_id: 0,
+            next_abandonment_check: Duration::ZERO,
             handover: None,
             token_lease,
             map_confirmation: Some(map_confirmation),
@@ -107,14 +111,30 @@ impl Driver {
 
             self.map_confirmation.take_if(|_| self.node.is_map_confirmed());
             let deadline = self.clock.origin + self.node.get_deadline();
-            let next_round = self.clock.origin + self.node.get_next_round();
-            self.inbox.take_batch(deadline, next_round, &mut batch).await;
+            let next_rounds = NextRounds {
+                entries: self.clock.origin + self.node.get_next_round(),
+                reads: self.clock.origin + self.node.get_next_read_round(),
+            };
+            self.inbox.take_batch(deadline, next_rounds, &mut batch).await;
             let now = self.clock.get_time();
             if let Err(error) = self.handle_batch(&mut batch, now) {
                 return error.into();
             }
+            self.report_abandoned_reads(now);
             if let Some(busy_permille) = load.take_report() {
                 self.node.handle(Input::Load { busy_permille }, now);
+            }
+        }
+    }
+
+    fn report_abandoned_reads(&mut self, now: Time) {
+        if now.monotonic < self.next_abandonment_check {
+            return;
+        }
+        self.next_abandonment_check = now.monotonic + ABANDONMENT_CHECK_INTERVAL;
+        for (&id, responder) in &self.responders {
+            if responder.is_abandoned(self.clock.origin + now.monotonic) {
+                self.node.handle(Input::AbandonedRequest(id), now);
             }
         }
     }
@@ -158,7 +178,10 @@ impl Driver {
         match effect {
             Effect::Send { peer, lane, packet } => self.links.send_packet(peer, lane, packet),
             Effect::Respond { id, response } => self.send_response(id, response),
-            Effect::Run(job) => self.jobs.submit_job(job, |id| self.responders[&id].flow),
+            Effect::Run(job) => self.jobs.submit_job(job, |flow| match flow {
+                ReadFlow::Request(id) => self.responders[&id].flow,
+                ReadFlow::Token(origin_id) => Flow { connection_id: u64::MAX, origin_id, shard: 0 },
+            }),
             Effect::MapChanged(map) => {
                 tracing::debug!(version = map.version, "cluster map changed");
                 self.links.raise_fence(map.target_cluster_version);

@@ -437,10 +437,9 @@ fn nodes_restart_while_another_program_takes_every_freed_byte() {
     assert_eq!(scenario.get_balance(1), INITIAL_BALANCE + 10);
 }
 
-/// Every block and every read appends to the WAL, and only a snapshot releases a WAL file.
+/// The blocks fill the WAL, which only a snapshot could free. A read appends nothing.
 #[test]
-#[should_panic(expected = "reads timed out with no free byte")]
-fn known_issue_reads_stop_while_another_program_takes_every_freed_byte() {
+fn reads_continue_while_another_program_takes_every_freed_byte() {
     let node = NodeOptions::default();
     let mut scenario = Scenario::with_options(ClusterOptions { node, ..create_options(1, 3) });
     scenario.settle_new_transfers(0, 1, 10);
@@ -455,7 +454,7 @@ fn known_issue_reads_stop_while_another_program_takes_every_freed_byte() {
         scenario.execute_all(vec![(0, operation)], TIMEOUT, Call::is_answered).is_err()
     });
 
-    // Service must resume without a restart, and a failure here has another panic message.
+    // Service must resume without a restart.
     for node in scenario.cluster.get_node_ids() {
         scenario.cluster.get_disk(node).set_capacity(None);
     }

@@ -1,4 +1,4 @@
-//! The threads that read pages of history, at a low priority and fairly between flows.
+//! Threads that run clients' reads of the history, fairly between flows.
 
 use std::io;
 use std::sync::Arc;
@@ -11,32 +11,41 @@ use parking_lot::{Condvar, Mutex};
 use super::{Event, Flow, Inbox};
 use crate::process::spawn_thread;
 
-/// A scan is charged this when it is queued, and its real time in microseconds after it has run.
+/// A job is charged this when it is queued, and its real time in microseconds after it has run.
 const MINIMUM_COST: u64 = 50;
 
 #[derive(Default)]
-pub struct ScanPool {
+pub struct FairPool {
     queue: Mutex<FairQueue<Flow, (Flow, Job)>>,
     wake: Condvar,
 }
 
-impl ScanPool {
-    pub fn start(thread_count: usize, inbox: &Arc<Inbox>) -> io::Result<Arc<Self>> {
+impl FairPool {
+    pub fn start(
+        name: &str,
+        thread_count: usize,
+        has_low_priority: bool,
+        inbox: &Arc<Inbox>,
+    ) -> io::Result<Arc<Self>> {
         let pool = Arc::<Self>::default();
         for _ in 0..thread_count {
             let (pool, inbox) = (Arc::clone(&pool), Arc::clone(inbox));
-            spawn_thread("scan", move || pool.run_scans(&inbox))?;
+            spawn_thread(name, move || {
+                if has_low_priority {
+                    lower_thread_priority();
+                }
+                pool.run_jobs(&inbox)
+            })?;
         }
         Ok(pool)
     }
 
-    pub fn submit_scan(&self, flow: Flow, job: Job) {
+    pub fn submit_job(&self, flow: Flow, job: Job) {
         self.queue.lock().push_item(flow, MINIMUM_COST, (flow, job));
         self.wake.notify_one();
     }
 
-    fn run_scans(&self, inbox: &Inbox) {
-        lower_thread_priority();
+    fn run_jobs(&self, inbox: &Inbox) {
         loop {
             let mut queue = self.queue.lock();
             self.wake.wait_while(&mut queue, |queue| queue.is_empty());
