@@ -45,6 +45,10 @@ impl Operation {
     /// Whether the replicated state alone answers it, so that it needs no log entry.
     pub const fn is_replica_read(&self) -> bool {
         use LedgerOperation::*;
+        // Only the leader checks the version, and an older node could not decode the whole batch.
+        if self.get_required_version().0 > crate::ClusterVersion::FIRST.0 {
+            return false;
+        }
         matches!(
             self,
             Self::History(_)
