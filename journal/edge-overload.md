@@ -42,3 +42,20 @@ A surge of 250 batches then drains, where without the gate more than 250 are uns
 
 The `h2` library closes a connection after 20 streams that were reset before the server accepted them. Clients that time out during a stall can cause that, and would then all need TLS handshakes. The limit is now the stream limit.
 A connection could also hold 256 heads of 32 KiB that no budget covered, so heads over 2 KiB are charged.
+
+## On real nodes
+
+Three nodes on three cores with one client thread each, HTTP/2, the dev profile, data in memory, and `interactive-payday.toml` shortened to 15 or 22 s. One run each, without a violation.
+The machine's load average was 260 to 330, so the nodes got about half of their cores, and **the runs cannot show the workload's limits:** at 1,000 transfers/s without any overload, only 46% of the reads were on time.
+
+| Load | Result |
+|---|---|
+| 1,000 transfers/s, and a storm of 24,000 status reads/s | 81% of the storm and 0.1% of the other reads were not answered. Every transfer was credited. 20% of the reads were on time |
+| Three times 3,000 transfers/s, lasting | Every transfer was credited, payroll with a median of 0.8 to 1.1 s. 62% of the reads were not answered |
+| Three times 2,000 transfers/s for 10 s | Every transfer was credited, and the backlog was gone 7 s after the surge |
+| Five times 4,000 transfers/s, lasting: about 40,000 requests/s | **Under 3% were answered within 2 s, and payroll starved** |
+
+In the last run, refusing every request would by itself have taken more CPU than the nodes had. The likely cause of the collapse is that an admitted request passes the thread's run queue several times,
+each behind thousands of new streams, so it outlasts its client's timeout. Reading fewer bytes per connection and turn would shorten that queue. It was not tried.
+
+With eight client threads per node on the same three cores, only 21% of that storm was refused, since each thread admits 1,280 reads/s of any token.
