@@ -87,6 +87,10 @@ pub enum PairUpdate {
     Enqueue {
         length: usize,
     },
+    /// An earlier leader may have reported the credits of the outgoing receipts below `end`.
+    UncertainCredits {
+        end: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

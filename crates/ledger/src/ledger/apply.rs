@@ -166,6 +166,10 @@ impl Ledger {
                     emit(&self.create_account(None).into());
                 }
             }
+            PairUpdate::UncertainCredits { end } => {
+                ensure!(end <= outgoing.get_next_send(), "{update:?} for shard {peer}");
+                self.uncertain_ends.insert(peer, end);
+            }
             // Applied with the entry's receipts.
             PairUpdate::Enqueue { .. } => {}
         }
@@ -226,6 +230,8 @@ impl Ledger {
         let Some(seal) = header.seal else { return };
         block.base_fee = seal.base_fee;
         self.holds.trim_capacity();
+        self.uncertain_ends
+            .retain(|&peer, end| self.outgoing[peer as usize].acknowledged.sequence < *end);
         if self.progress.sealed_blocks.len() == RETAINED_BLOCK_COUNT {
             self.progress.sealed_blocks.pop_front();
         }

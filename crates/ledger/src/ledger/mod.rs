@@ -9,7 +9,7 @@ mod recovery;
 mod results;
 mod snapshot;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bursa_protocol::wire::encode_value;
@@ -54,6 +54,8 @@ pub struct Ledger {
     pub(crate) closures: Closures,
     pub(crate) debts: Debts,
     pub(crate) heights: Heights,
+    /// By destination. See [`crate::entry::PairUpdate::UncertainCredits`].
+    pub(crate) uncertain_ends: BTreeMap<ShardId, u64>,
     cluster_version: ClusterVersion,
 }
 
@@ -111,6 +113,7 @@ impl Ledger {
             closures: Closures::default(),
             debts: Debts::default(),
             heights: Heights::default(),
+            uncertain_ends: BTreeMap::new(),
             cluster_version: ClusterVersion::FIRST,
         }
     }

@@ -26,6 +26,7 @@ enum SnapshotSection {
     FreezeVersions,
     Heights,
     Debts,
+    UncertainCredits,
 }
 
 impl SnapshotSection {
@@ -37,6 +38,7 @@ impl SnapshotSection {
         Self::FreezeVersions,
         Self::Heights,
         Self::Debts,
+        Self::UncertainCredits,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -48,7 +50,8 @@ impl SnapshotSection {
             | Self::Closures
             | Self::FreezeVersions
             | Self::Heights
-            | Self::Debts => ClusterVersion::FIRST,
+            | Self::Debts
+            | Self::UncertainCredits => ClusterVersion::FIRST,
         }
     }
 
@@ -142,6 +145,7 @@ impl Ledger {
                 }
             }
             SnapshotSection::Heights => encode_value(&self.heights, output),
+            SnapshotSection::UncertainCredits => encode_value(&self.uncertain_ends, output),
             SnapshotSection::Debts => encode_value(&self.debts, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
@@ -167,6 +171,7 @@ impl Ledger {
                 }
             }
             SnapshotSection::Heights => self.heights = take_value(input)?,
+            SnapshotSection::UncertainCredits => self.uncertain_ends = take_value(input)?,
             SnapshotSection::Debts => self.debts = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,
