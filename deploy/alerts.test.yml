@@ -38,6 +38,8 @@ tests:
       - { series: 'bursa_cluster_mismatched_shards{instance="a"}', values: 1 0x29 }
       - { series: 'bursa_disk_free_bytes{instance="a"}', values: 1000000-1000x30 }
       - { series: 'bursa_disk_full{instance="a"}', values: 1x30 }
+      - { series: 'bursa_node_fault{instance="a",cause="slow_disk"}', values: 1x30 }
+      - { series: 'bursa_node_fault{instance="a",cause="slow_cpu"}', values: 0x30 }
       - { series: 'bursa_disk_stalled{instance="a"}', values: 1x30 }
       - { series: 'bursa_history_cache_bytes{instance="a"}', values: 1000x30 }
       - { series: 'bursa_history_cache_required_bytes{instance="a"}', values: 950x30 }
@@ -71,6 +73,7 @@ tests:
           - { labels: '{alertname="BursaArchiveBehind"}', value: 1 }
           - { labels: '{alertname="BursaArchiveDamaged"}', value: 1 }
           - { labels: '{alertname="BursaBackupOverdue"}', value: 1 }
+          - { labels: '{alertname="BursaNodeFault"}', value: 1 }
           - { labels: '{alertname="BursaDiskStalled"}', value: 1 }
           - { labels: '{alertname="BursaHistoryCacheOutgrown"}', value: 1 }
           - { labels: '{alertname="BursaNodeUnavailable"}', value: 1 }

@@ -135,6 +135,13 @@ groups:
         annotations:
           summary: The cluster has no backup from the last 26 hours.
 
+      - alert: BursaNodeFault
+        expr: bursa_node_fault == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its peers, or cut off from them: {{ $labels.cause }}."
+
       - alert: BursaDiskStalled
         expr: bursa_disk_stalled == 1
         for: 30s

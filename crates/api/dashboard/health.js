@@ -128,11 +128,11 @@ export function getShardConditions(shard) {
 }
 
 export function getNodeSeverity(node) {
-  return { ready: "good", not_ready: "warning" }[node.health] ?? "critical";
+  return { ready: "good", not_ready: "warning", slow_disk: "warning", slow_network: "warning", slow_cpu: "warning" }[node.health] ?? "critical";
 }
 
 export function getHealthName(node) {
-  return node.health.replaceAll("_", " ");
+  return node.health.replaceAll("_", " ").replace("cpu", "CPU");
 }
 
 export function getNodeAddress(cluster, index) {

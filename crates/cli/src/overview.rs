@@ -166,6 +166,7 @@ impl NodeOverview {
             (has_stopped_replica, "replica_stopped"),
             (status.disk_stalled, "disk_stalled"),
             (status.disk_full, "disk_full"),
+            (status.health.fault.is_some(), status.health.fault.map_or("", |it| it.get_name())),
             (!status.ready, "not_ready"),
             (self.info.state == NodeState::Draining, "draining"),
             (self.info.state == NodeState::Removing, "removing"),

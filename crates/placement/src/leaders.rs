@@ -1,10 +1,10 @@
 //! Plans the moves that only change a shard's preferred leader.
 //!
-//! Hot leaders move apart. A cold leader moves only off a node that is slow or that leads too many
+//! Hot leaders move apart. A cold leader moves only off a node that is congested or that leads too many
 //! shards, and only to one with less total load, followers included. See journal/placement.md.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bursa_protocol::{NodeId, ShardId};
 
@@ -26,10 +26,6 @@ const HOT_LOAD_FACTOR: u64 = 2;
 const START_MARGIN_PERCENT: u64 = 15;
 const STOP_MARGIN_PERCENT: u64 = 4;
 
-/// A leader moves to no node whose slowdown exceeds that of its own by more than this. Slow commits
-/// lower a node's load, so it would seem to have room.
-const SLOWDOWN_MARGIN_PERCENT: u64 = 20;
-
 /// Under load, leader counts are evened out once a move leaves its target with at most this share
 /// of the shards that its source led.
 const LEADER_COUNT_RATIO_PERCENT: usize = 75;
@@ -39,7 +35,6 @@ struct Balancer<'a, 'b> {
     observation: &'a Observation,
     /// Indexed by node.
     node_loads: Vec<u64>,
-    slowdown_percents: BTreeMap<NodeId, u64>,
     /// Indexed by node. Present while an uneven load alone is no reason for a move.
     leader_counts: Option<Vec<usize>>,
 }
@@ -74,9 +69,7 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     if observation.are_cold_leaders_pinned || has_outage {
         return;
     }
-    // Only cold leaders leave a slow node, since an overloaded hot one would slow its next node too.
     if !is_idle {
-        balancer.slowdown_percents.clone_from(&observation.slowdown_percents);
         balancer.leader_counts = Some(balancer.count_leaders());
     }
     balancer.add_leader_loads(cold_shards);
@@ -94,8 +87,11 @@ fn find_movable_shards(layout: &Layout, observation: &Observation) -> BTreeSet<S
         .filter(|&&shard| observation.load[shard as usize] > IDLE_LEADER_LOAD)
         .flat_map(|&shard| layout.get_members(shard))
         .collect();
-    let is_steady =
-        |node| !surging_nodes.contains(node) && !observation.silent_nodes.contains(node);
+    let is_steady = |node| {
+        !surging_nodes.contains(node)
+            && !observation.silent_nodes.contains(node)
+            && !observation.slow_nodes.contains(node)
+    };
     let is_movable = |&shard: &ShardId| {
         observation.is_converged[shard as usize] && layout.get_members(shard).iter().all(is_steady)
     };
@@ -111,13 +107,7 @@ impl<'a, 'b> Balancer<'a, 'b> {
                 node_loads[node as usize] += load;
             }
         }
-        Self {
-            layout,
-            observation,
-            node_loads,
-            slowdown_percents: BTreeMap::new(),
-            leader_counts: None,
-        }
+        Self { layout, observation, node_loads, leader_counts: None }
     }
 
     fn add_leader_loads(&mut self, shards: &[ShardId]) {
@@ -140,18 +130,11 @@ impl<'a, 'b> Balancer<'a, 'b> {
         LEADER_COST_FACTOR * self.observation.load[shard as usize].max(IDLE_LEADER_LOAD)
     }
 
-    /// Returns how busy `node` would be with `added_load`.
-    fn estimate_usage(&self, node: NodeId, added_load: u64) -> u64 {
-        let slowdown_percent = self.slowdown_percents.get(&node).unwrap_or(&0);
-        (self.node_loads[node as usize] + added_load) * (100 + slowdown_percent)
-    }
-
     /// Returns whether the leader moved.
     fn move_leader(&mut self, shard: ShardId, margin_percent: u64) -> bool {
         let (members, load) = (self.layout.get_members(shard), self.get_leader_load(shard));
-        let usage_limit = self.estimate_usage(members[0], 0) / 100 * (100 - margin_percent);
-        let get_slowdown = |node| *self.observation.slowdown_percents.get(&node).unwrap_or(&0);
-        let slowdown_limit = get_slowdown(members[0]) + SLOWDOWN_MARGIN_PERCENT;
+        let load_limit = self.node_loads[members[0] as usize] * (100 - margin_percent) / 100;
+        let is_congested = |node| self.observation.congested_nodes.contains(&node);
         let is_justified = |target: NodeId| {
             let Some(counts) = &self.leader_counts else { return true };
             let count_limit = match margin_percent {
@@ -160,15 +143,14 @@ impl<'a, 'b> Balancer<'a, 'b> {
                 }
                 _ => counts[members[0] as usize].saturating_sub(1),
             };
-            get_slowdown(members[0]) > get_slowdown(target) + SLOWDOWN_MARGIN_PERCENT
-                || counts[target as usize] < count_limit
+            is_congested(members[0]) || counts[target as usize] < count_limit
         };
         let successor = (1..members.len())
             .filter(|&rank| self.layout.is_eligible(members[rank]) && is_justified(members[rank]))
-            .filter(|&rank| get_slowdown(members[rank]) <= slowdown_limit)
-            .map(|rank| (self.estimate_usage(members[rank], load), rank))
+            .filter(|&rank| !is_congested(members[rank]))
+            .map(|rank| (self.node_loads[members[rank] as usize] + load, rank))
             .min();
-        let Some((_, rank)) = successor.filter(|&(usage, _)| usage < usage_limit) else {
+        let Some((_, rank)) = successor.filter(|&(node_load, _)| node_load < load_limit) else {
             return false;
         };
         let members = &mut self.layout.placement[shard as usize];

@@ -4,7 +4,7 @@ mod layout;
 mod leaders;
 mod replicas;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, ShardId};
 
@@ -25,8 +25,10 @@ pub struct Observation {
     pub stalled_nodes: BTreeSet<NodeId>,
     /// Shards whose leader has not reported recently.
     pub silent_shards: BTreeSet<ShardId>,
-    /// How much more a record is taken to cost on a node, since its commits have been slow.
-    pub slowdown_percents: BTreeMap<NodeId, u64>,
+    /// Nodes that are much slower than their peers, so that others lead their shards meanwhile.
+    pub slow_nodes: BTreeSet<NodeId>,
+    /// Nodes whose commits take longer than usual. That lowers their load, so they seem to have room.
+    pub congested_nodes: BTreeSet<NodeId>,
     /// Further handovers would cost more than an even load gains, so only hot leaders may move.
     pub are_cold_leaders_pinned: bool,
     /// Per shard: its voters equal its placement and are caught up.
@@ -69,6 +71,7 @@ pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Pla
     let mut layout = Layout::new(&map.nodes, map.placement.clone(), &observation.dead_nodes);
     layout.avoided_nodes =
         &(&observation.silent_nodes | &observation.full_nodes) | &observation.stalled_nodes;
+    layout.avoided_nodes.extend(&observation.slow_nodes);
     replicas::plan_moves(&mut layout, observation);
     if layout.placement == map.placement {
         leaders::plan_moves(&mut layout, observation);

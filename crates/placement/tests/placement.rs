@@ -295,7 +295,7 @@ fn the_followers_of_hot_shards_give_up_cold_leaderships_only_if_they_are_slow() 
         loads[0].max(loads[1])
     };
     let peak_load = get_slow_load(&initial_map, &observation);
-    observation.slowdown_percents = [(0, 40), (1, 40)].into();
+    observation.congested_nodes = [0, 1].into();
     assert_eq!(converge_placement(&mut map, &observation), 0);
     assert!(get_slow_load(&map, &observation) < peak_load * 85 / 100);
 
@@ -337,24 +337,20 @@ fn a_slow_node_gets_no_leadership_although_its_load_is_low() {
     observation.load = map.placement.iter().map(|it| if it[0] == 1 { 80_000 } else { 0 }).collect();
     observation.are_cold_leaders_pinned = true;
     assert!(plan_placement(&map, &observation).is_some());
-    observation.slowdown_percents = [(0, 60), (2, 60)].into();
-    assert_eq!(plan_placement(&map, &observation), None);
+    let congested = Observation { congested_nodes: [0, 2].into(), ..observation.clone() };
+    assert_eq!(plan_placement(&map, &congested), None);
 }
 
 #[test]
-fn a_slow_node_gives_up_leaderships_only_under_load() {
-    let mut map = create_map(64, 6, 0);
+fn the_shards_of_a_slow_node_keep_their_preferred_leaders() {
+    let map = create_map(6, 3, 0);
     let mut observation = create_observation(&map);
-    observation.slowdown_percents.insert(0, 60);
-    assert_eq!(plan_placement(&map, &observation), None);
-    observation.load.fill(100_000);
-    let pinned = Observation { are_cold_leaders_pinned: true, ..observation.clone() };
-    assert_eq!(plan_placement(&map, &pinned), None);
-    assert_eq!(converge_placement(&mut map, &observation), 0);
-    assert!(map.placement.iter().filter(|nodes| nodes[0] == 0).count() <= 6);
-
-    let map = create_map(64, 64, 0);
-    assert_eq!(plan_placement(&map, &observation), None);
+    observation.load = map.placement.iter().map(|it| if it[0] == 1 { 80_000 } else { 0 }).collect();
+    assert!(plan_placement(&map, &observation).is_some());
+    for node in 0..3 {
+        observation.slow_nodes = [node].into();
+        assert_eq!(plan_placement(&map, &observation), None);
+    }
 }
 
 #[test]

@@ -123,7 +123,11 @@ impl NodeStatus {
     /// Whether the node could take over the work of another.
     fn is_fit(&self) -> bool {
         let has_stopped_replica = self.replicas.iter().any(|replica| replica.role == Role::Stopped);
-        self.ready && !self.disk_full && !self.disk_stalled && !has_stopped_replica
+        self.ready
+            && self.health.fault.is_none()
+            && !self.disk_full
+            && !self.disk_stalled
+            && !has_stopped_replica
     }
 }
 

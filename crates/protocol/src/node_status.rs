@@ -13,7 +13,9 @@ use crate::{
 pub struct NodeStatus {
     pub node: NodeId,
     /// Every replica that is placed here is a committed, caught-up voter. Without one, a peer answers.
+    /// A node with a fault is not ready, unless the healthy ones are no majority.
     pub ready: bool,
+    pub health: NodeHealthStatus,
     pub map_version: u64,
     #[serde(rename = "boot_epoch")]
     pub boot_generation: u64,
@@ -40,6 +42,40 @@ pub struct NodeStatus {
     pub cluster_version: ClusterVersion,
     /// The fields that later binaries add.
     pub extensions: Extensions,
+}
+
+/// The delays that a node has sustained for the last 1.6 s, and how they compare with its peers'.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeHealthStatus {
+    pub fault: Option<NodeFault>,
+    pub sync_delay_us: u64,
+    /// Beyond the distance, on most of its links.
+    pub network_delay_us: u64,
+    pub scheduling_delay_us: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeFault {
+    SlowDisk,
+    /// Its packets are delayed or lost.
+    SlowNetwork,
+    SlowCpu,
+    /// It hears none of its peers.
+    Isolated,
+}
+
+impl NodeFault {
+    pub const ALL: [Self; 4] = [Self::SlowDisk, Self::SlowNetwork, Self::SlowCpu, Self::Isolated];
+
+    pub const fn get_name(self) -> &'static str {
+        match self {
+            Self::SlowDisk => "slow_disk",
+            Self::SlowNetwork => "slow_network",
+            Self::SlowCpu => "slow_cpu",
+            Self::Isolated => "isolated",
+        }
+    }
 }
 
 /// The histories of all of a node's replicas.

@@ -4,9 +4,7 @@
 //! It has no access to the ledger or the history. Its caller passes in the two facts that it needs of
 //! them: whether a snapshot is installed, and the state of the id index, which decides who should lead.
 
-mod append_monitor;
 mod election;
-mod link_monitor;
 mod log_repair;
 mod membership;
 mod progress;
@@ -21,9 +19,7 @@ use bursa_protocol::{NodeId, RequestError, ShardId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use self::append_monitor::AppendMonitor;
 use self::election::Election;
-use self::link_monitor::LinkMonitor;
 pub use self::log_repair::LogRepair;
 use self::membership::Leadership;
 use self::progress::Progress;
@@ -62,8 +58,6 @@ pub struct ConsensusReplica {
     replication: Replication,
     readiness: Readiness,
     progress: Progress,
-    append_monitor: AppendMonitor,
-    link_monitor: LinkMonitor,
 }
 
 impl ConsensusReplica {
@@ -98,8 +92,6 @@ impl ConsensusReplica {
             replication: Replication::default(),
             readiness: Readiness::default(),
             progress: Progress::default(),
-            append_monitor: AppendMonitor::default(),
-            link_monitor: LinkMonitor::default(),
         }
     }
 

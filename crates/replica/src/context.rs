@@ -15,7 +15,6 @@ use crate::node_map::NodeMap;
 use crate::peers::Peers;
 use crate::permits::Permits;
 use crate::router::Router;
-use crate::stall_backoff::StallBackoff;
 use crate::state_machine::{StateMachine, StateStore};
 use crate::wal_status::WalStatus;
 
@@ -43,13 +42,6 @@ const BACKUP_UPLOADS_MAX: usize = 2;
 /// Each holds a copy of a segment per peer.
 const REPAIRS_MAX: usize = 2;
 
-/// A node whose disk stalls now and then is a better leader only than one with a stall this long.
-const COMPARISON_PERIOD_MIN: Duration = Duration::from_secs(5);
-const COMPARISON_PERIOD_MAX: Duration = Duration::from_secs(60);
-
-/// An entry waits for up to two appends, and either may be longer than any so far.
-const COMPARISON_FACTOR: u32 = 3;
-
 /// Only the node changes it, so it does not reflect a replica's output until the node has taken
 /// that.
 #[derive(Clone)]
@@ -76,8 +68,8 @@ pub struct NodeContext {
     /// Absent until it has been measured.
     pub disk_free_bytes: Option<u64>,
     pub is_shutting_down: bool,
-    /// Whether the entries of some shard arrive late or never, and so receipts would too.
-    pub is_missing_appends: bool,
+    /// Other nodes should lead its shards, because it is much slower than they are, or recently was.
+    pub is_avoided: bool,
     pub limits: SharedLimits,
 }
 
@@ -101,7 +93,6 @@ pub struct SharedLimits {
     pub uploads: Permits,
     pub evictions: Permits,
     pub backups: Permits,
-    pub stall_backoff: StallBackoff,
 }
 
 impl Default for SharedLimits {
@@ -122,7 +113,6 @@ impl Default for SharedLimits {
             uploads: Permits::new(UPLOADS_MAX),
             evictions: Permits::new(EVICTIONS_MAX),
             backups: Permits::new(BACKUP_UPLOADS_MAX),
-            stall_backoff: StallBackoff::default(),
         }
     }
 }
@@ -206,33 +196,8 @@ impl NodeContext {
         }
     }
 
-    /// Returns how long this node must stall, or `peer` run without a stall, to show that `peer` is
-    /// the better leader. It grows with the stalls that both have had, so a disk that was fast until
-    /// now gets the minimum.
-    pub fn get_comparison_period(&self, peer: NodeId) -> Duration {
-        let (peer, now) = (self.peers.get(peer), self.get_time());
-        // A follower's disk is idle while its leader syncs, and so may seem fit however slow it is.
-        let peer_period = (peer.append_latency * COMPARISON_FACTOR).min(COMPARISON_PERIOD_MAX);
-        if !peer.is_flapping(now) {
-            return peer_period;
-        }
-        let common_stall =
-            self.wal.longest_append.get_duration(now).min(peer.longest_stall.get_duration(now));
-        (common_stall * COMPARISON_FACTOR)
-            .max(peer_period)
-            .clamp(COMPARISON_PERIOD_MIN, COMPARISON_PERIOD_MAX)
-    }
-
     /// Whether the node should keep the leaderships that it has.
     pub fn can_lead(&self) -> bool {
-        self.is_locally_fit() && !self.is_missing_appends
-    }
-
-    /// Like [`Self::can_lead`], but ignores missing appends, which their sender may have caused.
-    pub fn is_locally_fit(&self) -> bool {
-        !self.is_shutting_down
-            && !self.is_disk_full()
-            && !self.wal.is_stalled(self.get_time())
-            && !self.limits.stall_backoff.is_active(self.get_time())
+        !self.is_shutting_down && !self.is_disk_full() && !self.is_avoided
     }
 }

@@ -16,12 +16,6 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The time over which load is averaged, long enough that a burst moves few leaders.
 const LOAD_TIME_CONSTANT_MS: u64 = 10_000;
 
-/// A node's slowdown rises by this much with each report of slow commits, and otherwise falls by 1.
-const SLOWDOWN_STEP_PERCENT: u64 = 20;
-
-/// Low enough that a node with one leader does not pass it to another such node.
-const SLOWDOWN_PERCENT_MAX: u64 = 60;
-
 /// After a plan, the reports show its handovers for about this long, and only then its effect.
 const SETTLING_DURATION: Duration = Duration::from_secs(5);
 
@@ -43,7 +37,7 @@ struct NodeObservation {
     is_congested: bool,
     disk_full: bool,
     disk_stalled: bool,
-    slowdown_percent: u64,
+    is_avoided: bool,
     /// Absent before the first report.
     has_state: Option<bool>,
     /// Absent before the first report.
@@ -99,10 +93,7 @@ impl Controller {
         node.retaining_nodes.clone_from(&report.retaining_nodes);
         (node.received, node.is_congested) = (now, report.is_congested);
         (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
-        node.slowdown_percent = match report.is_congested {
-            true => SLOWDOWN_PERCENT_MAX.min(node.slowdown_percent + SLOWDOWN_STEP_PERCENT),
-            false => node.slowdown_percent.saturating_sub(1),
-        };
+        node.is_avoided = report.is_avoided;
         for &shard_report in &report.shards {
             let Some(observation) = self.shards.get_mut(shard_report.shard as usize) else {
                 continue;
@@ -199,11 +190,8 @@ impl Controller {
                 .zip(recent_reports.clone())
                 .filter_map(|(shard, report)| report.is_none().then_some(shard))
                 .collect(),
-            slowdown_percents: self
-                .nodes
-                .iter()
-                .map(|(&id, it)| (id, it.slowdown_percent))
-                .collect(),
+            slow_nodes: find_nodes(&|node| node.is_avoided),
+            congested_nodes: find_nodes(&|node| node.is_congested),
             are_cold_leaders_pinned: is_overloaded || now < settled_at,
             is_converged: recent_reports.zip(&self.placements).map(is_converged).collect(),
             load: (self.shards.iter())

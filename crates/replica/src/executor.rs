@@ -262,7 +262,6 @@ impl ShardExecutor {
                 replica.update_leadership(context);
             }
             replica.consensus.tick_replication(context);
-            replica.consensus.tick_append_monitor(replica.catch_up.receiver.is_some(), context);
             replica.tick_leadership(context);
             replica.catch_up.drop_obsolete_download(&replica.consensus.raft);
             self.follower_delivery.tick(replica, context);

@@ -36,9 +36,10 @@ pub enum Input {
     /// Nobody waits for this request any more. If it is a queued read, it fails soon.
     AbandonedRequest(RequestId),
     Completion(Completion),
-    /// The share of recent time in which the thread that calls the node was busy.
+    /// The shares of recent time in which the thread that calls the node had work, and had a CPU.
     Load {
         busy_permille: u32,
+        cpu_permille: u32,
     },
 }
 

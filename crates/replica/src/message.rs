@@ -74,7 +74,12 @@ pub enum Message {
         is_relayed: bool,
         message: RoutedMessage,
     },
-    Health(Health),
+    Health(Box<Health>),
+    /// Shows how far the data lane trails the [`LinkReport`]s.
+    DataProbe {
+        process_nonce: u64,
+        sent_at: Duration,
+    },
     ClusterMap {
         map: Arc<ClusterMap>,
         is_verified: bool,
@@ -88,16 +93,65 @@ pub struct Health {
     pub process_nonce: u64,
     pub map: MapSummary,
     pub disk_full: bool,
-    /// The node is fit to take over leaderships, unless `is_awaiting_replication` is set.
+    /// The node is fit to take over leaderships, unless `is_receiving_snapshot` is set.
     pub is_locally_fit: bool,
-    /// One of its replicas misses appends or downloads a snapshot. The sender may be the cause.
-    pub is_awaiting_replication: bool,
+    /// The sender may be the cause of that.
+    pub is_receiving_snapshot: bool,
+    /// It is much slower than its peers.
+    pub has_fault: bool,
+    /// Other nodes should lead its shards, because of a fault or a recent one.
+    pub is_avoided: bool,
     /// Its leaders commit more slowly than usual, so its peers slow their bulk work down.
     pub is_congested: bool,
-    /// The longest of its last few WAL appends, which a pause between them does not hide.
-    pub append_latency: Duration,
+    /// What its peers compare their own delays with.
+    pub delays: Delays,
+    /// Present if the sender shares a shard with the receiver, and so reports at every tick.
+    pub link: Option<LinkReport>,
     /// The node's replicas whose id index is not complete.
     pub id_indexes: Vec<(ShardId, IdIndexState)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Delays {
+    /// How late the core's thread gets the CPU.
+    pub scheduling: Duration,
+    /// Of a WAL append.
+    pub sync: Duration,
+    /// On the control lane, beyond the distance. It includes the retransmission of lost packets.
+    pub round_trip: Duration,
+    /// How far the data lane trails the control lane.
+    pub backlog: Duration,
+}
+
+impl Delays {
+    pub fn to_array(self) -> [Duration; 4] {
+        [self.scheduling, self.sync, self.round_trip, self.backlog]
+    }
+}
+
+impl From<[Duration; 4]> for Delays {
+    fn from([scheduling, sync, round_trip, backlog]: [Duration; 4]) -> Self {
+        Self { scheduling, sync, round_trip, backlog }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// By the sender's monotonic clock.
+    pub sent_at: Duration,
+    pub echo: Option<Echo>,
+    /// The [`Delays::backlog`] of the link from the receiver.
+    pub inbound_backlog: Duration,
+    /// Grows while that link delivers parts of packets, which no acknowledgement shows.
+    pub partial_packet_count: u64,
+}
+
+/// Repeats the receiver's last [`LinkReport`], which the sender has held for `hold_time`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Echo {
+    pub process_nonce: u64,
+    pub sent_at: Duration,
+    pub hold_time: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -366,6 +420,8 @@ pub struct Report {
     pub is_congested: bool,
     pub disk_full: bool,
     pub disk_stalled: bool,
+    /// See [`Health::is_avoided`].
+    pub is_avoided: bool,
     /// It has a replica or a retained history.
     pub has_state: bool,
     /// The nodes whose retained histories the shards in `shards` have logged.
@@ -440,6 +496,7 @@ impl Message {
                 message: ShardMessage::Committed(_) | ShardMessage::GapReply(_), ..
             }
             | Self::Routed { .. }
+            | Self::DataProbe { .. }
             | Self::ClusterMap { .. } => Lane::Data,
             Self::Archive(ArchiveMessage::Object { .. }) => Lane::Bulk,
             _ => Lane::Control,

@@ -48,6 +48,10 @@ use crate::{Effect, Input};
 /// Several reports to the placement controller, each of which is answered, and an election.
 const CONTACT_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A poll is due this long before each tick. The ticks of a throttled process fall into step with its
+/// scheduler's period, and so would never be late.
+const DELAY_SAMPLE_LEAD: Duration = Duration::from_millis(70);
+
 pub struct Node {
     services: NodeServices,
     replicas: BTreeMap<ShardId, ExecutorSlot>,
@@ -65,6 +69,11 @@ pub struct Node {
     raft_peers: BTreeSet<NodeId>,
     next_tick: Duration,
     tick_count: u64,
+    /// When the next poll is due. Absent before the first one.
+    deadline: Option<Duration>,
+    next_data_probe: Duration,
+    /// Absent if no peer can fall silent before the next tick.
+    next_silence_check: Option<Duration>,
     map_gossip: MapGossip,
     is_measuring_disk: bool,
     fatal_error: Option<StorageError>,
@@ -86,7 +95,10 @@ impl Node {
             }
             Input::AbandonedRequest(id) => self.services.reads.abandon_request(id),
             Input::Completion(completion) => self.complete_job(*completion.0),
-            Input::Load { busy_permille } => self.pacer.record_load(busy_permille),
+            Input::Load { busy_permille, cpu_permille } => {
+                self.pacer.record_load(busy_permille);
+                self.services.health.record_cpu_usage(cpu_permille);
+            }
         }
     }
 
@@ -99,6 +111,8 @@ impl Node {
             return Err(error);
         }
         self.observe_map_version()?;
+        self.services.health.record_poll_delay(now.saturating_sub(self.deadline.unwrap_or(now)));
+        self.poll_silent_peers();
         self.file_writer.poll(&mut self.services);
         // A node that reports a map must have stopped using the archive of an earlier one.
         self.update_archive();
@@ -138,21 +152,33 @@ impl Node {
         services.outbox.flush(is_full_flush, |peer, effect| {
             services.context.peers.get_mut(peer).last_sent = now;
             services.counters.packets_sent += 1;
+            if let Effect::Send { packet, .. } = &effect {
+                services.health.record_traffic(packet.get_size_hint());
+            }
             effects.push(effect);
         });
         effects.append(&mut services.effects);
+        self.deadline = Some(self.compute_deadline().max(now));
         Ok(())
     }
 
     /// Returns the monotonic time at which to call [`Self::poll`] if no input arrives.
     pub fn get_deadline(&self) -> Duration {
+        self.deadline.unwrap_or_default()
+    }
+
+    fn compute_deadline(&self) -> Duration {
         let flush_time = (!self.services.outbox.is_empty()).then_some(self.pacer.next_flush);
         let pending_bytes = self.services.wal.get_pending_bytes();
         // A time in the past means that the append waits for the disk instead.
         let append_time = Some(self.pacer.get_append_time(pending_bytes))
             .filter(|&time| pending_bytes > 0 && time > self.services.get_time());
+        let sample_time = Some(self.next_tick.saturating_sub(DELAY_SAMPLE_LEAD))
+            .filter(|&time| time > self.services.get_time());
         self.get_replica_deadlines()
             .chain(self.services.reads.get_deadline())
+            .chain(sample_time)
+            .chain(self.next_silence_check)
             .chain(flush_time)
             .chain(append_time)
             .fold(self.next_tick, Duration::min)
@@ -166,6 +192,11 @@ impl Node {
     /// Returns the monotonic time before which new reads only wait.
     pub fn get_next_read_round(&self) -> Duration {
         self.services.reads.get_next_round()
+    }
+
+    /// Returns the nodes that take a silence of this one for a failure.
+    pub fn list_raft_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.raft_peers.iter().copied()
     }
 
     fn get_summaries(&self) -> Vec<ExecutorSummary> {
@@ -268,6 +299,10 @@ impl Node {
                 self.replicas.values_mut().for_each(ExecutorSlot::observe_wal_progress);
                 match services.wal.complete_append(wal, result, services.context.now.monotonic) {
                     Ok(byte_count) => {
+                        // A wait for space says nothing about the disk's speed.
+                        if !services.context.wal.is_out_of_space {
+                            services.health.record_sync(services.wal.get_status().last_latency);
+                        }
                         services.counters.wal_writes += 1;
                         services.counters.wal_bytes += byte_count;
                     }
@@ -330,7 +365,8 @@ impl Node {
             || summaries.iter().any(|summary| summary.are_writes_failing);
         NodeStatus {
             node,
-            ready: can_serve,
+            ready: can_serve && !services.health.is_unready(now.monotonic),
+            health: services.health.get_status(now.monotonic),
             map_version: services.context.map.version,
             boot_generation: self.file_writer.get_boot_generation(),
             disk_free_bytes: services.context.disk_free_bytes.unwrap_or(0),

@@ -14,6 +14,7 @@ use crate::bulk::{BulkPacer, CongestionDetector};
 use crate::context::NodeContext;
 use crate::io::Outcome;
 use crate::message::{LeaderHint, Message, PairEnvelope, RoutedMessage};
+use crate::node_health::NodeHealth;
 use crate::node_map::MapSource;
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
@@ -37,6 +38,7 @@ pub struct NodeServices {
     pub save_latency: LatencyHistogram,
     pub credit_latency: LatencyHistogram,
     pub congestion: CongestionDetector,
+    pub health: NodeHealth,
     pub bulk_pacer: BulkPacer,
     pub rng: SmallRng,
     /// The retained histories on the node's disk.
@@ -117,7 +119,7 @@ impl NodeServices {
             Action::Count(update) => update(&mut self.counters),
             Action::AddCount(get_counter, amount) => *get_counter(&mut self.counters) += amount,
             Action::RecordCommit { latency } => self.congestion.record_latency(latency),
-            Action::RecordStall => self.context.limits.stall_backoff.record_stall(self.get_time()),
+            Action::RecordStall => self.health.record_stall(self.get_time()),
             Action::RecordTransfers(sample) => {
                 self.save_latency.record(sample.latency, sample.saved_count);
                 self.credit_latency.record(sample.latency, sample.credited_count);

@@ -1,12 +1,12 @@
 //! What this node has recently heard from other nodes.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
 use crate::Lane;
-use crate::longest_stall::LongestStall;
 use crate::message::Health;
 
 /// A peer that sent nothing for this long counts as unreachable.
@@ -14,9 +14,6 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// Packets that a dead peer left on its other lane may arrive for this long.
 const DRAIN_TIME: Duration = Duration::from_millis(500);
-
-/// A peer that became unfit twice within this time is flapping.
-const FLAPPING_WINDOW: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Default)]
 pub struct Peers {
@@ -33,27 +30,27 @@ pub struct Peer {
     /// That of its last health message.
     pub process_nonce: Option<u64>,
     pub next_map_send: Duration,
-    /// Its connection closed, and it has shown no sign of life since.
+    /// Its connection closed or it fell silent, and it has shown no sign of life since.
     pub is_down: bool,
     down_at: Duration,
     pub disk_full: bool,
     pub is_congested: bool,
-    pub append_latency: Duration,
+    pub has_fault: bool,
+    pub is_avoided: bool,
+    /// See [`crate::message::Delays::sync`].
+    pub sync_delay: Duration,
+    pub shortest_round_trip: Duration,
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,
     /// When bytes of an incomplete part last did.
     pub last_partial_part_received: Option<Duration>,
-    /// The same for any packet on [`Lane::Data`], which receipts take.
-    pub last_partial_data_received: Option<Duration>,
     /// The number of [`crate::Input::PartialPacket`]s from it. It grows while a slow link delivers.
     pub partial_packet_count: u64,
+    /// When it last reported that parts of this node's packets had arrived, and their count.
+    pub last_delivery: Option<Duration>,
+    delivered_part_count: u64,
     can_lead_since: Option<Duration>,
     locally_fit_since: Option<Duration>,
-    locally_unfit_since: Option<Duration>,
-    /// Of the times for which it was reachable but not locally fit, including the current one.
-    pub longest_stall: LongestStall,
-    /// The last two times that it became unfit to lead, the earlier one first.
-    unfit_times: [Option<Duration>; 2],
 }
 
 impl Peers {
@@ -75,19 +72,18 @@ impl Peers {
         peer.process_nonce = Some(health.process_nonce);
         peer.disk_full = health.disk_full;
         peer.is_congested = health.is_congested;
-        peer.append_latency = health.append_latency;
-        let can_lead = health.is_locally_fit && !health.is_awaiting_replication;
-        if peer.can_lead_since.is_some() && !can_lead {
-            peer.unfit_times = [peer.unfit_times[1], Some(now)];
+        (peer.has_fault, peer.is_avoided) = (health.has_fault, health.is_avoided);
+        peer.sync_delay = health.delays.sync;
+        if let Some(report) = health.link
+            && mem::replace(&mut peer.delivered_part_count, report.partial_packet_count)
+                < report.partial_packet_count
+        {
+            peer.last_delivery = Some(now);
         }
+        let can_lead = health.is_locally_fit && !health.is_receiving_snapshot;
         peer.can_lead_since = can_lead.then(|| peer.can_lead_since.unwrap_or(now));
         peer.locally_fit_since =
             health.is_locally_fit.then(|| peer.locally_fit_since.unwrap_or(now));
-        peer.locally_unfit_since =
-            (!health.is_locally_fit).then(|| peer.locally_unfit_since.unwrap_or(now));
-        if let Some(start) = peer.locally_unfit_since {
-            peer.longest_stall.record_stall(start, now);
-        }
         match health.id_indexes.is_empty() {
             true => self.id_indexes.remove(&node),
             false => self.id_indexes.insert(node, health.id_indexes),
@@ -108,7 +104,6 @@ impl Peer {
     pub fn record_packet(&mut self, now: Duration) {
         if !self.is_reachable(now) {
             (self.can_lead_since, self.locally_fit_since) = (None, None);
-            self.locally_unfit_since = None;
         }
         self.is_down &= now < self.down_at + DRAIN_TIME;
         self.last_received = Some(now);
@@ -116,10 +111,8 @@ impl Peer {
 
     pub fn record_partial_packet(&mut self, lane: Lane, now: Duration) {
         self.partial_packet_count += 1;
-        match lane {
-            Lane::Bulk => self.last_partial_part_received = Some(now),
-            Lane::Data => self.last_partial_data_received = Some(now),
-            _ => {}
+        if lane == Lane::Bulk {
+            self.last_partial_part_received = Some(now);
         }
     }
 
@@ -127,16 +120,12 @@ impl Peer {
         !self.is_down && self.last_received.is_some_and(|time| now < time + SILENCE_TIMEOUT)
     }
 
-    pub fn is_flapping(&self, now: Duration) -> bool {
-        self.unfit_times[0].is_some_and(|time| now < time + FLAPPING_WINDOW)
-    }
-
     /// Whether the peer has been fit to lead for at least `duration`.
     pub fn can_lead_for(&self, duration: Duration, now: Duration) -> bool {
         self.is_reachable(now) && self.can_lead_since.is_some_and(|time| now >= time + duration)
     }
 
-    /// Like [`Self::can_lead_for`], but ignores missing appends and snapshot downloads.
+    /// Like [`Self::can_lead_for`], but ignores snapshot downloads.
     pub fn is_locally_fit_for(&self, duration: Duration, now: Duration) -> bool {
         self.is_reachable(now) && self.locally_fit_since.is_some_and(|time| now >= time + duration)
     }

@@ -127,8 +127,7 @@ pub struct RaftMessage {
     pub from: ReplicaId,
     pub to: ReplicaId,
     pub term: u64,
-    /// In a heartbeat, `log.index` is the leader's commit index. In its response, it is the
-    /// `partial_packet_count` of the leader's node, or always zero from an earlier build.
+    /// In a heartbeat, `log.index` is the leader's commit index.
     pub log: LogPosition,
     pub commit: LogPosition,
     pub reject: bool,

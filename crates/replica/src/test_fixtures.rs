@@ -55,7 +55,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         router: Router::new(0, options.routing, &map),
         disk_free_bytes: Some(u64::MAX),
         is_shutting_down: false,
-        is_missing_appends: false,
+        is_avoided: false,
         limits: Default::default(),
         options,
         initial_map: map.clone(),

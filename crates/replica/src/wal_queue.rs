@@ -12,12 +12,9 @@ use bursa_storage::{StorageError, Wal, WalLayout, WalRecord};
 use bytes::Bytes;
 
 use crate::io::Outcome;
-use crate::longest_stall::LongestStall;
 use crate::wal_record::append_records;
 use crate::wal_status::{AppendSequence, WalStatus};
 use crate::{Job, JobClass};
-
-const RECENT_APPEND_COUNT: usize = 32;
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -41,8 +38,6 @@ pub struct WalQueue {
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
     last_latency: Duration,
-    recent_latencies: [Duration; RECENT_APPEND_COUNT],
-    longest_append: LongestStall,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
 }
@@ -95,8 +90,6 @@ impl WalQueue {
             durable_sequence: 0,
             busy_since: None,
             last_latency: Duration::ZERO,
-            recent_latencies: Default::default(),
-            longest_append: LongestStall::default(),
             retry_at: None,
         }
     }
@@ -125,11 +118,6 @@ impl WalQueue {
         self.pending_bytes
     }
 
-    /// Returns the longest latency of the last [`RECENT_APPEND_COUNT`] appends.
-    pub fn get_recent_latency(&self) -> Duration {
-        self.recent_latencies.into_iter().fold(Duration::ZERO, Duration::max)
-    }
-
     pub fn get_layout(&self) -> &Arc<WalLayout> {
         &self.layout
     }
@@ -154,7 +142,6 @@ impl WalQueue {
             synced_sequence: self.synced_sequence,
             durable_sequence: self.durable_sequence,
             last_latency: self.last_latency,
-            longest_append: self.longest_append,
             is_out_of_space: self.retry_at.is_some(),
             busy_since: self.busy_since,
             pending_bytes: self.pending_bytes,
@@ -224,12 +211,7 @@ impl WalQueue {
                 }
                 let started_at = self.busy_since.take().expect("an append was started");
                 self.last_latency = now - started_at;
-                // A wait for space says nothing about the next append.
-                if self.retry_at.take().is_none() {
-                    self.longest_append.record_stall(started_at, now);
-                    self.recent_latencies.rotate_right(1);
-                    self.recent_latencies[0] = self.last_latency;
-                }
+                self.retry_at = None;
             }
             Err((error, records)) if error.is_disk_full() => {
                 self.pending.splice(..0, records);

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use crate::longest_stall::LongestStall;
-
-/// An append that takes longer than this makes the node give up its leaderships.
+/// An append that takes longer than this makes the node unfit to take over leaderships.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Above this, followers drop appends, and their leaders resend them later.
@@ -27,8 +25,6 @@ pub struct WalStatus {
     pub synced_sequence: AppendSequence,
     pub durable_sequence: AppendSequence,
     pub last_latency: Duration,
-    /// Of those that have finished.
-    pub longest_append: LongestStall,
     pub is_out_of_space: bool,
     pub busy_since: Option<Duration>,
     pub pending_bytes: usize,

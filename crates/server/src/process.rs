@@ -21,7 +21,7 @@ use crate::clients::{
 };
 use crate::connection_table::ConnectionTable;
 use crate::descriptors::ConnectionLimits;
-use crate::driver::{Clock, Driver, Event, Inbox, JobPools};
+use crate::driver::{Clock, Driver, Event, Heartbeats, Inbox, JobPools};
 use crate::heap::{estimate_working_bytes, prefault_heap};
 use crate::logging::LogQueue;
 use crate::peer::{
@@ -212,7 +212,10 @@ impl Process {
             encoders.clone(),
         ));
         let (failure_sender, failure) = oneshot::channel();
-        peers.runtime.spawn(async move { drop(failure_sender.send(driver.run().await)) });
+        let (heartbeats, runtime) = (Arc::<Heartbeats>::default(), start_runtime("heartbeat", 1)?);
+        let links = Links::new(network.clone(), runtime.handle().clone());
+        runtime.spawn(Arc::clone(&heartbeats).run(clock, links));
+        peers.runtime.spawn(async move { drop(failure_sender.send(driver.run(heartbeats).await)) });
 
         tracing::info!(
             node,

@@ -36,7 +36,7 @@ pub use self::faults::Stop;
 use self::ingress::Arrival;
 use self::machine::Machine;
 use self::network::Delivery;
-pub use self::network::{Network, PacketFaults};
+pub use self::network::{Network, PacketFaults, SlowLink};
 use crate::checker::CopyTracker;
 use crate::counters::Counters;
 use crate::queue::EventQueue;
@@ -283,6 +283,10 @@ impl Cluster {
         };
         let _span = self.enter_span(node);
         let machine = &mut self.machines[node as usize];
+        if let Some(time) = machine.find_throttle_end(self.now) {
+            self.events.push(time, event);
+            return None;
+        }
         let (event, current_boot) = (machine.defer_if_blocked(event)?, machine.boot_count);
         match event {
             Event::Input { boot, input, .. } => self.deliver_input(node, boot, input),

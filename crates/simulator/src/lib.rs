@@ -19,7 +19,8 @@ pub use bursa_replica::Routing;
 pub use checker::{Checker, Loss, Model};
 pub use cluster::{
     Cluster, ClusterOptions, CostModel, MountDisk, NEW_BINARY, Network, OLD_BINARY, PacketFaults,
-    RecoveredClone, Step, Stop, SuspendedMachine, create_archive_config, create_node_info,
+    RecoveredClone, SlowLink, Step, Stop, SuspendedMachine, create_archive_config,
+    create_node_info,
 };
 pub use counters::Counters;
 pub use harness::{Call, Harness, create_detailed_operation, create_transfer_operation};

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_protocol::{
-    AdmissionStatus, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS, LatencyHistogram, NodeStatus,
-    ReplicaStatus, Role, ShardSummary,
+    AdmissionStatus, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS, LatencyHistogram, NodeFault,
+    NodeStatus, ReplicaStatus, Role, ShardSummary,
 };
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
@@ -37,6 +37,9 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("node_ready", Gauge, "Every local replica is a committed, caught-up voter.", |node| node.ready.into()),
     ("supported_version_min", Gauge, "The lowest cluster version of the node's binary.", |node| node.versions.supported.min.0.into()),
     ("supported_version_max", Gauge, "The highest cluster version of the node's binary.", |node| node.versions.supported.max.0.into()),
+    ("sync_delay_seconds", Gauge, "Time that WAL writes have kept taking for the last 1.6 s.", |node| node.health.sync_delay_us as f64 / 1e6),
+    ("network_delay_seconds", Gauge, "The same for round trips to most peers, beyond their distance.", |node| node.health.network_delay_us as f64 / 1e6),
+    ("scheduling_delay_seconds", Gauge, "The same for the core thread's waits for a CPU.", |node| node.health.scheduling_delay_us as f64 / 1e6),
     ("disk_free_bytes", Gauge, "Free space on the state directory's file system.", |node| node.disk_free_bytes as f64),
     ("disk_used_bytes", Gauge, "Size of the state directory.", |node| node.process.disk_bytes as f64),
     ("disk_full", Gauge, "Free space is below the reserve.", |node| node.disk_full.into()),
@@ -161,6 +164,7 @@ impl Collector for Scrape {
         let (encoder, status) = (&mut encoder, &*self.status);
         encode_unlabelled(encoder, CONFIG_METRICS, &self.map)?;
         encode_unlabelled(encoder, NODE_METRICS, status)?;
+        encode_faults(encoder, status.health.fault)?;
         let help = "Time from a transfer's arrival at its leader until it is reported as";
         encode_latency(
             encoder,
@@ -223,6 +227,16 @@ fn encode_by_shard<T>(
                 encode_value(family.encode_family(&labels)?, kind, get_value(source))?;
             }
         }
+    }
+    Ok(())
+}
+
+fn encode_faults(encoder: &mut DescriptorEncoder, fault: Option<NodeFault>) -> fmt::Result {
+    let help = "The node is much slower than its peers, or cut off from them, for this cause.";
+    let mut family = encoder.encode_descriptor("node_fault", help, None, Gauge)?;
+    for cause in NodeFault::ALL {
+        let labels = [("cause", cause.get_name())];
+        encode_value(family.encode_family(&labels)?, Gauge, (fault == Some(cause)).into())?;
     }
     Ok(())
 }

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bursa_client::ClientError;
 use bursa_protocol::{
-    Amount, ClusterHealth, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS, LatencyHistogram, NodeId,
-    NodeStatus, ReplicaStatus, Role, ShardCondition, ShardHealth, ShardId, ShardLoad, ShardSummary,
-    ShardSurvey,
+    Amount, ClusterHealth, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS, LatencyHistogram,
+    NodeFault, NodeHealthStatus, NodeId, NodeStatus, ReplicaStatus, Role, ShardCondition,
+    ShardHealth, ShardId, ShardLoad, ShardSummary, ShardSurvey,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -118,6 +118,10 @@ pub(crate) enum Health {
     NotReady,
     DiskFull,
     DiskStalled,
+    SlowDisk,
+    SlowNetwork,
+    SlowCpu,
+    Isolated,
     #[default]
     Down,
 }
@@ -250,6 +254,14 @@ impl NodeOverview {
             health: match status {
                 NodeStatus { disk_stalled: true, .. } => Health::DiskStalled,
                 NodeStatus { disk_full: true, .. } => Health::DiskFull,
+                NodeStatus { health: NodeHealthStatus { fault: Some(fault), .. }, .. } => {
+                    match fault {
+                        NodeFault::SlowDisk => Health::SlowDisk,
+                        NodeFault::SlowNetwork => Health::SlowNetwork,
+                        NodeFault::SlowCpu => Health::SlowCpu,
+                        NodeFault::Isolated => Health::Isolated,
+                    }
+                }
                 NodeStatus { ready: true, .. } => Health::Ready,
                 _ => Health::NotReady,
             },

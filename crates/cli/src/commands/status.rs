@@ -2,7 +2,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bursa_protocol::{
-    HealthVerdict, REPLICA_COUNT, Role, ShardCondition, ShardHealth, ShardId, ShardSurvey,
+    HealthVerdict, NodeFault, NodeStatus, REPLICA_COUNT, Role, ShardCondition, ShardHealth,
+    ShardId, ShardSurvey,
 };
 use serde_json::{Value, json};
 
@@ -127,6 +128,7 @@ fn list_notes(overview: &Overview) -> Vec<String> {
     notes.extend(closures.map(|closure| format!("Closed: {closure}.")));
     notes.extend(describe_missing_id_indexes(overview));
     notes.extend(describe_stalled_disks(overview));
+    notes.extend(overview.nodes.iter().flat_map(|node| &node.status).filter_map(describe_fault));
     notes.extend(describe_stalled_shards(overview));
     notes.extend(describe_overdue_receipts(overview));
     if overview.health.critical_zones.as_ref().is_some_and(|zones| !zones.is_empty()) {
@@ -243,6 +245,24 @@ fn describe_missing_id_indexes(overview: &Overview) -> Option<String> {
         "The id index of {} is incomplete, and needs the archive or a repair. Such a replica leads \
          only if no other can, and may then answer `unknown` to ids that are not of version 7.",
         format_list(replicas)?
+    ))
+}
+
+fn describe_fault(status: &NodeStatus) -> Option<String> {
+    let (node, health) = (status.node, status.health);
+    let (subject, delay_us) = match health.fault? {
+        NodeFault::SlowDisk => ("its WAL writes take", health.sync_delay_us),
+        NodeFault::SlowNetwork => {
+            ("delay or packet loss on its links adds", health.network_delay_us)
+        }
+        NodeFault::SlowCpu => ("it waits for a CPU for", health.scheduling_delay_us),
+        NodeFault::Isolated => {
+            return Some(format!("Node {node} hears none of its peers: check them and its links."));
+        }
+    };
+    Some(format!(
+        "Node {node} is much slower than its peers: {subject} {} ms. They lead its shards until it recovers.",
+        delay_us / 1000
     ))
 }
 

@@ -72,6 +72,32 @@ fn nodes_stay_ready_but_the_cluster_is_degraded_while_another_node_is_down() {
     assert_eq!([&status["health"], &status["shards"][0]["health"]], ["degraded"; 2]);
 }
 
+#[test]
+fn a_node_that_is_cut_off_names_its_fault_and_is_not_ready_until_it_is_back() {
+    let mut cluster = TestCluster::start(SMALL_FLAGS);
+    wait_until_healthy(&cluster);
+    let config = ureq::Agent::config_builder().proxy(None).http_status_as_error(false);
+    let agent = ureq::Agent::new_with_config(config.build());
+    let client_config = cluster.nodes.get_client_config().clone();
+    let send_request = |path: &str| {
+        let url = format!("{}{path}", client_config.endpoints[2].trim_end_matches('/'));
+        let authorization = format!("Bearer {}", client_config.token);
+        agent.get(url).header("authorization", authorization).call().unwrap()
+    };
+    cluster.nodes.partition_node(2).unwrap();
+    wait_until("node 2 reports its fault", || {
+        let metrics = send_request("/metrics").body_mut().read_to_string().unwrap();
+        metrics.contains("bursa_node_fault{cause=\"isolated\"} 1")
+    });
+    assert_eq!(send_request("/readyz").status(), 503);
+    let output = cluster.run_command("status");
+    output.assert_contains("isolated").assert_contains("Node 2 hears none of its peers");
+
+    cluster.nodes.heal_node(2).unwrap();
+    wait_until_healthy(&cluster);
+    assert_eq!(send_request("/readyz").status(), 200);
+}
+
 fn add_node(cluster: &mut TestCluster, host: &str) {
     let port = find_free_base_port(1).unwrap();
     let added = cluster.run_json(&format!("cluster add-node --host {host} --port {port}"), 0);

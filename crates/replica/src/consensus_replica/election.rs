@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bursa_protocol::{IdIndexState, NodeId, REPLICA_COUNT};
+use bursa_protocol::{IdIndexState, NodeId};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -12,9 +12,16 @@ use crate::context::NodeContext;
 use crate::raft_group::{ELECTION_TICKS_MIN, RaftRole};
 use crate::raft_types::{ReplicaId, get_node};
 
-/// Early campaigns are staggered by this much per rank in the placement, to avoid split votes.
-const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(40);
-const EARLY_CAMPAIGN_ATTEMPTS: u32 = 6;
+/// Early campaigns are staggered by this much per rank, and by a round trip, to avoid split votes.
+const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
+
+/// Lets the other follower notice the failure too, and a replica finish its append.
+const EARLY_CAMPAIGN_DELAY: Duration = Duration::from_millis(5);
+
+/// About when the election timeout takes over.
+const EARLY_CAMPAIGN_DURATION: Duration = Duration::from_millis(700);
+
+const SLOW_LEADER_TIMEOUT: Duration = Duration::from_millis(150);
 
 /// An election takes a sync on the candidate and then one on a voter, each of which may queue
 /// behind another.
@@ -47,7 +54,7 @@ pub struct Election {
 
 struct EarlyCampaign {
     next_attempt: Duration,
-    attempts_left: u32,
+    end: Duration,
 }
 
 impl Election {
@@ -105,7 +112,7 @@ impl ConsensusReplica {
             .filter(|(_, peer)| peer.is_reachable(context.get_time()))
             .map(|(voter, peer)| match self.election.restarted_voters.contains(voter) {
                 true => Duration::ZERO,
-                false => peer.longest_stall.get_duration(context.get_time()),
+                false => peer.sync_delay,
             })
             .min();
         context.wal.last_latency.max(voter_latency.unwrap_or_default())
@@ -126,11 +133,12 @@ impl ConsensusReplica {
             }
             return false;
         } else if self.can_campaign() {
+            if self.has_slow_leader_stopped(context) && self.election.early_campaign.is_none() {
+                self.raft.step_down();
+                self.schedule_early_campaign(id_index, context);
+            }
             // One or two ticks per rank. The term varies the order between rounds.
-            let rank = match context.limits.stall_backoff.is_active(context.get_time()) {
-                true => REPLICA_COUNT,
-                false => self.get_rank(id_index, context),
-            };
+            let rank = self.get_rank(id_index, context);
             let stagger_ticks = 2 * rank + self.raft.get_term() as usize % 2;
             self.raft.tick_follower(ELECTION_TICKS_MIN + stagger_ticks);
         } else {
@@ -138,6 +146,12 @@ impl ConsensusReplica {
             return false;
         }
         true
+    }
+
+    /// Such a leader steps down unless its handover is prompt, and a notice could be as slow.
+    fn has_slow_leader_stopped(&self, context: &NodeContext) -> bool {
+        context.get_time() >= self.last_leader_contact + SLOW_LEADER_TIMEOUT
+            && self.get_leader_node().is_some_and(|node| context.peers.get(node).is_avoided)
     }
 
     fn can_campaign(&self) -> bool {
@@ -157,15 +171,19 @@ impl ConsensusReplica {
         }
     }
 
-    /// Returns how many live voters precede this one: those with an id index first, then by
-    /// placement, and then by id. Two voters of equal rank would split the vote in every term.
+    /// Returns how many live voters precede this one: those with an id index first, then those that are
+    /// not slow, then by placement, and then by id. Two voters of equal rank would split the vote in every term.
     fn get_rank(&self, id_index: IdIndexState, context: &NodeContext) -> usize {
         let placement = context.map.get_replica_nodes(self.shard);
         let get_order = |voter: ReplicaId| {
             let index = placement.iter().position(|&node| node == get_node(voter));
             let lacks_id_index =
                 self.get_member_id_index(voter, id_index, context) == IdIndexState::Missing;
-            (lacks_id_index, index.unwrap_or(placement.len()), voter)
+            let is_avoided = match voter == self.raft.get_id() {
+                true => context.is_avoided,
+                false => context.peers.get(get_node(voter)).is_avoided,
+            };
+            (lacks_id_index, is_avoided, index.unwrap_or(placement.len()), voter)
         };
         let voters = self
             .raft
@@ -225,13 +243,16 @@ impl ConsensusReplica {
     }
 
     fn schedule_early_campaign(&mut self, id_index: IdIndexState, context: &NodeContext) {
-        // The initial delay lets the other follower notice the failure too.
-        let delay = EARLY_CAMPAIGN_STAGGER / 8
-            + EARLY_CAMPAIGN_STAGGER * self.get_rank(id_index, context) as u32;
-        self.election.early_campaign = Some(EarlyCampaign {
-            next_attempt: context.get_time() + delay,
-            attempts_left: EARLY_CAMPAIGN_ATTEMPTS,
-        });
+        let delay = self.get_campaign_stagger(context) * self.get_rank(id_index, context) as u32;
+        let next_attempt = context.get_time() + EARLY_CAMPAIGN_DELAY + delay;
+        let end = next_attempt + EARLY_CAMPAIGN_DURATION;
+        self.election.early_campaign = Some(EarlyCampaign { next_attempt, end });
+    }
+
+    fn get_campaign_stagger(&self, context: &NodeContext) -> Duration {
+        let voters = self.raft.get_membership().voters.iter();
+        let round_trips = voters.map(|&it| context.peers.get(get_node(it)).shortest_round_trip);
+        EARLY_CAMPAIGN_STAGGER + round_trips.max().unwrap_or_default()
     }
 
     /// Returns whether it campaigned.
@@ -245,8 +266,13 @@ impl ConsensusReplica {
         }
         let mut is_campaigning = false;
         if context.get_time() >= campaign.next_attempt {
-            campaign.next_attempt = context.get_time() + EARLY_CAMPAIGN_STAGGER * 3;
-            campaign.attempts_left -= 1;
+            let is_appending =
+                self.raft.is_persisting() && self.raft.get_role() == RaftRole::Follower;
+            campaign.next_attempt = context.get_time()
+                + match is_appending {
+                    true => EARLY_CAMPAIGN_DELAY,
+                    false => self.get_campaign_stagger(context) * 3,
+                };
             // A replica that has voted in this term leaves the candidate time to win.
             let is_election_open = self.raft.get_role() == RaftRole::Candidate
                 || context.router.get_leader(self.shard).term < self.raft.get_term()
@@ -258,7 +284,8 @@ impl ConsensusReplica {
                 self.raft.campaign();
             }
         }
-        self.election.early_campaign = Some(campaign).filter(|campaign| campaign.attempts_left > 0);
+        self.election.early_campaign =
+            Some(campaign).filter(|campaign| campaign.next_attempt < campaign.end);
         is_campaigning
     }
 }

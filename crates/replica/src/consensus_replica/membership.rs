@@ -25,7 +25,7 @@ const CAUGHT_UP_LAG_ENTRIES: u64 = 16;
 /// would circle for as long as every disk is slow.
 const SUCCESSOR_FITNESS_DURATION: Duration = Duration::from_secs(3);
 
-/// The same for taking over from an unfit leader. A node whose every append stalls seems fit only
+/// The same for taking over from a leader without disk space or its id index. A node whose every append stalls seems fit only
 /// for the stall timeout at a time, which is shorter.
 const URGENT_FITNESS_DURATION: Duration = Duration::from_millis(1500);
 
@@ -218,24 +218,18 @@ impl ConsensusReplica {
         let get_rank =
             |node| placement.iter().position(|&placed| placed == node).unwrap_or(placement.len());
         let must_leave = !context.can_lead();
-        let is_disk_slow = context.wal.is_stalled(now) && !context.is_disk_full();
         let get_id_index = |voter| self.get_member_id_index(voter, own_id_index, context);
         let is_better = |voter: ReplicaId| {
             let peer = context.peers.get(get_node(voter));
-            let comparison_period = context.get_comparison_period(get_node(voter));
-            if context.is_shutting_down {
+            if context.is_shutting_down || context.is_avoided {
                 peer.can_lead_for(Duration::ZERO, now)
-            } else if is_disk_slow && context.wal.get_busy_duration(now) < comparison_period {
-                false
             } else if must_leave
                 || own_id_index == IdIndexState::Missing && get_id_index(voter) < own_id_index
             {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
                 get_rank(get_node(voter)) < get_rank(context.node)
-                    && (get_rank(get_node(voter)) == 0
-                        && peer.append_latency < STALL_TIMEOUT
-                        && peer.can_lead_for(comparison_period, now)
+                    && (get_rank(get_node(voter)) == 0 && peer.sync_delay < STALL_TIMEOUT
                         || !context.is_assigned(self.shard))
                     && get_id_index(voter) <= own_id_index
                     && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)

@@ -1,6 +1,8 @@
 //! Notices a replica that is in contact with its group, but applies nothing. Heartbeats cannot show
 //! that: they have their own connection, and need no disk.
 
+use std::time::Duration;
+
 use super::ConsensusReplica;
 use crate::context::NodeContext;
 use crate::output::{Action, ReplicaOutput};
@@ -8,7 +10,10 @@ use crate::raft_types::{ReplicaId, get_node};
 use crate::timing::TICK_INTERVAL;
 
 /// Five seconds, which no single entry takes under overload. Ticks leave out a pause of the process.
-pub(super) const STALL_TICKS: u32 = 50;
+const STALL_TICKS: u32 = 50;
+
+/// A handover needs the disk and the links that may be slow. After this long, an election is faster.
+const AVOIDED_TICKS_MAX: u32 = 3;
 
 /// A link can deliver parts forever and no entry, if its connections keep breaking. After a minute
 /// without a commit, an election costs little.
@@ -23,9 +28,11 @@ pub struct Progress {
     /// Ticks in a row at which an entry was waiting, and none had been applied.
     waiting_ticks: u32,
     /// Those of them at which the entry was committed, and so waited only for this node.
-    pub committed_ticks: u32,
+    committed_ticks: u32,
     /// Whether this node's WAL was stalled at one of the `waiting_ticks`.
     has_wal_stalled: bool,
+    /// Ticks in a row at which the replica led, although its node should not.
+    avoided_ticks: u32,
 }
 
 impl ConsensusReplica {
@@ -33,7 +40,19 @@ impl ConsensusReplica {
         self.progress.waiting_ticks >= STALL_TICKS
     }
 
-    /// A stalled leader steps down if the other voters could serve without it. A handover would need
+    /// Whether this node's bytes have reached a fit voter within `timeout`, and no committed entry has
+    /// waited that long to be applied. A leader's next entry then only takes time.
+    pub fn is_waiting_for_slow_link(&self, timeout: Duration, context: &NodeContext) -> bool {
+        let now = context.get_time();
+        TICK_INTERVAL * self.progress.committed_ticks < timeout
+            && self.raft.get_membership().voters.iter().any(|&voter| {
+                let peer = context.peers.get(get_node(voter));
+                peer.last_delivery.is_some_and(|time| now < time + timeout)
+                    && peer.is_locally_fit_for(Duration::ZERO, now)
+            })
+    }
+
+    /// A stalled or slow leader steps down if the other voters could serve without it. A handover would need
     /// the replication that may have failed. Returns whether it stepped down.
     #[must_use]
     pub fn tick_progress(&mut self, context: &NodeContext, output: &mut ReplicaOutput) -> bool {
@@ -49,7 +68,15 @@ impl ConsensusReplica {
         let committed_ticks = if is_committed { self.progress.committed_ticks + 1 } else { 0 };
         let has_wal_stalled = is_waiting
             && (self.progress.has_wal_stalled || context.wal.is_stalled(context.get_time()));
-        self.progress = Progress { applied_index, waiting_ticks, committed_ticks, has_wal_stalled };
+        let is_avoided = context.is_avoided && self.raft.is_leader();
+        let avoided_ticks = if is_avoided { self.progress.avoided_ticks + 1 } else { 0 };
+        self.progress = Progress {
+            applied_index,
+            waiting_ticks,
+            committed_ticks,
+            has_wal_stalled,
+            avoided_ticks,
+        };
         // Otherwise the node would seem idle until the commit, and be handed more leaderships.
         if self.raft.is_leader()
             && waiting_ticks >= SLOW_COMMIT_TICKS
@@ -57,26 +84,26 @@ impl ConsensusReplica {
         {
             output.push(Action::RecordCommit { latency: TICK_INTERVAL * waiting_ticks });
         }
-        if !self.raft.is_leader() || !self.is_stalled() {
-            return false;
-        }
-        // Another leader would have the same load to send, and would start over.
-        if waiting_ticks < SLOW_LINK_TICKS_MAX
-            && self.is_waiting_for_slow_link(TICK_INTERVAL * STALL_TICKS, context)
-        {
-            return false;
-        }
+        // Whether this disk is slower than the others is for `NodeHealth` to say. Behind a slow link,
+        // another leader would have the same load to send, and would start over.
+        let is_excused = || {
+            has_wal_stalled && !context.is_disk_full()
+                || waiting_ticks < SLOW_LINK_TICKS_MAX
+                    && self.is_waiting_for_slow_link(TICK_INTERVAL * STALL_TICKS, context)
+        };
+        let fit_ticks = match avoided_ticks > AVOIDED_TICKS_MAX {
+            true => 0,
+            false if self.raft.is_leader() && self.is_stalled() && !is_excused() => STALL_TICKS,
+            false => return false,
+        };
 
         // A follower that was unfit meanwhile may be the cause, and another leader would not help.
-        // Missing appends and snapshots do not count, since this node may be their sender, in any shard.
+        // A snapshot download does not count, since this node may be its sender, in any shard.
         let is_fit = |&&voter: &&ReplicaId| {
             let peer = context.peers.get(get_node(voter));
-            let comparison_period = context.get_comparison_period(get_node(voter));
             voter != self.raft.get_id()
                 && self.is_live(voter)
-                && peer.is_locally_fit_for(TICK_INTERVAL * STALL_TICKS, context.get_time())
-                // Earlier disk stalls excuse only another disk stall.
-                && (!has_wal_stalled || TICK_INTERVAL * waiting_ticks >= comparison_period)
+                && peer.is_locally_fit_for(TICK_INTERVAL * fit_ticks, context.get_time())
         };
         let voters = &self.raft.get_membership().voters;
         if voters.iter().filter(is_fit).count() <= voters.len() / 2 {
@@ -87,7 +114,8 @@ impl ConsensusReplica {
             applied_index,
             waiting_ticks,
             committed_ticks,
-            "stepping down: no entry is applied"
+            is_avoided,
+            "stepping down: the node is slow, or applies no entry"
         );
         output.push(Action::RecordStall);
         self.raft.step_down();

@@ -1,7 +1,6 @@
 //! Connects a leader's [`FollowerFlow`]s to Raft, and times its commits.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bursa_protocol::NodeId;
 
@@ -67,17 +66,12 @@ impl ConsensusReplica {
     }
 
     /// Takes what the library ignores in a follower's response.
-    pub fn observe_response(&mut self, message: &RaftMessage, now: Duration) {
-        match message.kind {
-            RaftMessageKind::HeartbeatResponse => {
-                self.record_delivery_report(message.from, message.log.index, now)
-            }
-            RaftMessageKind::AppendResponse if !message.reject => {
-                if let Some(flow) = self.replication.flows.get_mut(&message.from) {
-                    flow.record_acknowledgement(message.log.index);
-                }
-            }
-            _ => {}
+    pub fn observe_response(&mut self, message: &RaftMessage) {
+        if message.kind == RaftMessageKind::AppendResponse
+            && !message.reject
+            && let Some(flow) = self.replication.flows.get_mut(&message.from)
+        {
+            flow.record_acknowledgement(message.log.index);
         }
     }
 
@@ -89,9 +83,6 @@ impl ConsensusReplica {
     ) {
         let peer = get_node(message.to);
         message.incarnations = self.select_incarnations(message.to);
-        if message.kind == RaftMessageKind::HeartbeatResponse {
-            message.log.index = self.append_monitor.partial_packet_count;
-        }
         if message.kind != RaftMessageKind::Append {
             return output.send(peer, ShardMessage::Raft(message));
         }

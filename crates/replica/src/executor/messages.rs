@@ -128,12 +128,6 @@ impl ShardExecutor {
         }
         if let RaftMessageKind::Append | RaftMessageKind::Heartbeat = message.kind {
             self.replica.consensus.record_leader_commit(&message);
-            if message.kind == RaftMessageKind::Append {
-                self.replica.consensus.record_append_commit(message.commit.index);
-            }
-            if !message.entries.is_empty() {
-                self.replica.consensus.record_append_arrival();
-            }
             // A heartbeat keeps the check alive, and commits only what this leader has appended.
             let is_confirmed = self.leader_checker.confirm_leader(
                 &mut self.replica,

@@ -35,7 +35,7 @@ impl LocalReplica {
             return;
         }
         let sender = message.from;
-        self.consensus.observe_response(&message, context.get_time());
+        self.consensus.observe_response(&message);
         self.consensus.record_contact(sender, context.get_time());
         self.consensus.raft.step(message);
         self.finish_step(sender, context);

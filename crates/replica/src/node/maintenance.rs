@@ -13,7 +13,7 @@ use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
 use crate::node_services::NodeServices;
 use crate::shard_input::ShardInput;
-use crate::timing::TICK_INTERVAL;
+use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
 
 const TICKS_PER_REPORT: u64 = 10;
 const TICKS_PER_DISK_CHECK: u64 = 2;
@@ -43,7 +43,9 @@ impl Node {
         let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
         self.pacer.record_event_count(event_count, self.services.get_time());
         self.adjust_bulk_rate();
-        self.services.context.is_missing_appends = summaries.iter().any(|it| it.is_missing_appends);
+        let NodeServices { health, context, .. } = &mut self.services;
+        health.tick(&self.raft_peers, context);
+        context.is_avoided = health.is_avoided(context.get_time());
         self.send_health(summaries);
         self.store_map();
         self.file_writer.record_recovery_terms(&self.services);
@@ -98,16 +100,32 @@ impl Node {
             process_nonce: self.process_nonce,
             map: services.context.node_map.get_summary(),
             disk_full: services.context.is_disk_full(),
-            is_awaiting_replication: services.context.is_missing_appends
-                || summaries.iter().any(|summary| summary.is_receiving_snapshot),
-            is_locally_fit: services.context.is_locally_fit()
+            is_receiving_snapshot: summaries.iter().any(|summary| summary.is_receiving_snapshot),
+            has_fault: services.health.get_fault().is_some(),
+            is_avoided: services.context.is_avoided,
+            is_locally_fit: services.context.can_lead()
+                && !services.context.wal.is_stalled(services.get_time())
                 && !summaries.iter().any(|it| it.is_catching_up && !it.is_receiving_snapshot),
             is_congested: services.congestion.is_congested(),
-            append_latency: services.wal.get_recent_latency(),
+            delays: services.health.get_reference_delays(),
+            link: None,
             id_indexes: id_indexes.collect(),
         };
+        let (process_nonce, sent_at) = (self.process_nonce, services.get_time());
+        let is_probe_due = sent_at >= self.next_data_probe;
+        if is_probe_due {
+            self.next_data_probe = sent_at + DATA_PROBE_INTERVAL;
+        }
         for &peer in &self.raft_peers {
-            services.send(peer, Message::Health(health.clone()));
+            let link = services.health.create_link_report(peer, &services.context);
+            services.send(peer, Message::Health(Box::new(Health { link, ..health.clone() })));
+            if is_probe_due {
+                services.enqueue_message(
+                    peer,
+                    Message::DataProbe { process_nonce, sent_at },
+                    false,
+                );
+            }
         }
 
         let is_report_tick = self.tick_count.is_multiple_of(TICKS_PER_REPORT);
@@ -138,7 +156,7 @@ impl Node {
         }
         others.retain(|node| !self.raft_peers.contains(node));
         for &node in &others {
-            services.send(node, Message::Health(health.clone()));
+            services.send(node, Message::Health(Box::new(health.clone())));
         }
         if is_report_tick {
             others.extend(&self.raft_peers);
@@ -164,6 +182,7 @@ impl Node {
             is_congested: services.congestion.is_congested(),
             disk_full: services.context.is_disk_full(),
             disk_stalled: services.context.wal.is_stalled(services.get_time()),
+            is_avoided: services.context.is_avoided,
             has_state: !summaries.is_empty() || !services.retained_ids.is_empty(),
             retaining_nodes: retaining_nodes.copied().collect(),
             shards,

@@ -10,12 +10,14 @@ use crate::message::{
 use crate::raft_types::{get_first_term, get_recovery_epoch};
 use crate::shard_input::ShardInput;
 use crate::slot::ExecutorSlot;
+use crate::timing::TICK_INTERVAL;
 use crate::verifier::get_placement;
 use crate::{Lane, Packet};
 
 impl Node {
     pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
         let now = self.services.get_time();
+        self.services.health.record_traffic(packet.get_size_hint());
         let sender = self.services.context.peers.get_mut(peer);
         sender.record_packet(now);
         if packet.messages.first().is_some_and(|message| message.get_lane() == Lane::Bulk) {
@@ -63,7 +65,10 @@ impl Node {
                 let message = Message::Routed { target, is_relayed: true, message };
                 services.enqueue_message(hop, message, false);
             }
-            Message::Health(health) => self.receive_health(peer, health),
+            Message::Health(health) => self.receive_health(peer, *health),
+            Message::DataProbe { process_nonce, sent_at } => {
+                services.health.receive_probe(peer, process_nonce, sent_at)
+            }
             Message::Archive(message) => {
                 // An earlier message may have changed the map.
                 self.update_archive();
@@ -79,7 +84,27 @@ impl Node {
             self.broadcast(|| ShardInput::PeerRestart(peer));
         }
         self.send_map_if_needed(peer, health.map);
+        self.services.health.receive_health(peer, &health, self.process_nonce, now);
         self.services.context.peers.record_health(peer, health, now);
+    }
+
+    /// Treats a peer that has fallen silent like one that has refused a connection.
+    pub(super) fn poll_silent_peers(&mut self) {
+        let now = self.services.get_time();
+        if now < self.next_silence_check.unwrap_or(self.next_tick).min(self.next_tick) {
+            return;
+        }
+        self.next_silence_check = None;
+        let deadlines = self.services.health.list_silence_deadlines(&self.services.context.peers);
+        for (peer, deadline) in Vec::from_iter(deadlines) {
+            if now >= deadline {
+                tracing::debug!(peer, "the peer has fallen silent");
+                self.handle_peer_down(peer);
+            } else if deadline < now + TICK_INTERVAL {
+                self.next_silence_check =
+                    self.next_silence_check.into_iter().chain([deadline]).min();
+            }
+        }
     }
 
     pub(super) fn handle_peer_down(&mut self, peer: NodeId) {

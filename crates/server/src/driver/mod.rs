@@ -4,6 +4,7 @@
 
 mod admission;
 mod fair_pool;
+mod heartbeats;
 mod inbox;
 mod jobs;
 mod load;
@@ -21,6 +22,7 @@ use foldhash::HashMap;
 use tokio::sync::{oneshot, watch};
 
 pub use self::admission::{ShardQueues, TransferPermit};
+pub use self::heartbeats::Heartbeats;
 use self::inbox::{Batch, NextRounds};
 pub use self::inbox::{Event, Inbox};
 pub use self::jobs::JobPools;
@@ -90,7 +92,7 @@ impl Driver {
     }
 
     /// Returns only after a fatal disk error, or if the cluster requires a later binary.
-    pub async fn run(mut self) -> StorageError {
+    pub async fn run(mut self, heartbeats: Arc<Heartbeats>) -> StorageError {
         let mut batch = Batch::default();
         let mut effects = Vec::new();
         let mut load = LoadMeter::new();
@@ -110,6 +112,7 @@ impl Driver {
             }
 
             self.map_confirmation.take_if(|_| self.node.is_map_confirmed());
+            heartbeats.set_core_deadline(self.node.get_deadline());
             let deadline = self.clock.origin + self.node.get_deadline();
             let next_rounds = NextRounds {
                 entries: self.clock.origin + self.node.get_next_round(),
@@ -121,8 +124,9 @@ impl Driver {
                 return error.into();
             }
             self.report_abandoned_reads(now);
-            if let Some(busy_permille) = load.take_report() {
-                self.node.handle(Input::Load { busy_permille }, now);
+            if let Some(report) = load.take_report() {
+                self.node.handle(report, now);
+                heartbeats.set_peers(self.node.list_raft_peers());
             }
         }
     }

@@ -162,6 +162,11 @@ impl Cluster {
         self.machines[node as usize].append_delay = delay;
     }
 
+    pub fn set_cpu_percent(&mut self, node: NodeId, cpu_percent: u32) {
+        assert!((1..=100).contains(&cpu_percent), "cpu_percent {cpu_percent} is not from 1 to 100");
+        self.machines[node as usize].cpu_percent = cpu_percent;
+    }
+
     pub fn set_read_delay(&mut self, node: NodeId, delay: Duration) {
         self.machines[node as usize].read_delay = delay;
     }
@@ -169,7 +174,11 @@ impl Cluster {
     /// Tells the node how busy its core is, which changes its pace of entries.
     pub fn report_load(&mut self, node: NodeId, busy_percent: u8) {
         let busy_permille = 10 * u32::from(busy_percent);
-        self.schedule_input(self.now, node, Input::Load { busy_permille });
+        self.schedule_input(
+            self.now,
+            node,
+            Input::Load { busy_permille, cpu_permille: busy_permille },
+        );
     }
 
     fn release_deferred_events(&mut self, node: NodeId) {

@@ -14,6 +14,9 @@ use super::ingress::Ingress;
 use super::{Event, START_UNIX_MS, Stop};
 use crate::checker::MountedDisk;
 
+/// That of a Linux control group.
+const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
+
 pub struct Machine {
     pub disk: MemoryDisk,
     pub runtime_store: MemoryRuntimeStore,
@@ -35,6 +38,8 @@ pub struct Machine {
     /// How the process ends at an injected write failure. If absent, it sees the error.
     pub stop_at_write_failure: Option<Stop>,
     pub cpu: SerialResource,
+    /// The machine runs only for this share of each [`THROTTLE_PERIOD`].
+    pub cpu_percent: u32,
     pub client_link: SerialResource,
     pub monotonic_offset: Duration,
     pub wall_clock_offset_ms: i64,
@@ -72,6 +77,7 @@ impl Machine {
             append_delay: Duration::ZERO,
             stop_at_write_failure: None,
             cpu: SerialResource::default(),
+            cpu_percent: 100,
             client_link: SerialResource::default(),
             monotonic_offset: Duration::ZERO,
             wall_clock_offset_ms: 0,
@@ -88,6 +94,12 @@ impl Machine {
             monotonic: now + self.monotonic_offset,
             unix_ms: unix_ms.saturating_add_signed(self.wall_clock_offset_ms),
         }
+    }
+
+    /// Returns when the machine runs again, unless it does at `now`.
+    pub fn find_throttle_end(&self, now: Duration) -> Option<Duration> {
+        let phase = Duration::from_nanos((now.as_nanos() % THROTTLE_PERIOD.as_nanos()) as u64);
+        (phase >= THROTTLE_PERIOD * self.cpu_percent / 100).then(|| now - phase + THROTTLE_PERIOD)
     }
 
     /// Returns `event` if the process can handle it now.

@@ -16,6 +16,10 @@ use super::draw_delay;
 /// The longest extra delay of a reordered or duplicated packet.
 const REORDER_DELAY_MAX: Duration = Duration::from_secs(2);
 
+/// Linux's lowest. It doubles with each further loss.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const RETRANSMISSIONS_MAX: u32 = 4;
+
 pub struct Network {
     pub latency: RangeInclusive<Duration>,
     pub faults: PacketFaults,
@@ -31,6 +35,10 @@ pub struct Network {
     pub control_only_links: BTreeSet<(NodeId, NodeId)>,
     /// Replaces the cost model's bytes per second on single links, as (sender, receiver).
     pub link_bandwidths: BTreeMap<(NodeId, NodeId), NonZeroU64>,
+    /// Added to the latency of single links, as (sender, receiver).
+    pub link_delays: BTreeMap<(NodeId, NodeId), Duration>,
+    /// By node, a fault of all its links in both directions.
+    pub slow_links: BTreeMap<NodeId, SlowLink>,
     /// The sender, shard and term of every vote request so far.
     pub vote_requests: BTreeSet<(NodeId, ShardId, u64)>,
     /// Directed, as (sender, receiver).
@@ -47,6 +55,13 @@ pub struct PacketFaults {
     pub loss: f64,
     pub duplication: f64,
     pub reordering: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SlowLink {
+    pub delay: Duration,
+    /// As with TCP, a lost packet is retransmitted, and delays those behind it.
+    pub loss: f64,
 }
 
 pub enum Delivery {
@@ -67,6 +82,8 @@ impl Network {
             control_only_receiver: None,
             control_only_links: BTreeSet::new(),
             link_bandwidths: BTreeMap::new(),
+            link_delays: BTreeMap::new(),
+            slow_links: BTreeMap::new(),
             vote_requests: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),
@@ -92,6 +109,7 @@ impl Network {
         self.control_only_receiver = None;
         self.control_only_links.clear();
         self.blocked_links.clear();
+        self.slow_links.clear();
         self.faults = PacketFaults::default();
         self.drops_pair_messages = false;
     }
@@ -141,7 +159,12 @@ impl Network {
         {
             return Delivery::Lost;
         }
-        let arrival = now + self.draw_latency(rng);
+        let mut arrival = now + self.draw_latency(rng);
+        arrival += self.link_delays.get(&(sender, receiver)).copied().unwrap_or_default();
+        for link in [sender, receiver].iter().filter_map(|node| self.slow_links.get(node)) {
+            let losses = (0..RETRANSMISSIONS_MAX).take_while(|_| rng.random_bool(link.loss));
+            arrival += link.delay + RETRANSMISSION_TIMEOUT * ((1 << losses.count()) - 1);
+        }
         if rng.random_bool(self.faults.reordering) {
             return Delivery::Reordered(arrival + draw_delay(REORDER_DELAY_MAX, rng));
         }

@@ -10,7 +10,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::config::DISK_RESERVE_BYTES;
 use super::{SeedRun, pick};
-use crate::cluster::{PacketFaults, Stop, create_node_info};
+use crate::cluster::{PacketFaults, SlowLink, Stop, create_node_info};
 use crate::harness::Harness;
 use crate::queue::EventQueue;
 use crate::violation::Verdict;
@@ -39,6 +39,7 @@ const FAULTS: &[(&str, Fault)] = &[
     ("faults/full disk", SeedRun::fill_disk),
     ("faults/stalled disk", SeedRun::stall_disk),
     ("faults/slow disk", SeedRun::slow_disk),
+    ("faults/slow node", SeedRun::slow_node),
     ("faults/slow history reads", SeedRun::slow_reads),
     ("faults/busy core", SeedRun::report_load),
     ("faults/wiped disk", SeedRun::wipe_disk),
@@ -88,6 +89,7 @@ enum Repair {
     UnstallDisk(NodeId),
     RestoreDiskSpeed(NodeId),
     RestoreReadSpeed(NodeId),
+    RestoreNodeSpeed(NodeId),
 }
 
 impl FaultState {
@@ -205,6 +207,11 @@ impl SeedRun {
             }
             Repair::RestoreDiskSpeed(node) => cluster.set_disk_delay(node, Duration::ZERO),
             Repair::RestoreReadSpeed(node) => cluster.set_read_delay(node, Duration::ZERO),
+            Repair::RestoreNodeSpeed(node) => {
+                cluster.set_append_delay(node, Duration::ZERO);
+                cluster.set_cpu_percent(node, 100);
+                cluster.network.slow_links.remove(&node);
+            }
             Repair::UnstallDisk(node) => cluster.set_disk_stalled(node, false),
         }
     }
@@ -298,6 +305,28 @@ impl SeedRun {
             [(); 3].map(|()| pick(&mut self.rng, &[0.0, 0.02, 0.1, 0.4]));
         self.harness.cluster.network.faults = PacketFaults { loss, duplication, reordering };
         Ok(self.schedule_repair(Repair::StopPacketFaults))
+    }
+
+    /// Lasts long enough for the node to hand its leaderships over.
+    fn slow_node(&mut self, node: NodeId) -> Verdict<bool> {
+        let (rng, cluster) = (&mut self.rng, &mut self.harness.cluster);
+        let delay = Duration::from_millis(pick(rng, &[50, 200, 500]));
+        match rng.random_range(0..4) {
+            0 => cluster.set_append_delay(node, delay),
+            1 => cluster.set_cpu_percent(node, 10),
+            2 => _ = cluster.network.slow_links.insert(node, SlowLink { delay, loss: 0.0 }),
+            _ => {
+                _ = cluster
+                    .network
+                    .slow_links
+                    .insert(node, SlowLink { loss: 0.2, ..SlowLink::default() })
+            }
+        }
+        let duration = rng.random_range(Duration::from_secs(1)..Duration::from_secs(8));
+        self.faults
+            .repairs
+            .push(self.harness.get_time() + duration, Repair::RestoreNodeSpeed(node));
+        Ok(true)
     }
 
     fn drop_pair_messages(&mut self, _: NodeId) -> Verdict<bool> {

@@ -127,8 +127,7 @@ fn a_leader_whose_appends_are_lost_steps_down_although_its_heartbeats_arrive() {
 }
 
 #[test]
-#[should_panic(expected = "the faulty node stopped the shard again")]
-fn known_issue_a_node_whose_appends_are_lost_stops_the_shard_each_time_it_leads_again() {
+fn a_node_whose_appends_are_lost_does_not_stop_the_shard_again() {
     let mut scenario = Scenario::new(2, 3);
     let [leader, ..] = scenario.get_replica_nodes(0);
     scenario.cluster.network.control_only_sender = Some(leader);
@@ -248,8 +247,7 @@ fn a_stalled_leader_steps_down_although_a_follower_cannot_download_another_shard
 }
 
 #[test]
-#[should_panic(expected = "the receipt was not credited")]
-fn known_issue_a_leader_that_receives_only_heartbeats_stays_if_its_node_follows_no_shard() {
+fn a_leader_that_receives_only_heartbeats_hands_over_although_its_node_follows_no_shard() {
     let mut scenario = Scenario::new(2, 6);
     scenario.settle_new_transfers(1, 0, 1);
     let [leader, ..] = scenario.get_replica_nodes(0);
@@ -261,10 +259,12 @@ fn known_issue_a_leader_that_receives_only_heartbeats_stays_if_its_node_follows_
 }
 
 #[test]
-fn followers_that_lag_behind_a_flood_on_slow_disks_move_no_leadership() {
+fn a_flood_on_slow_disks_moves_only_the_leadership_of_an_outlier() {
     for slow_nodes in [0..1, 0..3] {
         let mut scenario = create_shared_nodes();
-        let terms = get_terms(&scenario);
+        let mut terms = get_terms(&scenario);
+        let led_shard = (0..3).position(|shard| scenario.cluster.find_leader(shard) == Some(0));
+        terms[led_shard.unwrap()] += u64::from(slow_nodes.len() == 1);
         for node in slow_nodes {
             scenario.cluster.set_disk_delay(node, Duration::from_millis(400));
         }

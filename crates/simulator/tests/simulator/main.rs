@@ -21,6 +21,7 @@ mod injected_bugs;
 mod interrupted_recoveries;
 mod latency;
 mod membership;
+mod node_health;
 mod one_map;
 mod overload;
 mod past;

@@ -152,8 +152,7 @@ fn a_node_behind_the_only_slow_inbound_link_hands_over_and_its_receipts_are_cred
 }
 
 #[test]
-#[should_panic(expected = "the credit exceeded the delay bound")]
-fn known_issue_a_slow_inbound_link_delays_credits_until_the_handover() {
+fn a_slow_inbound_link_delays_no_credit_after_3_seconds() {
     let mut scenario = create_scenario(3, 3);
     let [slow_node, ..] = scenario.get_replica_nodes(0);
     limit_inbound_bandwidth(&mut scenario, slow_node);
@@ -167,10 +166,10 @@ fn known_issue_a_slow_inbound_link_delays_credits_until_the_handover() {
     assert!(is_on_time, "the credit exceeded the delay bound of {bound:?}");
 }
 
-/// Receipts alone saturate the link, and the leader's own entries commit on time.
+/// Receipts alone saturate the link, and the leader's own entries commit on time. The node notices once
+/// the source tries detours through its followers.
 #[test]
-#[should_panic(expected = "the node behind the slow inbound link still leads")]
-fn known_issue_a_leader_behind_a_slow_inbound_link_stays_if_its_node_follows_no_shard() {
+fn a_leader_behind_a_slow_inbound_link_hands_over_although_its_node_follows_no_shard() {
     let mut scenario = create_scenario(2, 6);
     let [slow_node, ..] = scenario.get_replica_nodes(0);
     limit_inbound_bandwidth(&mut scenario, slow_node);
