@@ -8,10 +8,11 @@ use bursa_fuzz::archive::{assert_only_damage, create_archived_history, open_arch
 use bursa_fuzz::ledger::CONFIG;
 use bursa_fuzz::{Edit, apply_edits};
 use bursa_ledger::Ledger;
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::LedgerConfig;
 use bursa_protocol::wire::encode_value;
 use bursa_replica::Checkpoint;
-use bursa_storage::{MemoryDisk, put_object};
+use bursa_storage::put_object;
 
 libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     let config = LedgerConfig { shard_count: 4, ..CONFIG };

@@ -32,7 +32,10 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<Edit>)| {
         updates.results.push((index as u32, result));
         updates.credited.push(index as u32);
     }
-    check_edits(Operation::Ledger(LedgerOperation::Transfer { transfers, wait: Wait::Saved }), &edits);
+    check_edits(
+        Operation::Ledger(LedgerOperation::Transfer { transfers, wait: Wait::Saved }),
+        &edits,
+    );
     check_edits(Response::Transfers(updates), &edits);
     check_edits(Response::Events(events), &edits);
 });

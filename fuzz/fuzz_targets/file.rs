@@ -2,7 +2,8 @@
 
 #![no_main]
 
-use bursa_storage::{MemoryDisk, StorageError, read_file, write_file};
+use bursa_memory_storage::MemoryDisk;
+use bursa_storage::{StorageError, read_file, write_file};
 
 libfuzzer_sys::fuzz_target!(|prefix: &[u8]| {
     let disk = MemoryDisk::new();

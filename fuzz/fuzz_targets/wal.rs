@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use bursa_storage::{BLOCK_BYTES, Disk, MemoryDisk, StorageError, Wal, WalOptions, WalRecord};
+use bursa_memory_storage::MemoryDisk;
+use bursa_storage::{BLOCK_BYTES, Disk, StorageError, Wal, WalOptions, WalRecord};
 
 const OPTIONS: WalOptions = WalOptions { file_bytes: 3 * BLOCK_BYTES as u64 };
 

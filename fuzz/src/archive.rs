@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use bursa_memory_storage::{MemoryDisk, MemoryObjectStore};
 use bursa_protocol::Stamp;
-use bursa_storage::{Archive, History, MemoryDisk, MemoryObjectStore, StorageError};
+use bursa_storage::{Archive, History, StorageError};
 
 use crate::history::{create_record, open_history, write_segments};
 

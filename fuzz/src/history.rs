@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
-use bursa_storage::{History, HistoryCache, HistoryOptions, MemoryDisk, StorageError};
+use bursa_storage::{History, HistoryCache, HistoryOptions, StorageError};
 
 const EVENT_COUNT: u64 = 50;
 

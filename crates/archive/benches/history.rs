@@ -9,8 +9,9 @@ mod traffic;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{AccountId, Record, RecordKind};
-use bursa_storage::{Archive, History, HistoryCache, HistoryOptions, MemoryDisk};
+use bursa_storage::{Archive, History, HistoryCache, HistoryOptions};
 use rustix::time::{ClockId, clock_gettime};
 
 use self::traffic::Traffic;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::thread;
 
 use bursa_archive::{StoreLocation, open_store, open_store_with};
-use bursa_storage::{MemoryObjectStore, ObjectStore, StorageError, get_object, put_object};
+use bursa_memory_storage::MemoryObjectStore;
+use bursa_storage::{ObjectStore, StorageError, get_object, put_object};
 use bytes::Bytes;
 
 use self::s3_server::{S3Server, create_credentials};

@@ -8,6 +8,7 @@ mod archive_move;
 mod archive_stores;
 mod create;
 mod cut;
+mod empty_disk;
 mod later_history;
 mod manifest;
 mod resend;

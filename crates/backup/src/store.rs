@@ -7,11 +7,12 @@ use anyhow::{Context, bail, ensure};
 use bursa_protocol::ShardId;
 use bursa_replica::Checkpoint;
 use bursa_storage::{
-    Archive, Disk, MemoryDisk, ObjectStore, StorageError, get_object, list_objects, put_object,
+    Archive, Disk, ObjectStore, StorageError, get_object, list_objects, put_object,
 };
 use rayon::prelude::*;
 use uuid::Uuid;
 
+use crate::empty_disk::EmptyDisk;
 use crate::manifest::Manifest;
 
 const DIRECTORY: &str = "backups";
@@ -184,7 +185,7 @@ impl BackupStore {
         manifest: &Manifest,
         shard: ShardId,
     ) -> Result<Checkpoint, StorageError> {
-        self.read_checkpoint(manifest, shard, Arc::new(MemoryDisk::default()))
+        self.read_checkpoint(manifest, shard, Arc::new(EmptyDisk))
     }
 
     fn list_objects(&self, directory: &str) -> anyhow::Result<Vec<String>> {

@@ -14,9 +14,10 @@ use std::time::{Duration, Instant};
 use bursa_ledger::{
     IdIndex, Leader, LeaderOptions, Ledger, Output, PairMessage, PrefetchedIds, get_transfer_ids,
 };
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::*;
-use bursa_storage::{History, HistoryCache, HistoryOptions, MemoryDisk};
+use bursa_storage::{History, HistoryCache, HistoryOptions};
 use rand::prelude::*;
 
 /// The allocator of the `bursa` binary.

@@ -373,8 +373,8 @@ impl PrefetchBatch {
 
 #[cfg(test)]
 mod tests {
+    use bursa_memory_storage::MemoryDisk;
     use bursa_protocol::{Transfer, Wait};
-    use bursa_storage::MemoryDisk;
 
     use super::*;
     use crate::state_machine::StateMachine;

@@ -123,7 +123,8 @@ impl NodeFile {
 
 #[cfg(test)]
 mod tests {
-    use bursa_storage::{CopyMode, MemoryDisk, write_file};
+    use bursa_memory_storage::{CopyMode, MemoryDisk};
+    use bursa_storage::write_file;
 
     use super::*;
 

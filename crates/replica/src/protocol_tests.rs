@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{NodeId, Role, Time};
-use bursa_storage::MemoryDisk;
 
 use crate::message::{MembershipQuery, MembershipReply, Message, ShardMessage};
 use crate::raft_types::{

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{ClusterMap, LedgerConfig, NodeInfo, NodeState, Time};
-use bursa_storage::{HistoryCache, HistoryOptions, MemoryDisk};
+use bursa_storage::{HistoryCache, HistoryOptions};
 
 use crate::NodeOptions;
 use crate::context::NodeContext;

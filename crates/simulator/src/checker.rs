@@ -27,11 +27,11 @@ mod versions;
 use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_ledger::RequestId;
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{
     AccountId, AuditCapture, LedgerConfig, LedgerOperation, NodeId, Operation, RequestError,
     Response, ShardId, TransferResult,
 };
-use bursa_storage::MemoryDisk;
 
 use self::closures::ClosureHistory;
 pub use self::copies::{CopyTracker, MountedDisk, take_inventories_with_store};

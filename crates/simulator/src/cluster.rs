@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
+use bursa_memory_storage::{MemoryDisk, MemoryObjectStore};
 use bursa_placement::create_placement;
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::{
@@ -23,7 +24,7 @@ use bursa_protocol::{
 use bursa_replica::{
     Effect, Input, Job, JobClass, Lane, Node, NodeOptions, OpenStore, Packet, create_state,
 };
-use bursa_storage::{Archive, Disk, HistoryView, MemoryDisk, MemoryObjectStore};
+use bursa_storage::{Archive, Disk, HistoryView};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use uuid::Uuid;

@@ -2,6 +2,9 @@
 //!
 //! Every call blocks, and the caller picks the thread. `docs/storage.md` specifies the formats.
 
+#[cfg(test)]
+extern crate self as bursa_storage;
+
 mod checksum;
 mod disk;
 mod error;
@@ -12,7 +15,7 @@ mod reserved_space;
 mod runtime_store;
 mod wal;
 
-pub use disk::{BLOCK_BYTES, CopyMode, Disk, DiskFile, DiskImage, MemoryDisk, OpenMode, OsDisk};
+pub use disk::{BLOCK_BYTES, Disk, DiskFile, OpenMode, OsDisk};
 pub use error::StorageError;
 pub use file::{
     read_file, read_file_with_correction, remove_file_if_present, remove_temporary_files,
@@ -28,11 +31,10 @@ pub use history::{
     remove_segment, split_segment_name, split_segment_or_marker_name,
 };
 pub use object_store::{
-    MemoryObjectStore, ObjectDigest, ObjectStore, StoreFault, StoreUnion, copy_object, get_object,
-    list_objects, put_object,
+    ObjectDigest, ObjectStore, StoreUnion, copy_object, get_object, list_objects, put_object,
 };
 pub use reserved_space::{adjust_reserved_space, upgrade_reserved_space};
-pub use runtime_store::{MemoryRuntimeStore, RuntimeStore};
+pub use runtime_store::RuntimeStore;
 pub use wal::{
     Continuity, Wal, WalDamage, WalLayout, WalOptions, WalRecord, WalRecovery, WalSummary,
 };

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::IdIndexState;
-use bursa_storage::MemoryDisk;
 use rand::SeedableRng;
 
 use super::*;

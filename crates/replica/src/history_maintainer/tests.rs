@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
+use bursa_memory_storage::{MemoryDisk, MemoryObjectStore, StoreFault};
 use bursa_protocol::{
     BackupStep, NodeCounters, ObjectCheck, Record, RecordKind, Stamp, UploadTarget,
 };
-use bursa_storage::{
-    Archive, Disk, MemoryDisk, MemoryObjectStore, StoreFault, get_segment_name, read_segment_copy,
-};
+use bursa_storage::{Archive, Disk, get_segment_name, read_segment_copy};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{ClusterMap, ClusterVersion};
-use bursa_storage::MemoryDisk;
 
 use super::*;
 use crate::node_map::{MapState, NodeMap};

@@ -8,9 +8,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{LogPosition, ShardId};
 use bursa_replica::{LogInventory, Node, get_recovery_epoch, read_inventories};
-use bursa_storage::{MemoryDisk, RuntimeStore};
+use bursa_storage::RuntimeStore;
 
 use crate::violation::{Verdict, require};
 

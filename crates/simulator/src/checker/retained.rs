@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{ClusterVersion, NodeId, RetainedId, VersionRange};
 use bursa_replica::{RetainedHistory, list_retained_histories};
-use bursa_storage::{Archive, MemoryDisk, Segment, StorageError};
+use bursa_storage::{Archive, Segment, StorageError};
 
 use super::Checker;
 use crate::cluster::Cluster;

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::{DiskImage, StoreFault};
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, NodeId, Operation, Request, ShardId, ShardSurvey,
 };
 use bursa_replica::get_recovery_epoch;
-use bursa_storage::{DiskImage, StoreFault};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 

@@ -3,9 +3,9 @@
 use std::mem;
 use std::time::Duration;
 
+use bursa_memory_storage::{DiskImage, MemoryRuntimeStore};
 use bursa_protocol::NodeId;
 use bursa_replica::Input;
-use bursa_storage::{DiskImage, MemoryRuntimeStore};
 use rand::Rng;
 
 use super::machine::Process;

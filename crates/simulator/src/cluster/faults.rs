@@ -5,9 +5,10 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::MemoryRuntimeStore;
 use bursa_protocol::{ClusterMap, NodeId, Role, ShardId};
 use bursa_replica::{Input, Node, NodeConfig, NodeOptions};
-use bursa_storage::{MemoryRuntimeStore, StorageError};
+use bursa_storage::StorageError;
 use rand::Rng;
 
 use super::machine::{Machine, Process};

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::RequestId;
+use bursa_memory_storage::{MemoryDisk, MemoryRuntimeStore};
 use bursa_protocol::{ClusterMap, NodeId, Time, UnsupportedVersion, VersionRange};
 use bursa_replica::{JobClass, Node};
-use bursa_storage::{MemoryDisk, MemoryRuntimeStore};
 
 use super::costs::SerialResource;
 use super::ingress::Ingress;

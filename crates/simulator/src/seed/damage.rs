@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bursa_memory_storage::StoreFault;
 use bursa_protocol::NodeId;
-use bursa_storage::{StoreFault, parse_object_name};
+use bursa_storage::parse_object_name;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 

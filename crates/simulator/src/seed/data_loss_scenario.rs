@@ -6,9 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::{DiskImage, MemoryDisk};
 use bursa_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, ShardId};
 use bursa_replica::create_state;
-use bursa_storage::{DiskImage, MemoryDisk};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 

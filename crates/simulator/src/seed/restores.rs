@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use bursa_memory_storage::{CopyMode, DiskImage};
 use bursa_protocol::NodeId;
-use bursa_storage::{CopyMode, Disk, DiskImage, split_segment_name};
+use bursa_storage::{Disk, split_segment_name};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::DiskImage;
 use bursa_protocol::{NodeId, Role, ShardId};
-use bursa_storage::DiskImage;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 

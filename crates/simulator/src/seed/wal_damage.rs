@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{LogPosition, NodeId};
 use bursa_replica::LogInventory;
-use bursa_storage::{BLOCK_BYTES, Disk, MemoryDisk};
+use bursa_storage::{BLOCK_BYTES, Disk};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IteratorRandom, SliceRandom};

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::{MemoryDisk, MemoryObjectStore, StoreFault};
 use bursa_protocol::{
     Audit, BackupProgress, BackupRequest, BackupStep, Event, LedgerOperation, NodeId, ObjectCheck,
     Operation, Request, Response, ShardId, UploadTarget, Wait,
 };
 use bursa_replica::Checkpoint;
 use bursa_simulator::Stop;
-use bursa_storage::{Archive, HistoryView, MemoryDisk, MemoryObjectStore, StoreFault};
+use bursa_storage::{Archive, HistoryView};
 use uuid::Uuid;
 
 use crate::scenario::{Scenario, TIMEOUT, create_options};

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::StoreFault;
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, ClusterMap, LedgerOperation, NodeId, Operation, Response, ShardId,
 };
 use bursa_replica::{get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{Harness, Loss, Stop, Verdict, create_node_info};
-use bursa_storage::{Disk, StoreFault, get_segment_name};
+use bursa_storage::{Disk, get_segment_name};
 
 use crate::forks::set_epoch;
 use crate::membership::update_map;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{NodeId, Role, Transfer};
 use bursa_simulator::{Harness, Stop, SuspendedMachine};
-use bursa_storage::MemoryDisk;
 
 use crate::scenario::{Scenario, create_options};
 use crate::verification::{assert_no_leader, start_nodes, stop_nodes};

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::StoreFault;
 use bursa_protocol::{
     DetailedTransfer, HistoryQuery, NodeCounters, NodeId, Operation, Response, Role, ShardHealth,
     Transfer, TransferId, TransferResult, Wait,
 };
 use bursa_simulator::{Call, ClusterOptions, Harness, Stop, create_detailed_operation};
 use bursa_storage::{
-    Disk, ObjectStore, StoreFault, get_segment_name, parse_id_index_name, parse_segment_name,
+    Disk, ObjectStore, get_segment_name, parse_id_index_name, parse_segment_name,
     parse_statement_index_name, write_file,
 };
 

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::StoreFault;
 use bursa_protocol::{
     DetailedTransfer, HistoryQuery, HoldAction, LedgerOperation, NodeId, Operation, RejectReason,
     Request, RequestError, Response, Transfer, TransferId, TransferResult, UnknownReason, Wait,
 };
 use bursa_simulator::{Stop, create_detailed_operation, create_transfer_operation};
 use bursa_storage::{
-    Disk, HistoryOptions, StoreFault, get_segment_name, parse_id_index_name, parse_segment_name,
+    Disk, HistoryOptions, get_segment_name, parse_id_index_name, parse_segment_name,
 };
 
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};

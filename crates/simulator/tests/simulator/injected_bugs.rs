@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use bursa_ledger::{InjectedBug, set_injected_bug};
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{ReplicaStatus, Role, Wait};
 use bursa_replica::create_state;
 use bursa_simulator::DataLossScenario::*;
 use bursa_simulator::Focus::{self, DataLoss, Faults};
 use bursa_simulator::{Harness, MountDisk, SeedOverrides, Stop, run_seed_with};
-use bursa_storage::{Disk, DiskFile, MemoryDisk, OpenMode};
+use bursa_storage::{Disk, DiskFile, OpenMode};
 
 use crate::scenario::{BLOCK_INTERVAL, Scenario, TIMEOUT, create_options};
 

@@ -3,13 +3,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bursa_memory_storage::{CopyMode, DiskImage, MemoryDisk};
 use bursa_protocol::{
     HistoryQuery, LogCondition, NodeId, Operation, Response, Role, Transfer, TransferResult, Wait,
 };
 use bursa_simulator::{ClusterOptions, Loss, Stop, create_transfer_operation};
-use bursa_storage::{
-    BLOCK_BYTES, CopyMode, Disk, DiskImage, MemoryDisk, OpenMode, parse_segment_name, read_file,
-};
+use bursa_storage::{BLOCK_BYTES, Disk, OpenMode, parse_segment_name, read_file};
 
 use crate::membership::update_map;
 use crate::rewinds::assert_recovery;

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::{CopyMode, DiskImage, MemoryDisk};
 use bursa_protocol::{
     NodeId, NodeState, Operation, Response, Role, ShardHealth, ShardId, Transfer, Wait,
 };
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
 };
-use bursa_storage::{CopyMode, DiskImage, MemoryDisk, read_file, write_file};
+use bursa_storage::{read_file, write_file};
 
 use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};

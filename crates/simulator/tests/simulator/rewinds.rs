@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::{DiskImage, MemoryDisk, StoreFault};
 use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
     Request, Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
@@ -9,7 +10,6 @@ use bursa_protocol::{
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
 };
-use bursa_storage::{DiskImage, MemoryDisk, StoreFault};
 
 use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};

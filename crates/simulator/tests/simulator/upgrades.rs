@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{InjectedBug, set_injected_bug};
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{
     ClusterMap, ClusterVersion, NodeId, Operation, RequestError, Response, Time, UnsupportedVersion,
 };
 use bursa_replica::{Node, NodeConfig, NodeOptions};
 use bursa_simulator::{Harness, NEW_BINARY, OLD_BINARY, Stop, create_node_info};
-use bursa_storage::{Disk, MemoryDisk, StorageError};
+use bursa_storage::{Disk, StorageError};
 
 use crate::rewinds::recover_from_survivor;
 use crate::scenario::{Scenario, TIMEOUT, create_options};

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::{CopyMode, DiskImage, MemoryDisk};
 use bursa_protocol::{NodeId, NodeState, Request, Role, ShardId, ShardSurvey, Transfer};
 use bursa_simulator::{ClusterOptions, Harness, Stop, create_node_info};
-use bursa_storage::{CopyMode, DiskImage, MemoryDisk};
 
 use crate::membership::update_map;
 use crate::restores::stop_during_move;

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use bursa_memory_storage::{DiskImage, MemoryDisk};
 use bursa_protocol::{LedgerOperation, NodeId, Operation};
 use bursa_simulator::{Call, Loss, Stop};
-use bursa_storage::{DiskImage, MemoryDisk};
 
 use crate::scenario::{Scenario, TIMEOUT};
 use crate::verification::{assert_no_leader, move_files, start_nodes, stop_nodes};

@@ -14,9 +14,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use bursa_memory_storage::MemoryObjectStore;
 use bursa_protocol::{AccountId, Event, Record};
 use bursa_storage::{
-    Archive, History, HistoryCache, HistoryOptions, HistoryView, MemoryObjectStore, OsDisk,
+    Archive, History, HistoryCache, HistoryOptions, HistoryView, OsDisk,
     parse_statement_index_name, remove_segment,
 };
 use rand::Rng;

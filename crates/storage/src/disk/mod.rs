@@ -1,17 +1,12 @@
-//! The file system operations that storage needs, with a real and a simulated implementation.
+//! The file system operations that storage needs.
 
 mod buffer;
-mod memory;
-mod memory_copy;
-mod memory_file;
 mod os;
 
 use std::fmt::Debug;
 use std::io;
 
 pub(crate) use buffer::AlignedBuffer;
-pub use memory::{DiskImage, MemoryDisk};
-pub use memory_copy::CopyMode;
 pub use os::OsDisk;
 
 /// The alignment of direct I/O. A power loss damages no block that was not being written.
@@ -48,11 +43,11 @@ pub enum OpenMode {
 }
 
 impl OpenMode {
-    fn is_creating(self) -> bool {
+    pub fn is_creating(self) -> bool {
         matches!(self, Self::Create | Self::CreateCached)
     }
 
-    fn is_direct(self) -> bool {
+    pub fn is_direct(self) -> bool {
         matches!(self, Self::Direct | Self::Create)
     }
 }

@@ -1,6 +1,5 @@
 //! Object stores, and objects that are named by the digest of their contents.
 
-mod memory;
 mod union;
 
 use std::fmt::{self, Debug, Display};
@@ -10,7 +9,6 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::memory::{MemoryObjectStore, StoreFault};
 pub use self::union::StoreUnion;
 use crate::StorageError;
 

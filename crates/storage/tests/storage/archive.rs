@@ -1,9 +1,10 @@
 use std::sync::Arc;
 
+use bursa_memory_storage::{MemoryObjectStore, StoreFault};
 use bursa_protocol::{Event, Record, RecordKind, Stamp, TransferId};
 use bursa_storage::{
-    Archive, CopyReport, Disk, HistoryView, MemoryObjectStore, ObjectStore, StorageError,
-    StoreFault, copy_object, get_segment_name, parse_object_name,
+    Archive, CopyReport, Disk, HistoryView, ObjectStore, StorageError, copy_object,
+    get_segment_name, parse_object_name,
 };
 use proptest::prelude::{ProptestConfig, prop, proptest};
 use rand::Rng;

@@ -3,8 +3,9 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryObjectStore;
 use bursa_protocol::ArchiveConfig;
-use bursa_storage::{Archive, MemoryObjectStore, MoveRecords, ObjectStore};
+use bursa_storage::{Archive, MoveRecords, ObjectStore};
 
 const CLUSTER_ID: u128 = 9;
 

@@ -1,6 +1,7 @@
+use bursa_memory_storage::MemoryDisk;
 use bursa_storage::{
-    Disk, MemoryDisk, StorageError, read_file, read_file_with_correction, remove_temporary_files,
-    write_file, write_file_with_digest,
+    Disk, StorageError, read_file, read_file_with_correction, remove_temporary_files, write_file,
+    write_file_with_digest,
 };
 
 #[test]

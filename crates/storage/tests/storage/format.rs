@@ -3,10 +3,11 @@
 
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
 use bursa_storage::{
-    BLOCK_BYTES, Disk, History, HistoryCache, HistoryOptions, MemoryDisk, OpenMode, StorageError,
-    Wal, WalOptions, WalRecord,
+    BLOCK_BYTES, Disk, History, HistoryCache, HistoryOptions, OpenMode, StorageError, Wal,
+    WalOptions, WalRecord,
 };
 
 fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {

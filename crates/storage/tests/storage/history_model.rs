@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_memory_storage::{MemoryDisk, MemoryObjectStore};
 use bursa_protocol::{
     AccountId, Details, Event, ISSUER_ACCOUNT, LegPosition, Record, RecordKind, ShardId, Stamp,
     Transfer, TransferId, get_fee_account, get_shard,
 };
 use bursa_storage::{
-    Archive, History, HistoryCache, HistoryOptions, HistoryView, IdRole, MemoryDisk,
-    MemoryObjectStore, StorageError,
+    Archive, History, HistoryCache, HistoryOptions, HistoryView, IdRole, StorageError,
 };
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use bursa_memory_storage::CopyMode;
 use bursa_protocol::{AccountId, RecordKind, RejectReason, Transfer, TransferId};
 use bursa_storage::{
-    CopyMode, Disk, IdMatches, get_segment_name, parse_id_index_name, read_file, write_file,
+    Disk, IdMatches, get_segment_name, parse_id_index_name, read_file, write_file,
 };
 use rand::Rng;
 

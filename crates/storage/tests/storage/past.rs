@@ -2,11 +2,9 @@
 
 use std::sync::Arc;
 
+use bursa_memory_storage::{MemoryDisk, MemoryObjectStore, StoreFault};
 use bursa_protocol::{AccountId, Amount, Record, RecordKind, Stamp};
-use bursa_storage::{
-    Archive, EndBalances, History, HistoryCache, HistoryOptions, HistoryView, MemoryDisk,
-    MemoryObjectStore, StoreFault,
-};
+use bursa_storage::{Archive, EndBalances, History, HistoryCache, HistoryOptions, HistoryView};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -1,4 +1,5 @@
-use bursa_storage::{Disk, MemoryDisk, RepairReport, Segment, read_segment_copy, write_file};
+use bursa_memory_storage::MemoryDisk;
+use bursa_storage::{Disk, RepairReport, Segment, read_segment_copy, write_file};
 use bytes::Bytes;
 use proptest::prelude::{any, prop, proptest};
 

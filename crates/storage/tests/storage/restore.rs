@@ -3,11 +3,9 @@
 use std::process::Command;
 use std::sync::Arc;
 
+use bursa_memory_storage::{CopyMode, MemoryRuntimeStore};
 use bursa_storage::Continuity::{self, Continued, Stale, Unproven};
-use bursa_storage::{
-    BLOCK_BYTES, CopyMode, Disk, MemoryRuntimeStore, OpenMode, OsDisk, Wal, WalOptions, WalRecord,
-    WalRecovery,
-};
+use bursa_storage::{BLOCK_BYTES, Disk, OpenMode, OsDisk, Wal, WalOptions, WalRecord, WalRecovery};
 
 use crate::wal_model::WalModel;
 

@@ -1,8 +1,9 @@
 use std::sync::Arc;
 
+use bursa_memory_storage::{CopyMode, MemoryDisk};
 use bursa_storage::{
-    BLOCK_BYTES, Continuity, CopyMode, Disk, MemoryDisk, OpenMode, OsDisk, StorageError, Wal,
-    WalDamage, WalLayout, WalOptions, WalRecord,
+    BLOCK_BYTES, Continuity, Disk, OpenMode, OsDisk, StorageError, Wal, WalDamage, WalLayout,
+    WalOptions, WalRecord,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use bursa_storage::{
-    MemoryDisk, MemoryRuntimeStore, StorageError, Wal, WalOptions, WalRecord, WalRecovery,
-};
+use bursa_memory_storage::{MemoryDisk, MemoryRuntimeStore};
+use bursa_storage::{StorageError, Wal, WalOptions, WalRecord, WalRecovery};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 

@@ -1,8 +1,9 @@
 use std::sync::Arc;
 
+use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::wire::encode_value;
 use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
-use bursa_storage::{History, HistoryOptions, MemoryDisk};
+use bursa_storage::{History, HistoryOptions};
 
 use super::*;
 use crate::bulk::BulkPacer;

@@ -3,11 +3,11 @@ use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bursa_storage::{BLOCK_BYTES, Disk, DiskFile, OpenMode};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::memory_file::MemoryFile;
-use super::{BLOCK_BYTES, Disk, DiskFile, OpenMode};
+use crate::file::MemoryFile;
 
 const CAPACITY_BYTES_DEFAULT: u64 = 1 << 40;
 
@@ -186,7 +186,7 @@ impl MemoryDisk {
     }
 
     /// Durably replaces the file `name` with `source`, or removes it. Ignores injected faults.
-    pub(super) fn put_file(&self, name: &str, source: Option<MemoryFile>, keeps_inode: bool) {
+    pub(crate) fn put_file(&self, name: &str, source: Option<MemoryFile>, keeps_inode: bool) {
         let state = &mut *self.begin_tampering();
         state.write_count += 1;
         let image = &mut state.image;
@@ -248,7 +248,7 @@ impl DiskImage {
         self.directory.keys().map(String::as_str)
     }
 
-    pub(super) fn find_file(&self, name: &str) -> Option<&MemoryFile> {
+    pub(crate) fn find_file(&self, name: &str) -> Option<&MemoryFile> {
         self.files.get(self.directory.get(name)?)
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{DiskImage, MemoryDisk};
+use crate::{DiskImage, MemoryDisk};
 
 /// How a tool treats the files that already exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,9 +3,8 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::{fmt, io};
 
+use bursa_storage::ObjectStore;
 use bytes::Bytes;
-
-use super::ObjectStore;
 
 /// An object store for tests and the simulator. Clones share their objects.
 #[derive(Clone, Default)]
