@@ -282,16 +282,6 @@ fn a_format_2_directory_keeps_its_balances_history_ids_and_batches() {
 }
 
 #[test]
-fn a_format_3_directory_keeps_its_balances_history_ids_and_batches() {
-    assert_fixture_with_batch("format-3");
-}
-
-#[test]
-fn a_format_5_directory_keeps_its_balances_history_ids_and_batches() {
-    assert_fixture_with_batch("format-5");
-}
-
-#[test]
 fn a_format_6_directory_keeps_its_balances_history_ids_and_batches() {
     assert_fixture_with_batch("format-6");
 }
@@ -329,8 +319,8 @@ fn assert_wallet_operations(cluster: &TestCluster, number: u64) {
 }
 
 #[test]
-fn a_format_4_directory_keeps_its_holds_references_refunds_splits_and_closures() {
-    let cluster = launch_copy(unpack_fixture("format-4", 1, "."));
+fn a_format_6_directory_keeps_its_holds_references_refunds_splits_and_closures() {
+    let cluster = launch_copy(unpack_fixture("format-6-wallet", 1, "."));
     (0..3).for_each(|number| assert_wallet_operations(&cluster, number));
     let changes: [i64; 5] = [264_000 - 3 * 36, 3 * 25 - 132_000, -132_000, 3 * 2, 3 * 9];
     for (id, change) in (0..).zip(changes) {

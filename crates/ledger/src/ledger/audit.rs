@@ -9,8 +9,8 @@ use super::{AuditState, Ledger};
 use crate::entry::decode_entry;
 
 impl AuditState {
-    /// Formats 1 to 3 had no `closed_balances`.
-    pub(super) fn take_format_3(input: &mut &[u8]) -> Result<Self, DecodeError> {
+    /// Formats 1 and 2 had no `closed_balances`.
+    pub(super) fn take_format_2(input: &mut &[u8]) -> Result<Self, DecodeError> {
         let (epoch, previous_epoch) = take_value(input)?;
         let (balances, fees, supply, recovery_adjustment, next_expected, outboxes) =
             take_value(input)?;

@@ -58,9 +58,8 @@ impl SnapshotSection {
     /// Returns the sections that a snapshot of `version` has without tags.
     fn list_untagged(version: u8) -> &'static [Self] {
         match version {
-            ..=3 => &Self::ALL[..1],
-            4 => &Self::ALL[..4],
-            5..=6 => &Self::ALL[..5],
+            ..=2 => &Self::ALL[..1],
+            6 => &Self::ALL[..5],
             _ => &[],
         }
     }
@@ -94,8 +93,8 @@ impl Ledger {
     ) -> Result<Self, DecodeError> {
         let cluster_version = Self::peek_snapshot_version(input);
         let version: u8 = take_value(&mut input)?;
-        if version == 0 {
-            return Err(DecodeError("format 0, expected at least 1".into()));
+        if matches!(version, 0 | 3..=5) {
+            return Err(DecodeError(format!("format {version}, which no release has written")));
         }
         let owner: (LedgerConfig, ShardId) = take_value(&mut input)?;
         if owner != (config, shard) {
@@ -105,7 +104,7 @@ impl Ledger {
         ledger.accounts.restore(&mut input, version)?;
         (ledger.outgoing, ledger.incoming, ledger.progress) = take_value(&mut input)?;
         ledger.audit = match version {
-            ..=3 => AuditState::take_format_3(&mut input)?,
+            ..=2 => AuditState::take_format_2(&mut input)?,
             _ => take_value(&mut input)?,
         };
         if version >= 2 {

@@ -39,7 +39,7 @@ pub struct PayrollBatches {
     pub(super) rows: StoredRows,
     pub(super) unrecorded_debits: UnrecordedDebits,
     pub(super) usage: MemoryUsage,
-    /// Snapshots have this and the next fields from format 5 on.
+    /// Snapshots have this and the next fields from format 6 on.
     #[serde(skip)]
     pub(super) timeline: Timeline,
     /// Debits with payroll ids that were restored, resent, or sent as plain transfers.
@@ -93,22 +93,20 @@ impl PayrollBatches {
             2 => Self::from_format_2(take_value(input)?, last_debit_unix_ms),
             _ => take_value(input)?,
         };
-        if version >= 5 {
+        if version >= 6 {
             (batches.timeline, batches.batchless_debits) = take_value(input)?;
             match version {
                 // By payer, a count of restored debits that is no longer used.
-                ..=6 => _ = take_value::<BTreeMap<AccountId, u64>>(input)?,
+                6 => _ = take_value::<BTreeMap<AccountId, u64>>(input)?,
                 _ => batches.released_recovery_count = take_value(input)?,
             }
             batches.rewinds = take_value(input)?;
+            for restored in batches.restored_debits.values_mut() {
+                restored.debits = take_value(input)?;
+            }
         } else {
             for (&payer, debits) in &batches.restored_debits {
                 batches.batchless_debits.add_debit(payer, debits.last_unix_ms);
-            }
-        }
-        if version >= 6 {
-            for restored in batches.restored_debits.values_mut() {
-                restored.debits = take_value(input)?;
             }
         }
         Ok(batches)
