@@ -17,8 +17,8 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
-const PAGE_COUNT_MAX: usize = 256;
-const PAGE_BYTES_MAX: usize = 64 << 10;
+const PAGE_COUNT_MAX: usize = 128;
+const PAGE_BYTES_MAX: usize = 256 << 10;
 
 /// After this, a consumer reads by itself, since the other one's connection may be out of memory.
 const SHARING_TIMEOUT: Duration = Duration::from_millis(500);
@@ -46,7 +46,7 @@ pub(crate) struct EncodedPage {
 struct PageRead {
     cursor: String,
     limit: u32,
-    /// Every shard of the page has checked it.
+    /// The read itself has checked it.
     token: TokenDigest,
     started_at: Instant,
     page: Shared<oneshot::Receiver<(Bytes, ShardId)>>,

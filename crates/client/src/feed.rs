@@ -7,6 +7,7 @@ mod cursor;
 mod failed_reads;
 mod heads;
 mod rounds;
+mod shared_reads;
 mod shares;
 mod survey;
 
@@ -20,6 +21,7 @@ use self::cursor::FeedCursor;
 pub(crate) use self::heads::FeedHeads;
 use self::heads::{RETRY_DELAY, is_denial, observe_head};
 use self::rounds::Registration;
+use self::shared_reads::{EventRead, SHARED_READ_LENGTH_MAX};
 use self::survey::Surveyor;
 use crate::{Client, ClientError};
 
@@ -44,8 +46,10 @@ pub struct FeedPlan {
     shares: Vec<(ShardId, u32)>,
     /// Whether the shares leave unread events for the next page.
     is_partial: bool,
-    _registration: Option<Registration>,
     unavailable_shards: Vec<ShardId>,
+    /// No earlier than the call, or than the commit of any event of the page.
+    planned_at: Instant,
+    _registration: Option<Registration>,
 }
 
 impl FeedPage {
@@ -105,18 +109,20 @@ impl Client {
         let shares = shares::divide_page(&survey.backlogs, limit.min(PAGE_LENGTH_MAX - 1));
         let lengths = shares.iter().map(|&(shard, length)| (shard, u64::from(length)));
         let is_partial = !lengths.eq(survey.backlogs);
-        let unavailable_shards = survey.unavailable_shards;
-        Ok(FeedPlan { cursor, shares, is_partial, unavailable_shards, _registration })
+        Ok(FeedPlan {
+            cursor,
+            shares,
+            is_partial,
+            unavailable_shards: survey.unavailable_shards,
+            planned_at: survey.observed_at.map_or(called_at, |time| time.max(called_at)),
+            _registration,
+        })
     }
 
     /// Fails if no shard is available, since another node may be better connected.
     pub async fn read_feed_page(&self, plan: FeedPlan) -> Result<FeedPage, ClientError> {
+        let pages = self.read_shares(&plan).await?;
         let FeedPlan { mut cursor, shares, is_partial, mut unavailable_shards, .. } = plan;
-        let timeouts = self.feed_heads.lock_table().get_timeouts();
-        let reads = (shares.iter()).map(|&(shard, length)| {
-            self.read_share(&cursor, shard, length, timeouts[shard as usize])
-        });
-        let pages = try_join_all(reads).await?;
 
         let mut events = Vec::with_capacity(pages.iter().map(Vec::len).sum());
         for (&(shard, _), page) in shares.iter().zip(pages) {
@@ -136,17 +142,48 @@ impl Client {
         Ok(FeedPage { events, next_cursor: cursor.encode(), unavailable_shards })
     }
 
+    /// A revocation succeeds only once every shard has it. So if one shard accepts the caller's token
+    /// after `planned_at`, both the call and its events precede that, and the other shares may come
+    /// from the reads of any token.
+    async fn read_shares(&self, plan: &FeedPlan) -> Result<Vec<Vec<Event>>, ClientError> {
+        let timeouts = self.feed_heads.lock_table().get_timeouts();
+        let read_share = |index: usize, checks_token| {
+            let timeout = timeouts[plan.shares[index].0 as usize];
+            self.read_share(plan, plan.shares[index], checks_token, timeout)
+        };
+        let indexes = 0..plan.shares.len();
+        let mut pages = try_join_all(indexes.map(|index| read_share(index, index == 0))).await?;
+        if self.caller.is_some() && pages.first().is_some_and(Vec::is_empty) {
+            let indexes = Vec::from_iter((1..pages.len()).filter(|&it| !pages[it].is_empty()));
+            let checked_pages =
+                try_join_all(indexes.iter().map(|&it| read_share(it, true))).await?;
+            indexes.into_iter().zip(checked_pages).for_each(|(index, page)| pages[index] = page);
+        }
+        Ok(pages)
+    }
+
     /// Returns no events if the shard is unavailable.
     async fn read_share(
         &self,
-        cursor: &FeedCursor,
-        shard: ShardId,
-        length: u32,
+        FeedPlan { cursor, planned_at, .. }: &FeedPlan,
+        (shard, length): (ShardId, u32),
+        checks_token: bool,
         timeout: Duration,
     ) -> Result<Vec<Event>, ClientError> {
         let position = cursor.get_event_count(shard);
         let overlap = u32::from(position > 0);
-        let result = self.with_timeout(timeout).get_share_events(shard, position, length).await;
+        let result = if length <= SHARED_READ_LENGTH_MAX {
+            let read = EventRead {
+                shard,
+                indexes: position - u64::from(overlap)..position + u64::from(length),
+                token_digest: self.caller.filter(|_| checks_token).map(|it| it.token_digest),
+                sent_at: *planned_at,
+            };
+            self.feed_heads.shared_reads.read_events(self, read, timeout).await
+        } else {
+            // Boxed, so that the futures of short shares stay small.
+            Box::pin(self.with_timeout(timeout).get_share_events(shard, position, length)).await
+        };
         let mut events = match result {
             Ok(events) => events,
             Err(error) if is_denial(&error) => return Err(error),

@@ -21,6 +21,8 @@ const SHORT_PAGE_LENGTH: u32 = 1000;
 const ACCOUNT: AccountId = 1;
 const PAYER: AccountId = 2;
 
+const REVOKED_TOKEN: u8 = u8::MAX;
+
 const CANCELLED: TransferResult =
     TransferResult::Rejected { reason: RejectReason::Cancelled, replayed: false };
 
@@ -58,6 +60,7 @@ impl Shards {
 
     fn start_cluster(self) -> (Arc<Mutex<Self>>, Client) {
         let (shards, (cluster, client)) = (Arc::new(Mutex::new(self)), MockCluster::start());
+        cluster.lock_state().revoked_token = Some([REVOKED_TOKEN; 32]);
         let state = Arc::clone(&shards);
         cluster.lock_state().shard_handler = Some(Box::new(move |node, shard, operation| {
             let mut state = state.lock();
@@ -606,6 +609,66 @@ async fn read_events(client: &Client, mut cursor: String, event_count: usize, wa
     panic!("the feed delivered {} of {event_count} events with wait {wait:?}", events.len());
 }
 
+fn with_token(client: &Client, token: u8) -> Client {
+    client.with_caller(Caller { token_digest: [token; 32], map_version: 1, connection_id: 0 })
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiting_feed_readers_share_their_reads() {
+    const TOKEN_COUNT: u8 = 3;
+    let (shards, client) = Shards::with_latency(2).start_cluster();
+    let (mut cursor, events) = (String::new(), create_events(3, 1));
+    for event_count in 1..=events.len() {
+        *shards.lock() = Shards { events: events[..event_count].into(), ..Shards::with_latency(2) };
+        // Brings every head up to date.
+        client.get_feed_page(LATEST_FEED_CURSOR, 100, Duration::ZERO).await.unwrap();
+        let read_page = async |index: u8| {
+            let client = with_token(&client, index % TOKEN_COUNT);
+            client.get_feed_page(&cursor, 100, Duration::from_secs(1)).await.unwrap()
+        };
+        let started_at = Instant::now();
+        let pages = futures::future::join_all((0..200).map(read_page)).await;
+        assert!(started_at.elapsed() <= Duration::from_millis(45));
+
+        let expected = Vec::from_iter((0..SHARD_COUNT).map(|it| (it, events[event_count - 1])));
+        assert!(pages.iter().all(|page| page.events == expected));
+        let is_read = |query: &&HistoryQuery| matches!(query, HistoryQuery::GetEvents { .. });
+        let read_count = shards.lock().queries.iter().filter(is_read).count() as u32;
+        // One shard checks each token.
+        assert_eq!(read_count, SHARD_COUNT - 1 + u32::from(TOKEN_COUNT));
+        cursor = pages[0].next_cursor.clone();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_token_gets_no_events_from_the_feed_reads_of_another() {
+    for shard_with_hung_archive in [None, Some(0)] {
+        let events = create_events(3, 1);
+        let shards = Shards { events, shard_with_hung_archive, ..Shards::with_latency(2) };
+        let (_, client) = shards.start_cluster();
+        let [valid, revoked] = [0, REVOKED_TOKEN].map(|token| with_token(&client, token));
+        let (page, refusal) = tokio::join!(
+            valid.get_feed_page("", 100, Duration::ZERO),
+            revoked.get_feed_page("", 100, Duration::ZERO)
+        );
+        let available_count = SHARD_COUNT as usize - shard_with_hung_archive.iter().len();
+        assert_eq!(page.unwrap().events.len(), 3 * available_count);
+        assert_eq!(refusal, Err(ClientError::Request(RequestError::Unauthorized)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_feed_read_from_before_a_call_does_not_answer_it() {
+    let shards = Shards { events: create_events(3, 1), ..Shards::with_latency(2) };
+    let (shards, client) = shards.start_cluster();
+    // The page is full, so it is planned from the known heads.
+    let read_page = async || client.get_feed_page("", 3, Duration::ZERO).await.unwrap().events;
+    let first_events = read_page().await;
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    shards.lock().events = create_events(3, 2);
+    assert_ne!(read_page().await, first_events);
+}
+
 #[tokio::test(start_paused = true)]
 async fn many_waiting_feed_readers_get_one_page_per_round_and_a_single_one_waits_for_none() {
     for (reader_count, expected_ms) in [(1, 0..10), (200, 40..50)] {
@@ -625,6 +688,25 @@ async fn many_waiting_feed_readers_get_one_page_per_round_and_a_single_one_waits
         let duration_ms = durations_ms.await.into_iter().max().unwrap();
         assert!(expected_ms.contains(&duration_ms), "{duration_ms} ms for {reader_count} readers");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_feed_pages_of_one_round_end_at_the_same_cursor() {
+    let events = create_events(4, 1);
+    let shards = Shards { events: events[..2].into(), ..Shards::with_latency(2) };
+    let (shards, client) = shards.start_cluster();
+    let read_page = async |wait| client.get_feed_page("", 100, wait).await.unwrap().next_cursor;
+    let wait = Duration::from_secs(1);
+    // The second call of each reader ends just after a round has begun.
+    for _ in 0..2 {
+        futures::future::join_all((0..200).map(|_| read_page(wait))).await;
+    }
+    let mut late_reader = Box::pin(read_page(wait));
+    assert!(futures::poll!(&mut late_reader).is_pending());
+    let first_cursor = read_page(wait).await;
+    shards.lock().events = events;
+    assert_ne!(read_page(Duration::ZERO).await, first_cursor);
+    assert_eq!(late_reader.await, first_cursor);
 }
 
 #[tokio::test(start_paused = true)]

@@ -20,7 +20,7 @@ use crate::feed_cache::{EncodedPage, PageRequest};
 use crate::{Gateway, Problem};
 
 /// A consumer that is further behind is unlikely to be at another one's cursor.
-const SHARED_PAGE_LENGTH_MAX: u32 = 128;
+const SHARED_PAGE_LENGTH_MAX: u32 = 1024;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

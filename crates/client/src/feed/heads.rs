@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::failed_reads::FailedReads;
 use super::rounds::Rounds;
+use super::shared_reads::SharedReads;
 use crate::client::parse_response;
 use crate::{Client, ClientError, DEFAULT_TIMEOUT};
 
@@ -37,6 +38,7 @@ pub struct FeedHeads {
     /// Apart from `changes`, so that other readers' confirmations wake no idle reader.
     pub confirmations: watch::Sender<()>,
     pub rounds: Rounds,
+    pub shared_reads: SharedReads,
 }
 
 pub struct HeadTable {
@@ -56,6 +58,8 @@ pub struct ShardHead {
     /// Of the last answered request that the leader did not hold.
     latency: Option<Duration>,
     pub failed_reads: FailedReads,
+    /// The end of the round in which a reader last looked, and the event count at its first look.
+    pub round_head: Option<(Instant, u64)>,
 }
 
 /// The shard had `head` at some time from `sent_at` to `received_at`.
@@ -63,7 +67,7 @@ pub struct ShardHead {
 pub struct Observation {
     pub head: FeedHead,
     pub sent_at: Instant,
-    received_at: Instant,
+    pub received_at: Instant,
 }
 
 impl FeedHeads {
@@ -74,6 +78,7 @@ impl FeedHeads {
             changes: watch::Sender::new(()),
             confirmations: watch::Sender::new(()),
             rounds: Rounds::default(),
+            shared_reads: SharedReads::default(),
         }
     }
 

@@ -18,7 +18,12 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct Survey {
     /// The shards that have unread events, and how many.
     pub backlogs: Vec<(ShardId, u64)>,
+    /// The part of `backlogs` from before the current round. Readers that take only that end at one
+    /// cursor, however long their round lasts.
+    round_backlogs: Vec<(ShardId, u64)>,
     pub unavailable_shards: Vec<ShardId>,
+    /// The events of the backlogs were committed before this time.
+    pub observed_at: Option<Instant>,
     /// The shards whose head was not observed since the reader's call began.
     unconfirmed_shards: Vec<ShardId>,
     /// When the newest of their confirmations began.
@@ -68,7 +73,10 @@ impl Surveyor<'_> {
             sleep_until(round.min(deadline)).await;
         }
         while Instant::now() < deadline {
-            let survey = self.survey_shards(Action::Watch)?;
+            let mut survey = self.survey_shards(Action::Watch)?;
+            if !survey.round_backlogs.is_empty() {
+                survey.backlogs = std::mem::take(&mut survey.round_backlogs);
+            }
             if !survey.backlogs.is_empty() {
                 return Ok(survey);
             }
@@ -124,6 +132,7 @@ impl Surveyor<'_> {
             return Err(error.clone());
         }
         let timeouts = table.get_timeouts();
+        let round_end = client.feed_heads.rounds.get_next_round(now);
         for shard in cursor.get_turn_order() {
             let (entry, position) =
                 (&mut table.shards[shard as usize], cursor.get_event_count(shard));
@@ -147,12 +156,21 @@ impl Surveyor<'_> {
                 survey.confirming_since = survey.confirming_since.max(entry.confirming_since);
             }
 
+            if entry.round_head.map(|(end, _)| end) != round_end {
+                entry.round_head = round_end.zip(head.map(|head| head.event_count));
+            }
+
             let is_failing = backlog > 0 && entry.failed_reads.is_failing(position, limit);
             let is_overdue = overdue_at.is_some_and(|time| now >= time);
             if is_failing || is_overdue && !is_confirmed {
                 survey.unavailable_shards.push(shard);
             } else if backlog > 0 {
                 survey.backlogs.push((shard, backlog));
+                if let Some((_, count)) = entry.round_head.filter(|&(_, count)| count > position) {
+                    survey.round_backlogs.push((shard, backlog.min(count - position)));
+                }
+                let received_at = entry.observation.map(|observation| observation.received_at);
+                survey.observed_at = survey.observed_at.max(received_at);
             }
         }
         Ok(survey)

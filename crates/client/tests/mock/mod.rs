@@ -54,6 +54,8 @@ pub struct State {
     pub history_handler: Option<fn(HistoryQuery) -> Response>,
     /// Replaces the handling of every request to a shard.
     pub shard_handler: Option<ShardHandler>,
+    /// With a `shard_handler`, every shard refuses a request on behalf of this token.
+    pub revoked_token: Option<[u8; 32]>,
 }
 
 pub struct MapFailover {
@@ -90,6 +92,7 @@ impl MockCluster {
             freeze_version: 0,
             history_handler: None,
             shard_handler: None,
+            revoked_token: None,
         })));
         (cluster.clone(), Client::with_connector(Arc::new(map), Arc::new(cluster)))
     }
@@ -121,10 +124,18 @@ impl MockCluster {
             let mut state = self.lock_state();
             // Like TCP, a connection delivers nothing after the first request that it loses.
             is_silent |= state.nodes[node as usize].is_silent;
+            let is_revoked = matches!(&request, Request::Forwarded { caller, .. }
+                if Some(caller.token_digest) == state.revoked_token);
             let (delay, responses) = match (&request, &mut state.shard_handler) {
-                (Request::Shard { shard, operation }, Some(handle_operation)) => {
+                (
+                    Request::Shard { shard, operation }
+                    | Request::Forwarded { shard, operation, .. },
+                    Some(handle_operation),
+                ) => {
                     let (delay, response) = handle_operation(node, *shard, operation);
-                    (delay, vec![response])
+                    let refusal =
+                        is_revoked.then_some(Response::Failed(RequestError::Unauthorized));
+                    (delay, vec![refusal.unwrap_or(response)])
                 }
                 _ => (RESPONSE_DELAY, state.handle_request(node, request, is_silent)),
             };
