@@ -104,3 +104,12 @@ Admission alone changed nothing: the old client resent what was shed, and 27% of
 At twice the payday rate a payroll leader can be idle while its client sheds 90%. The client measures a delay of 1 s, the node one of
 20 ms. A loaded connection shows a window of about 1.1 MB and a round trip of 20 to 33 ms, which allows 35 to 55 MB/s, and less as the link
 fills. Two of the six nodes hold replicas of all four hot shards. Neither placement by load nor several connections for one shard was built.
+
+## Estimates outlast a stall
+
+The node's queue and the client's window both took the best sample of the last 250 to 500 ms. After a longer stall, every sample was of a request that had waited
+through it. Both fell to their minimum, and the backlog of the stall was shed although the shard could have answered it at once.
+
+A memory of several seconds would also keep a quiet shard's large queue for that long into a real overload. Instead, the time between two samples counts for at
+most 125 ms, and a sample lasts 0.5 to 1 s of that time. A shard that stays slow is recognized within 8 answers, and an overload 250 to 500 ms later than before.
+Unit tests show both sides; the gain on payday was not measured by itself.

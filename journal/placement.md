@@ -117,3 +117,18 @@ it never had nothing in flight, so its backlog stayed ahead of other shards' app
 
 The last run shows what is left. A leader moves only if its shard has converged and a follower is nearly caught up, which a saturated link prevents, so two cold
 leaders credited almost nothing for 25 s. A hot leader never leaves a slow node. Both need a handover that first stops proposing and lets one follower catch up.
+
+## Cold leaders stay
+
+Payday at 2.4 million/s had 88 to 143 elections, against 11 to 22 before the rule of total load, and 12 with cold moves switched off. The rule moved up
+to 32 cold leaders per plan, again at the kill, and again at the return. If shard 0's leader was among them, the new controller had no
+settling time and no averages, took the cluster for idle, and moved them back. No gain of the rule was ever shown on real machines.
+
+| Option | Verdict |
+|---|---|
+| Never move a cold leader | A new node would lead nothing |
+| Move them once the imbalance has lasted minutes | It hides the elections from a short benchmark, and a real payday still has them |
+| Move them off a node that is slow, or that leads a third more shards than the target, and never during an outage | Built. Total load still chooses the target |
+
+The cost is that two hot shards can again leave the busiest node about 22% above the mean, until its commits slow down. One run at 1.2 million/s, starved at a load
+average of 300, had 19 elections, of which the kill caused 11. Of the earlier rule, one at 2.4 million/s and a load of 100 had 62.
