@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{DiskImage, MemoryDisk};
+use super::{DiskImage, MemoryDisk};
 
 /// How a tool treats the files that already exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,7 @@ use bursa_storage::{BLOCK_BYTES, Disk, DiskFile, OpenMode};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::file::MemoryFile;
+use super::file::MemoryFile;
 
 const CAPACITY_BYTES_DEFAULT: u64 = 1 << 40;
 

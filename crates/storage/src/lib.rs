@@ -2,8 +2,16 @@
 //!
 //! Every call blocks, and the caller picks the thread. `docs/storage.md` specifies the formats.
 
+// `bursa-memory-storage` implements the traits of the library, not those of its test build. So the
+// unit tests compile its source.
 #[cfg(test)]
 extern crate self as bursa_storage;
+#[cfg(test)]
+#[allow(dead_code, unused_imports, reason = "the unit tests use a subset")]
+#[path = "../../memory-storage/src/lib.rs"]
+mod memory_storage;
+#[cfg(test)]
+use memory_storage::{MemoryDisk, MemoryObjectStore};
 
 mod checksum;
 mod disk;

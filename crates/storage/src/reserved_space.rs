@@ -49,3 +49,19 @@ pub fn upgrade_reserved_space(disk: &dyn Disk) -> Result<(), StorageError> {
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn the_reserved_space_shrinks_when_less_is_needed_and_space_is_short() {
+        let disk = MemoryDisk::new();
+        for (capacity_mib, size_mib, expected_mib) in [(100, 3, 3), (100, 1, 3), (10, 1, 1)] {
+            disk.set_capacity(Some(capacity_mib << 20));
+            adjust_reserved_space(&disk, size_mib << 20).unwrap();
+            assert_eq!(disk.get_used_bytes(), expected_mib << 20);
+        }
+    }
+}

@@ -151,13 +151,3 @@ fn the_reserved_space_is_released_on_a_full_disk_and_returns_with_the_space() {
         }
     }
 }
-
-#[test]
-fn the_reserved_space_shrinks_when_less_is_needed_and_space_is_short() {
-    let disk = MemoryDisk::new();
-    for (capacity_mib, size_mib, expected_mib) in [(100, 3, 3), (100, 1, 3), (10, 1, 1)] {
-        disk.set_capacity(Some(capacity_mib << 20));
-        bursa_storage::adjust_reserved_space(&disk, size_mib << 20).unwrap();
-        assert_eq!(disk.get_used_bytes(), expected_mib << 20);
-    }
-}

@@ -2,16 +2,10 @@
 
 use bursa_protocol::wire::decode_value;
 
-use self::memory_object_store::MemoryObjectStore;
 use super::*;
 use crate::history::key::IdKey;
 use crate::history::{Archive, HistoryView};
-use crate::{OsDisk, put_object};
-
-// The crate `bursa-memory-storage` implements the traits of the library, not those of its test build.
-#[allow(dead_code, reason = "the test injects no fault")]
-#[path = "../../../../memory-storage/src/object_store.rs"]
-mod memory_object_store;
+use crate::{MemoryDisk, MemoryObjectStore, put_object};
 
 const SEGMENT_LENGTH: usize = 131_072;
 
@@ -66,9 +60,7 @@ fn a_month_of_segments_fits_in_kilobytes_and_an_id_costs_one_read_per_level() {
     // Five full levels of roots, the unfolded objects, and the local segments.
     assert!(entry_count_max <= 6 * FAN_OUT + 21, "{entry_count_max}");
 
-    let directory = tempfile::tempdir().unwrap();
-    let disk = Arc::new(OsDisk::open(directory.path()).unwrap());
-    let layout = Layout::new(SEGMENT_LENGTH).unwrap();
+    let (disk, layout) = (Arc::new(MemoryDisk::new()), Layout::new(SEGMENT_LENGTH).unwrap());
     let mut snapshot = Vec::new();
     HistoryView::new(disk.clone(), 0, 64, layout, manifest).encode_snapshot(&mut snapshot);
     println!("{entry_count_max} entries at most, and a snapshot of {} bytes", snapshot.len());
