@@ -3,7 +3,8 @@
 use super::history::{History, LocatedEvent, list_run_events};
 use super::{Report, require};
 use crate::record::{
-    Call, EventKind, HoldAction, HoldState, Operation, Outcome, Rejection, TransferKey, UnixMs,
+    Call, Event, EventKind, HoldAction, HoldState, Operation, Outcome, Rejection, TransferKey,
+    UnixMs,
 };
 
 /// An expired hold's funds are available within this many blocks.
@@ -128,7 +129,12 @@ fn check_expiry(history: &History, created: LocatedEvent, report: &mut Report) {
     let due_index = log.partition_point(|event| event.unix_ms < expires_at);
     let overdue_events = log.get(due_index..end_index).unwrap_or_default();
     // A shard serves no client until its recovery ends, which may restore the hold's capture.
-    let recovery = overdue_events.iter().find(|event| event.kind == EventKind::Recovered);
+    let is_recovery = |event: &&Event| event.kind == EventKind::Recovered;
+    let recovery = overdue_events.iter().find(is_recovery).or_else(|| {
+        // A recovery that needs the hold's funds ends it, and only then logs its own end.
+        let later_events = log[due_index..].iter();
+        later_events.take_while(|event| !requires_open_shard(event)).find(is_recovery)
+    });
     let is_restored = ending.is_some_and(|ending| {
         ending.kind == EventKind::HoldCaptured && history.may_be_restored(ending)
     });
@@ -136,6 +142,15 @@ fn check_expiry(history: &History, created: LocatedEvent, report: &mut Report) {
         let height = ending.or(log.last()).map_or(0, |event| event.height);
         let is_released = height <= due.height + MAX_EXPIRY_DELAY_BLOCKS;
         require!(report, Holds, is_released, "{created:?} outlived {due:?} until height {height}");
+    }
+}
+
+/// Whether no recovery can have written `event`, since no other shard has a copy of it.
+fn requires_open_shard(event: &Event) -> bool {
+    match event.kind {
+        EventKind::Rejected | EventKind::HoldCreated => true,
+        EventKind::Debit => event.sequence.is_none(),
+        _ => false,
     }
 }
 

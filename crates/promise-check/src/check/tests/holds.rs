@@ -117,6 +117,22 @@ fn detects_early_and_late_expiries() {
 }
 
 #[test]
+fn accepts_a_late_expiry_only_within_a_recovery() {
+    let mut record = build_hold_record();
+    let build_recovery_event =
+        |kind| Event { unix_ms: LIFETIME_MS, ..build_event(kind, LOCAL, None) };
+    let log = &mut record.events[0];
+    log[8].height += 7;
+    log.insert(8, build_recovery_event(EventKind::PairResumed));
+    log.push(Event { height: log[9].height, ..build_recovery_event(EventKind::Recovered) });
+    let intact_until = [(0, 16)].into();
+    record.rewind = Some(Rewind { intact_until, lost_at: 36, commanded_at: 36, recovered_at: 36 });
+    assert_violation_in(record, Promise::Holds, "outlived", |record| {
+        record.events[0].insert(9, build_recovery_event(EventKind::Rejected));
+    });
+}
+
+#[test]
 fn detects_a_restored_capture_whose_resend_is_rejected() {
     let capture = build_ending(CAPTURED, CAPTURE, Outcome::Unknown);
     let [debit, credit] = [Debit, Credit].map(|kind| vec![build_event(kind, PAYMENT, Some(0))]);
