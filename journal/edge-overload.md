@@ -59,3 +59,6 @@ In the last run, refusing every request would by itself have taken more CPU than
 each behind thousands of new streams, so it outlasts its client's timeout. Reading fewer bytes per connection and turn would shorten that queue. It was not tried.
 
 With eight client threads per node on the same three cores, only 21% of that storm was refused, since each thread admits 1,280 reads/s of any token.
+
+One later pair of runs at 1,000 transfers/s, at a load average of 160 to 190, had a control that held every limit. Beside a storm of 24,000 statements/s, every transfer and other read was answered and 73% of the storm was not,
+but **only 76% of the transfers and 50% of the reads were on time.** That storm is 40 times the usual statements, where the goal names five times.
