@@ -76,3 +76,9 @@ and a jump, which a mix of debits and credits mispredicts. Only `perf annotate` 
 - **The normal day** did not change: 41,200 and 40,300 per CPU-second at a p50 of 39 ms, and 26,400 and 26,100 at 15 ms. Its cost is per
   round, not per transfer. At 15 ms, 52% is in the kernel, and the WAL thread takes 30%. About 10% is in ext4, mostly in the search for an inode
   for each [marker](restores.md), which skips recently deleted ones. Fewer markers would weaken the detection of restores, so they stay.
+
+## With the statement index
+
+One starved run of payday at 1.2 million/s gave 382,000 per CPU-second; the target is 700,000. In 10 s of its profile, the statement index took about 12% of the nodes'
+CPU time (`RowTable::add_changes` 6.0%, `find_next_account` 3.5%), the kernel 16%, copies about 6%, `Ledger::apply` 4.9% and `deduplicate_with` 3.7%. No other
+function reached 2.5%. The release profile has since changed: see [build-time.md](build-time.md).

@@ -68,3 +68,31 @@ until each could have 256 events, and divides itself equally. The turn is in the
 
 Consumers deduplicated by `(shard, index)`, which the halves of a local transfer share. Adding the half is not enough: a recovery or a restore reuses
 indexes, and a consumer would drop the new events. So `event_id` also has the event's checksum, as cursors do. It adds up to 50 bytes to an event's JSON.
+
+## Many consumers
+
+With 1,000 waiting consumers at 100 transfers/s, the nodes used 5 cores and events were 0.7 s late: each consumer read each changed shard itself. The target is
+0.5 cores and 50 ms. A page costs a request, and a bare one takes 17 µs, so a page per consumer every 40 ms is 0.43 cores before any work of the feed.
+The target is therefore at the floor of long polling.
+
+| Part | What it removes |
+|---|---|
+| Rounds of up to 40 ms | A request per consumer and event |
+| Shared reads of up to 256 events | A shard read per consumer |
+| Shared pages, for consumers at one cursor | The waits for each shard, and the JSON |
+| One set of heads per round, and no turn in the cursor after a complete page | Different cursors for consumers that are equally far |
+
+Nothing is invalidated, since a consumer takes only a read that began after its request. A revocation succeeds only once every shard has it, so one shard's check
+per token and page is enough, if it follows the request and the page's events. A lease would have saved that read, but would rest on a clock.
+
+`cargo run --release -p bursa --example feed_consumers -- target/release/bursa` measures this. **No run shows the target.** Each ran once, with the consumers
+starved of CPU, and the nodes used 0.4 to 0.7 cores without any consumer.
+
+| Build | Load average | Cores | p50, ms |
+|---|---|---|---|
+| Rounds and shared reads, dev profile | 80 to 110 | 1.7 to 1.8 | 487, 893, 1,567 |
+| Rounds and shared pages alone, release profile | 125 | 3.7 | 2,246 |
+| All four, dev profile | 300 | 1.6 | 7,642 |
+
+Shared pages alone were a wrong guess. Pages that are planned milliseconds apart end at different cursors, so consumers that diverged once never met again, and each read
+every shard.
