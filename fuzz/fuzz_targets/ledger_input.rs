@@ -3,13 +3,16 @@
 #![no_main]
 
 use bursa_fuzz::ledger::get_step;
+use bursa_protocol::Operation;
 use bursa_protocol::wire::take_value;
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let (step, mut bytes) = (get_step(input.0), input.1);
     let mut shard = step.shard.clone();
     while let Ok((operation, is_committed)) = take_value(&mut bytes) {
-        shard.submit(operation);
+        if let Operation::Ledger(operation) = operation {
+            shard.submit(operation);
+        }
         if is_committed {
             shard.commit_entry();
         }

@@ -69,6 +69,12 @@ pub enum InjectedBug {
     ReadWithoutQuorum,
     /// A replica answers a read before it has applied the read index.
     ReadIndexNotAwaited,
+    /// A follower says `saved` of a transfer that its leader may have reported as credited.
+    EarlyCreditIgnoredByFollower,
+    /// A new leader says `saved` of a transfer that its predecessor may have reported as credited.
+    InheritedCreditIgnored,
+    /// A seal does not record which credits an earlier leader may have reported.
+    UncertainCreditNotLogged,
 }
 
 #[cfg(feature = "injected-bugs")]

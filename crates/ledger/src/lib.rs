@@ -14,6 +14,7 @@ mod builder;
 mod closures;
 mod debts;
 mod dense_map;
+mod early_credits;
 mod entry;
 mod follower_sender;
 mod heights;
@@ -35,6 +36,7 @@ mod stream;
 mod transfers;
 
 pub use builder::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};
+pub use early_credits::{ResultReader, UncertainCredit};
 pub use follower_sender::FollowerSender;
 #[cfg(feature = "injected-bugs")]
 pub use injected_bugs::set_injected_bug;

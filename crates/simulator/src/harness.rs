@@ -2,6 +2,7 @@
 
 mod call;
 mod convergence;
+mod read_batches;
 mod recovery;
 mod upgrade;
 
@@ -14,6 +15,7 @@ use bursa_protocol::{
 };
 
 pub use self::call::{Call, create_detailed_operation, create_transfer_operation};
+use self::read_batches::SentBatch;
 use crate::checker::Checker;
 use crate::client::{Client, RESEND_DELAY};
 use crate::cluster::{Cluster, ClusterOptions, Step};
@@ -37,6 +39,7 @@ pub struct Harness {
     next_copy_check: Duration,
     /// The requests that [`Self::request_nodes`] waits for, and their responses.
     node_requests: BTreeMap<RequestId, Option<Response>>,
+    read_batches: BTreeMap<RequestId, SentBatch>,
 }
 
 impl Harness {
@@ -52,6 +55,7 @@ impl Harness {
             next_call: 0,
             next_copy_check: Duration::ZERO,
             node_requests: BTreeMap::new(),
+            read_batches: BTreeMap::new(),
         }
     }
 
@@ -83,6 +87,9 @@ impl Harness {
             match self.cluster.step(limit.min(self.client.get_next_deadline())) {
                 Some(Step::Polled(node)) => self.checker.observe_node(&self.cluster, node)?,
                 Some(Step::Exited(node, error)) => violate!("crash", "node {node} exited: {error}"),
+                Some(Step::Response(id, response)) if self.read_batches.contains_key(&id) => {
+                    self.check_batch_response(id, response)?
+                }
                 Some(Step::Response(id, response)) => {
                     self.checker.check_response(id, &response)?;
                     if let Some(mut call) = self.client.receive(&self.cluster, id, &response) {

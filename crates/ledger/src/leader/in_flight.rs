@@ -7,6 +7,7 @@ use super::operations::Query;
 use super::receiver::Reply;
 use super::sender::Sender;
 use crate::closures::decide::ClosureCoordinator;
+use crate::early_credits::EarlyCredits;
 use crate::entry::{Header, PairUpdate};
 use crate::ledger::Ledger;
 use crate::refunds::EntryQueries;
@@ -41,10 +42,11 @@ impl PendingQuery {
         ledger: &Ledger,
         sender: &Sender,
         closure_coordinator: &ClosureCoordinator,
+        credits: &EarlyCredits,
     ) -> Option<Response> {
-        self.query.answer(ledger, sender, closure_coordinator).or_else(|| {
+        self.query.answer(ledger, sender, closure_coordinator, credits).or_else(|| {
             let is_expired = ledger.get_height() >= self.deadline_height;
-            let peer = self.query.get_awaited_shard(ledger).filter(|_| is_expired)?;
+            let peer = self.query.get_awaited_shard(ledger, credits).filter(|_| is_expired)?;
             let message = format!("shard {peer} did not answer shard {} in time", ledger.shard);
             Some(Response::Failed(RequestError::Unavailable(message)))
         })

@@ -40,10 +40,11 @@ use self::sender::{Sender, WAITING_LEGS_MAX};
 use self::witnesses::Witnesses;
 use crate::builder::{EntryBuilder, EntryEffects, IdIndex, PrefetchedIds, SpeculativeState};
 use crate::closures::decide::{BLOCK_STEPS_MAX, ClosureCoordinator};
+use crate::early_credits::EarlyCredits;
 use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
 use crate::holds::decide::{EntryHolds, expire_holds};
 use crate::ledger::Ledger;
-use crate::message::{Body, PairMessage};
+use crate::message::{Body, Feedback, PairMessage};
 use crate::receipt::fold_checksum;
 use crate::refunds::decide::decide_waiting_refunds;
 use crate::refunds::{RefundRead, RefundTotals, Refunds, Subject, WAITING_REFUNDS_MAX};
@@ -133,7 +134,7 @@ impl Leader {
             request_queue: RequestQueue::default(),
             in_flight: VecDeque::new(),
             speculative_state: SpeculativeState::default(),
-            requests: OpenRequests::new(ledger.config.shard_count),
+            requests: OpenRequests::new(ledger),
             queries: Vec::new(),
             sender,
             receiver: Receiver::new(ledger, &options, nonce),
@@ -184,7 +185,7 @@ impl Leader {
         queued.into_iter().chain(self.requests.get_first_pinned_event()).min()
     }
 
-    /// Takes a message from the shard `peer`. Any answer follows the next entry.
+    /// Takes a message from the shard `peer`. Any answer to it follows the next entry.
     pub fn receive(
         &mut self,
         ledger: &Ledger,
@@ -210,7 +211,8 @@ impl Leader {
                 if self.witnesses.receive_feedback(ledger, peer, &feedback) {
                     self.reconciler.record_rollback(peer);
                 }
-                self.sender.receive_feedback(peer, feedback)
+                self.sender.receive_feedback(peer, feedback);
+                self.report_early_credits(ledger, peer, &feedback, output);
             }
             Body::OriginalQuery(query) => self.refunds.receive_query(peer, query),
             Body::OriginalReply(reply) => {
@@ -224,6 +226,31 @@ impl Leader {
                 self.reconciler.receive_page(ledger, (peer, Location::Remote), *page, output);
             }
         }
+    }
+
+    /// A seal in flight could not acknowledge them any more, and a seal is a barrier.
+    fn report_early_credits(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        feedback: &Feedback,
+        output: &mut Output,
+    ) {
+        if !self.options.seal_only
+            && self.in_flight.back().is_none_or(|entry| !entry.is_barrier)
+            && self.reconciler.is_idle(ledger)
+            && self.sender.accept_early_credits(ledger, peer, feedback)
+        {
+            self.requests.early_credits.record_report(peer, feedback.next_expected);
+            self.requests.report_credits(peer, feedback.next_expected);
+            let held_responses = self.in_flight.iter().flat_map(|entry| &entry.responses);
+            let has_held_response = |id| held_responses.clone().any(|&(held, _)| held == id);
+            self.requests.take_early_responses(has_held_response, &mut output.responses);
+        }
+    }
+
+    pub(crate) fn get_early_credits(&self) -> &EarlyCredits {
+        &self.requests.early_credits
     }
 
     /// Returns the end of the receipts that have arrived from `peer`. They may not be committed.
@@ -374,6 +401,7 @@ impl Leader {
         let effects = self.decide_requests(ledger, ids, now, &mut header, &mut queries);
         if header.seal.is_some() {
             header.account_updates.extend(debts::decide::plan_repayments(ledger));
+            self.requests.early_credits.plan_seal(ledger, &mut header);
             self.closure_coordinator.plan_seal(ledger, &mut header);
         }
         self.witnesses.plan_entry(
@@ -567,13 +595,17 @@ impl Leader {
         for query in std::mem::take(&mut self.queries).into_iter().chain(added) {
             if let Some(operation) = query.query.get_resubmission(ledger) {
                 self.submit(query.request, operation, output);
-            } else if let Some(response) =
-                query.answer(ledger, &self.sender, &self.closure_coordinator)
-            {
+            } else if let Some(response) = query.answer(
+                ledger,
+                &self.sender,
+                &self.closure_coordinator,
+                self.get_early_credits(),
+            ) {
                 output.responses.push((query.request, response));
             } else {
-                let count =
-                    waiting_counts.entry(query.query.get_awaited_shard(ledger)).or_default();
+                let count = waiting_counts
+                    .entry(query.query.get_awaited_shard(ledger, self.get_early_credits()))
+                    .or_default();
                 // A silent shard takes at most half of the room that the others leave.
                 if *count < WAITING_QUERIES_MAX - self.queries.len() {
                     *count += 1;

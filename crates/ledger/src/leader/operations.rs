@@ -9,6 +9,7 @@ use super::sender::Sender;
 use crate::builder::{EntryBuilder, PrefetchedIds};
 use crate::closures::decide::ClosureCoordinator;
 use crate::closures::requests::{plan_close_request, validate_close_request};
+use crate::early_credits::{EarlyCredits, ResultReader, UncertainCredit};
 use crate::entry::Header;
 use crate::ledger::Ledger;
 use crate::payroll::decide as payroll;
@@ -226,8 +227,11 @@ impl Query {
     }
 
     /// Returns the shard for which [`Self::answer`] can wait.
-    pub fn get_awaited_shard(&self, ledger: &Ledger) -> Option<ShardId> {
+    pub fn get_awaited_shard(&self, ledger: &Ledger, credits: &EarlyCredits) -> Option<ShardId> {
         match *self {
+            Self::Cancel { ref records, replayed } => {
+                Some(get_cancel_result(ledger, credits, records, replayed).err()?.destination)
+            }
             Self::GetQuote { destination: peer, .. } | Self::ResumePair { peer, .. } => Some(peer),
             Self::VerifySweepTarget { request, .. } => {
                 Some(get_shard(request.sweep_to, ledger.config.shard_count))
@@ -242,11 +246,12 @@ impl Query {
         ledger: &Ledger,
         sender: &Sender,
         closure_coordinator: &ClosureCoordinator,
+        credits: &EarlyCredits,
     ) -> Option<Response> {
         let find_account = |external_id: &String| ledger.accounts.find_account(external_id);
         Some(match *self {
             Self::Cancel { ref records, replayed } => {
-                Response::Cancelled(ledger.get_combined_result(records, replayed))
+                Response::Cancelled(get_cancel_result(ledger, credits, records, replayed).ok()?)
             }
             Self::CreateAccounts(ref results) => {
                 let get_result = |&(ref external_id, replayed)| {
@@ -302,4 +307,16 @@ impl Query {
             Self::Fail(ref error) => Response::Failed(error.clone()),
         })
     }
+}
+
+fn get_cancel_result(
+    ledger: &Ledger,
+    credits: &EarlyCredits,
+    records: &[DetailedRecord],
+    replayed: bool,
+) -> Result<TransferResult, UncertainCredit> {
+    let result = ledger.get_combined_result(records, replayed);
+    let is_split = records[0].details.leg.is_some();
+    let parts = records.iter().take(if is_split { records.len() } else { 1 });
+    ResultReader::for_leader(ledger, credits).revise_result(result, parts.map(|it| &it.record))
 }

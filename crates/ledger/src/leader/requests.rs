@@ -5,16 +5,23 @@ use std::sync::Arc;
 
 use bursa_protocol::{
     BATCH_LENGTH_MAX, HoldAction, Leg, Response, ShardId, TransferDetails, TransferResult,
-    TransferUpdates, Wait,
+    TransferUpdates, UnknownReason, Wait,
 };
 
 use super::RequestId;
+use crate::early_credits::{CreditState, EarlyCredits};
+use crate::ledger::Ledger;
 use crate::pair::{push_with_prefetch, trim_capacity};
 use crate::payroll::claims::BatchTag;
 use crate::splits::SplitWatchers;
 
 /// Beyond this many transfers that await their credit, further ones are left at `Saved`.
 const WATCHER_COUNT_MAX: usize = 1 << 22;
+
+/// A request that awaits more credits gets no response for each destination's feedback.
+const EARLY_UNCREDITED_COUNT_MAX: usize = 16;
+
+const UNCERTAIN_RESULT: TransferResult = TransferResult::Unknown { reason: UnknownReason::Timeout };
 
 /// Collects results while an entry is built.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -33,6 +40,9 @@ pub struct OpenRequests {
     split_watchers: SplitWatchers,
     /// The open requests whose rows are of holds, by serial.
     hold_actions: BTreeMap<u64, HoldAction>,
+    pub early_credits: EarlyCredits,
+    /// The `Saved` results of resends whose credit is uncertain. Each is watched, and not reported.
+    withheld_results: BTreeMap<Slot, TransferResult>,
 }
 
 /// One transfer of one open request. One word, so that a watcher is passed in registers.
@@ -87,12 +97,14 @@ struct Watchers {
 }
 
 impl OpenRequests {
-    pub fn new(shard_count: u32) -> Self {
+    pub fn new(ledger: &Ledger) -> Self {
         Self {
+            early_credits: EarlyCredits::new(ledger),
+            withheld_results: BTreeMap::new(),
             requests: VecDeque::new(),
             first_serial: 0,
             updated_serials: Vec::new(),
-            watchers: vec![Watchers::default(); shard_count as usize],
+            watchers: vec![Watchers::default(); ledger.config.shard_count as usize],
             watcher_count: 0,
             batch_tags: BTreeMap::new(),
             hold_actions: BTreeMap::new(),
@@ -211,6 +223,11 @@ impl OpenRequests {
 
     #[inline(always)]
     pub fn report_result(&mut self, slot: Slot, result: TransferResult, destination: ShardId) {
+        if let TransferResult::Saved { sequence, replayed: true, .. } = result
+            && self.early_credits.get_state(destination, sequence) != CreditState::Pending
+        {
+            return self.report_split_result(slot, result, &[(destination, sequence)]);
+        }
         let can_watch = self.watcher_count < WATCHER_COUNT_MAX;
         let request = self.get_for_update(slot.get_serial());
         request.updates.results.push((slot.get_index(), result));
@@ -230,20 +247,35 @@ impl OpenRequests {
         }
     }
 
-    /// `receipts` has the destination and the sequence of each leg that is not credited yet.
+    /// `receipts` has the destination and the sequence of each leg that is not acknowledged yet.
     pub fn report_split_result(
         &mut self,
         slot: Slot,
         result: TransferResult,
         receipts: &[(ShardId, u64)],
     ) {
+        let get_state =
+            |&(destination, sequence): &_| self.early_credits.get_state(destination, sequence);
+        let state = receipts.iter().map(get_state).max();
+        let uncredited = receipts.iter().filter(|it| get_state(it) != CreditState::Credited);
+        let uncredited = Vec::from_iter(uncredited.copied());
         let can_watch = self.split_watchers.get_length() < WATCHER_COUNT_MAX;
+        let is_uncertain = state == Some(CreditState::Uncertain);
+        let result = match state {
+            Some(CreditState::Credited) => Some(result.into_credited()),
+            Some(CreditState::Uncertain) if can_watch => {
+                self.withheld_results.insert(slot, result);
+                None
+            }
+            Some(CreditState::Uncertain) => Some(UNCERTAIN_RESULT),
+            Some(CreditState::Pending) | None => Some(result),
+        };
         let request = self.get_for_update(slot.get_serial());
-        request.updates.results.push((slot.get_index(), result));
+        request.updates.results.extend(result.map(|result| (slot.get_index(), result)));
         request.undecided_count -= 1;
-        if !receipts.is_empty() && request.wait == Wait::Credited && can_watch {
+        if !uncredited.is_empty() && (request.wait == Wait::Credited || is_uncertain) && can_watch {
             request.uncredited_count += 1;
-            self.split_watchers.add_split(slot, receipts);
+            self.split_watchers.add_split(slot, &uncredited);
         }
     }
 
@@ -263,8 +295,14 @@ impl OpenRequests {
         trim_capacity(&mut queue);
         self.watchers[destination as usize] = Watchers { queue, replayed };
         for slot in self.split_watchers.take_credited(destination, acknowledged) {
+            let withheld = self.withheld_results.remove(&slot);
             let request = self.get_for_update(slot.get_serial());
-            request.updates.credited.push(slot.get_index());
+            match withheld {
+                Some(result) => {
+                    request.updates.results.push((slot.get_index(), result.into_credited()))
+                }
+                None => request.updates.credited.push(slot.get_index()),
+            }
             request.uncredited_count -= 1;
         }
     }
@@ -293,6 +331,11 @@ impl OpenRequests {
                 self.get_for_update(serial).uncredited_count = 0;
             }
         }
+        let live_results = self.withheld_results.split_off(&Slot::new(live_serial, 0));
+        for slot in std::mem::replace(&mut self.withheld_results, live_results).into_keys() {
+            let request = self.get_for_update(slot.get_serial());
+            request.updates.results.push((slot.get_index(), UNCERTAIN_RESULT));
+        }
         self.split_watchers.expire_requests(live_serial);
         self.watcher_count = 0;
         for Watchers { queue, replayed } in &mut self.watchers {
@@ -304,9 +347,33 @@ impl OpenRequests {
 
     pub fn take_responses(&mut self) -> Vec<(RequestId, Response)> {
         let mut responses = Vec::with_capacity(self.updated_serials.len());
-        for serial in self.updated_serials.drain(..) {
+        self.take_responses_if(|_| true, &mut responses);
+        responses
+    }
+
+    /// Takes credits between two entries. They must not overtake a response that an entry holds.
+    pub fn take_early_responses(
+        &mut self,
+        has_held_response: impl Fn(RequestId) -> bool,
+        responses: &mut Vec<(RequestId, Response)>,
+    ) {
+        let is_due = |request: &OpenRequest| {
+            request.uncredited_count <= EARLY_UNCREDITED_COUNT_MAX && !has_held_response(request.id)
+        };
+        self.take_responses_if(is_due, responses);
+    }
+
+    fn take_responses_if(
+        &mut self,
+        is_due: impl Fn(&OpenRequest) -> bool,
+        responses: &mut Vec<(RequestId, Response)>,
+    ) {
+        self.updated_serials.retain(|&serial| {
             let element = &mut self.requests[(serial - self.first_serial) as usize];
             let request = element.as_mut().expect("an updated request is open");
+            if !is_due(request) {
+                return true;
+            }
             request.is_updated = false;
             let mut updates = std::mem::take(&mut request.updates);
             let id = request.id;
@@ -320,13 +387,13 @@ impl OpenRequests {
                 self.batch_tags.remove(&serial);
                 self.hold_actions.remove(&serial);
             } else if has_response && updates.results.is_empty() && updates.credited.is_empty() {
-                continue;
+                return false;
             }
             responses.push((id, Response::Transfers(updates)));
-        }
+            false
+        });
         while self.requests.pop_front_if(|request| request.is_none()).is_some() {
             self.first_serial += 1;
         }
-        responses
     }
 }

@@ -124,6 +124,26 @@ impl Sender {
         }
     }
 
+    /// Returns whether the credits in `feedback` may be reported before an entry acknowledges them.
+    /// The next entry then does, whatever other feedback arrives.
+    pub fn accept_early_credits(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        feedback: &Feedback,
+    ) -> bool {
+        let (link, pair) = (&mut self.links[peer as usize], &ledger.outgoing[peer as usize]);
+        let is_accepted = feedback.next_expected > link.acknowledged
+            && ledger.allows_early_credits(peer)
+            && !link.is_halted
+            && feedback.resume_count == pair.resume_count
+            && !is_contradiction(ledger, peer, feedback);
+        if is_accepted {
+            link.acknowledged = feedback.next_expected;
+        }
+        is_accepted
+    }
+
     pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
         if self.links.get(peer as usize).is_some_and(SendState::is_unanswered) {
             self.due.insert(peer);

@@ -39,8 +39,31 @@ fn a_failover_at_any_step_credits_each_receipt_once() {
         let results = cluster.execute_transfers(&transfers, Wait::Credited);
         assert_eq!(count_outcome(&results, "credited"), 5);
         assert_eq!(cluster.get_balance(1), BALANCE + 5);
+        // The acknowledgement is committed after the report.
+        cluster.run_tick();
         cluster.assert_settled();
     }
+}
+
+#[test]
+fn a_resend_whose_credit_stays_uncertain_ends_as_unknown() {
+    let mut cluster = Cluster::new(2, 100);
+    cluster.network.blocked.insert((1, 0));
+    let transfers = create_transfers(0..2, 1);
+    assert_eq!(count_outcome(&cluster.execute_transfers(&transfers[..1], Wait::Saved), "saved"), 1);
+    cluster.stop_leader(0, true);
+    cluster.start_leader(0);
+    // The new leader knows what it has reported of its own transfer.
+    let results = cluster.execute_transfers(&transfers, Wait::Saved);
+    assert!(
+        matches!(results[..], [TransferResult::Unknown { .. }, TransferResult::Saved { .. }]),
+        "{results:?}"
+    );
+    cluster.network.blocked.clear();
+    assert_eq!(
+        count_outcome(&cluster.execute_transfers(&transfers, Wait::Credited), "credited"),
+        2
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::Leader;
+use bursa_ledger::{Leader, ResultReader, UncertainCredit};
 use bursa_protocol::{
     ACCOUNT_PAGE_LENGTH_MAX, AccountId, BATCH_LENGTH_MAX, Caller, Event, FEED_HEAD_WAIT_MS_MAX,
     FeedHead, HistoryQuery, LedgerConfig, Operation, PAGE_LENGTH_MAX, RequestError, Response,
@@ -226,19 +226,27 @@ impl<'a> ReadEvaluator<'a> {
     }
 
     fn complete_query(&self, query: &HistoryQuery, events: Vec<Vec<Event>>) -> Evaluation {
-        let (ledger, _) = (&self.machine.ledger, self.leader);
-        Evaluation::Answer(match query {
+        let reader = ResultReader::new(&self.machine.ledger, self.leader);
+        let response = match query {
             HistoryQuery::GetTransfer { .. } => {
-                Response::TransferStatus(ledger.get_transfer_status(&events[0]))
+                reader.get_transfer_status(&events[0]).map(Response::TransferStatus)
             }
             HistoryQuery::GetLegs { .. } => {
-                Response::TransferStatuses(ledger.get_leg_statuses(&events[0]))
+                reader.get_leg_statuses(&events[0]).map(Response::TransferStatuses)
             }
-            HistoryQuery::GetHold { .. } => Response::HoldStatus(ledger.get_ended_hold(&events[0])),
-            _ => Response::TransferStatuses(
-                events.iter().map(|it| ledger.get_transfer_status(it)).collect(),
-            ),
-        })
+            HistoryQuery::GetHold { .. } => {
+                reader.get_ended_hold(&events[0]).map(Response::HoldStatus)
+            }
+            _ => (events.iter().map(|events| reader.get_transfer_status(events)))
+                .collect::<Result<_, _>>()
+                .map(Response::TransferStatuses),
+        };
+        match response {
+            Ok(response) => Evaluation::Answer(response),
+            Err(UncertainCredit { destination }) => {
+                Evaluation::Wait(Wait::Credit { destination, events })
+            }
+        }
     }
 
     fn plan_event_read(

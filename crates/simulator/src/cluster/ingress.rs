@@ -38,6 +38,12 @@ impl Cluster {
         self.send_request_with_timeout(node, request, Duration::MAX)
     }
 
+    /// Ids ascend in the order of sending.
+    pub fn take_request_id(&mut self) -> RequestId {
+        self.next_request += 1;
+        self.next_request - 1
+    }
+
     /// `timeout` is how long the client will wait for the answer.
     pub fn send_request_with_timeout(
         &mut self,
@@ -45,8 +51,7 @@ impl Cluster {
         mut request: Request,
         timeout: Duration,
     ) -> RequestId {
-        let id = self.next_request;
-        self.next_request += 1;
+        let id = self.take_request_id();
         let bytes = get_transfers(&mut request).map_or(0, |it| it.1.len() * TRANSFER_BYTES);
         let duration = self.options.costs.get_transmission_time(bytes);
         let sent_at = self.machines[node as usize].client_link.schedule_work(duration, self.now);

@@ -5,6 +5,7 @@ mod details;
 mod duplicates;
 mod holds;
 mod payroll;
+mod replica_reads;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,6 +40,7 @@ pub struct Load {
     next_operation: Duration,
     next_audit_epoch: u64,
     scheduled: EventQueue<(ShardId, Operation)>,
+    read_batches: EventQueue<Vec<(ShardId, Operation)>>,
     transfers: Vec<Transfer>,
     detailed: Vec<DetailedTransfer>,
     /// Present once most account creations are of new customers: the ids that they were given.
@@ -66,6 +68,7 @@ impl Load {
             next_operation: Duration::ZERO,
             next_audit_epoch: 1,
             scheduled: EventQueue::default(),
+            read_batches: EventQueue::default(),
             transfers: Vec::new(),
             detailed: Vec::new(),
             new_accounts: None,
@@ -81,6 +84,7 @@ impl Load {
         let times = [&self.scheduled, &self.duplicates.scheduled].map(EventQueue::get_next_time);
         times
             .into_iter()
+            .chain([self.read_batches.get_next_time()])
             .flatten()
             .fold(self.next_operation.min(self.payroll.get_next_time()), Duration::min)
     }
@@ -110,6 +114,9 @@ impl Load {
         if now >= self.next_operation {
             self.next_operation = now + self.rng.random_range(Duration::ZERO..2 * self.mean_gap);
             self.schedule_operation(now);
+            if self.rng.random_ratio(1, 4) {
+                self.schedule_read_batch(now);
+            }
             if let Some(operation) = self.closures.draw_operation(&self.freeze_versions) {
                 self.scheduled.push(now, operation);
             }
@@ -124,6 +131,7 @@ impl Load {
                 harness.send(shard, operation);
             }
         }
+        self.send_due_read_batches(harness);
         self.duplicates.send_due_copies(harness);
         self.payroll.send_due_operations(harness);
     }
@@ -133,6 +141,7 @@ impl Load {
         if self.duplicates.complete_call(call.id) || self.payroll.complete_call(&call, now) {
             return;
         }
+        self.schedule_follow_up_reads(&call, now);
         if let (Some(accounts), [Response::AccountsCreated(created)]) =
             (&mut self.new_accounts, &call.responses[..])
         {

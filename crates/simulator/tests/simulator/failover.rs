@@ -118,9 +118,10 @@ fn a_dead_destination_costs_bounded_memory_and_affects_no_other_pair() {
         scenario.settle_new_transfers(0, 2, 1);
         assert!(scenario.get_time() - start < 2 * BLOCK_INTERVAL);
         last_results = scenario.wait_for_call(call).unwrap().get_results();
+        // The receipt for shard 2 leaves the outbox only after its credit is reported.
+        scenario.advance(5 * BLOCK_INTERVAL);
         outbox_lengths
             .push(scenario.get_replica(source_leader, 0).summary.unwrap().outbox_receipts);
-        scenario.advance(5 * BLOCK_INTERVAL);
     }
     let saved_count = outbox_lengths[20];
     assert!(

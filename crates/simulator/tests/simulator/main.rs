@@ -25,6 +25,7 @@ mod node_health;
 mod one_map;
 mod overload;
 mod past;
+mod reads;
 mod recovered_map;
 mod recovery;
 mod resends;

@@ -40,7 +40,7 @@ proptest! {
             ..LedgerConfig::new(2, 500)
         };
         let (ledger, in_flight) = (Ledger::new(config, 0), SpeculativeState::default());
-        let (requests, refunds) = (&mut OpenRequests::new(2), &mut Refunds::new(1));
+        let (requests, refunds) = (&mut OpenRequests::new(&ledger), &mut Refunds::new(1));
         let ids = &mut EmptyHistory;
         let mut builder = EntryBuilder::new(&ledger, &in_flight, ids, requests, refunds, 0, false);
         let mut committed_balances =
