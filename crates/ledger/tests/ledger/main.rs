@@ -17,6 +17,7 @@ mod pipeline;
 mod random_faults;
 mod random_rewinds;
 mod receipts;
+mod recording;
 mod rewinds;
 mod steady_floods;
 mod transfer_rules;

@@ -1,5 +1,7 @@
 //! One entry per invariant that breaks it, and no other. Shard 0 of two holds the even accounts.
 
+mod version_7;
+
 use super::*;
 use crate::entry::{CreditRun, encode_entry};
 use crate::ledger::{ENTRY_COPIES_MAX, RecoveryStep};
