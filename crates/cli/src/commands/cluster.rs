@@ -9,6 +9,7 @@ mod recovery;
 mod recovery_report;
 mod retained;
 mod tls_names;
+mod upgrade;
 
 use std::path::Path;
 
@@ -56,6 +57,8 @@ enum Action {
         #[arg(long)]
         accept_data_loss: bool,
     },
+    /// Activate the cluster version that every node's binary has. Older binaries cannot return then
+    FinalizeUpgrade,
     /// Reissue the nodes' certificates with these further names, such as a load balancer's
     SetTlsNames {
         /// DNS names or IP addresses, which replace the earlier ones. Pass none to remove all
@@ -128,6 +131,7 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         Action::RemoveNode { node, accept_data_loss } => {
             membership::remove_node(context, &arguments.client.config, node, accept_data_loss).await
         }
+        Action::FinalizeUpgrade => return upgrade::finalize_upgrade(context).await,
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,
         Action::RecoverShard(_)

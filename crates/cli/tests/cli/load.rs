@@ -1,9 +1,9 @@
 //! Background transfers for tests that inject faults, and the check of their outcome.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bursa_client::{Client, create_transfer_id};
 use bursa_protocol::{Amount, Transfer, TransferResult, Wait};
@@ -33,18 +33,20 @@ pub struct Load {
 #[derive(Default)]
 struct Progress {
     saved_count: AtomicUsize,
+    longest_latency_us: AtomicU64,
     is_stopped: AtomicBool,
 }
 
 /// Every transfer that was sent, with what its sender was told.
 pub struct Outcomes(Vec<(Transfer, TransferResult)>);
 
-/// Starts a cluster that has the accounts that [`Load`] uses.
+/// Returns the flags of `bursa init` for the accounts that [`Load`] uses.
+pub fn create_init_flags() -> String {
+    format!("--shards {SHARD_COUNT} --accounts {ACCOUNT_COUNT} --initial-balance {INITIAL_BALANCE}")
+}
+
 pub fn start_cluster(node_count: usize, tuning: &Tuning) -> TestCluster {
-    let flags = format!(
-        "--shards {SHARD_COUNT} --accounts {ACCOUNT_COUNT} --initial-balance {INITIAL_BALANCE}"
-    );
-    let directory = TestDirectory::init_cluster(node_count, &flags);
+    let directory = TestDirectory::init_cluster(node_count, &create_init_flags());
     write_tuning(&directory.get_data_directory(), tuning).unwrap();
     TestCluster::launch(directory)
 }
@@ -71,6 +73,11 @@ impl Load {
         let get_count = || self.progress.saved_count.load(Ordering::Relaxed);
         let expected_count = get_count() + PROGRESS_COUNT;
         wait_until("more transfers are saved", || get_count() >= expected_count);
+    }
+
+    /// Returns the longest time that a batch has taken since the last call. Each spans all shards.
+    pub fn take_longest_latency(&self) -> Duration {
+        Duration::from_micros(self.progress.longest_latency_us.swap(0, Ordering::Relaxed))
     }
 
     pub fn stop(mut self) -> Outcomes {
@@ -105,7 +112,10 @@ async fn send_transfers(
     let mut outcomes = Vec::new();
     while !progress.is_stopped.load(Ordering::Relaxed) {
         let transfers: Vec<_> = (0..BATCH_LENGTH).map(|_| draw_transfer(&mut rng)).collect();
+        let sent_at = Instant::now();
         let results = client.transfer(transfers.clone(), wait).await.unwrap();
+        let latency_us = sent_at.elapsed().as_micros() as u64;
+        progress.longest_latency_us.fetch_max(latency_us, Ordering::Relaxed);
         let saved_count = results.iter().filter(|result| is_saved(result)).count();
         progress.saved_count.fetch_add(saved_count, Ordering::Relaxed);
         outcomes.extend(transfers.into_iter().zip(results));

@@ -29,6 +29,7 @@ mod recovery;
 mod resend;
 mod restores;
 mod rewinds;
+mod rolling_upgrade;
 mod scopes;
 mod statements;
 mod support;

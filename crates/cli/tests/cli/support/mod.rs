@@ -50,6 +50,10 @@ impl TestCluster {
 
     /// Starts every node of an initialized directory, and waits until all are ready.
     pub fn launch(directory: TestDirectory) -> Self {
+        Self::launch_executable(directory, Path::new(EXECUTABLE))
+    }
+
+    pub fn launch_executable(directory: TestDirectory, executable: &Path) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
@@ -57,7 +61,7 @@ impl TestCluster {
             .unwrap();
         let (nodes, client) = runtime.block_on(async {
             let data_directory = directory.get_data_directory();
-            let mut nodes = LocalCluster::start(Path::new(EXECUTABLE), &data_directory).unwrap();
+            let mut nodes = LocalCluster::start(executable, &data_directory).unwrap();
             let client = nodes.wait_until_ready(TIMEOUT).await.unwrap();
             (nodes, client.with_timeout(TIMEOUT))
         });
