@@ -32,3 +32,26 @@ A leader that applies nothing for 5 s still steps down, since that also covers c
   taking its peers for silent, and so never saw a successor that had been fit for 1.5 s. It now takes any fit one, and steps down after 0.3 s. Its followers do not wait for a notice.
   The leaders then moved after 2 to 2.5 s.
 - **Three slow nodes of six are no tie.** A node compares itself only with those that share its shards, so two of them were outliers. That is harmless, since their shards keep a majority.
+- **A backoff passed for unfitness.** One follower in its backoff kept a stalled leader from stepping down, and two left the third no successor. A backoff now only ranks a node last.
+- **Backlogs just above the probes' interval differed by any factor.** With all links saturated, one that was a fifth slower became an outlier. The comparison now includes that interval.
+- **A floor of 40 ms missed a CPU that was throttled every 20 ms.** That node was taken for one with a slow disk, and recovered once it led nothing. The floor is 12 ms.
+
+## Measurements
+
+The simulator's tests hold the limits: 100 ms after a kill and 400 ms after silence, at 20 phases each, and no late credit from 3 s after each slowdown.
+
+Six real nodes ran `interactive-payday.toml` for 35 s, with a fault of 11 s on a node that led 11 of 64 shards. These are single runs of the dev profile on tmpfs, at only 200 transfers/s,
+on a 32-core machine with a load average of 190 to 330. That starved all nodes, so the runs show what moves, and their times are upper bounds.
+
+| Fault | Reported as | New terms | `resume_ms` |
+|---|---|---|---|
+| Kill | | 22 | 154 |
+| Pause | | 22 | 1,412 |
+| Cut off | | 22 | 1,136 |
+| 200 ms per sync | `slow_disk` | 22 | 1,962 |
+| 50 ms each way | `slow_network` | 22 | 1,714 |
+| 20% loss | `slow_network` | 23 | 2,358 |
+| A tenth of the CPU | `slow_cpu` | 22 | 212 |
+
+22 terms are one move and one return of each shard. No run had a violation, and none was sustained. The silence timeout grows with the followers' own delays, so the
+400 ms were not shown on real nodes. One healthy node reported `slow_disk` for 5 s, during the check after a load. A busy core's delay is now subtracted from the syncs too.

@@ -68,7 +68,9 @@ pub struct NodeContext {
     /// Absent until it has been measured.
     pub disk_free_bytes: Option<u64>,
     pub is_shutting_down: bool,
-    /// Other nodes should lead its shards, because it is much slower than they are, or recently was.
+    /// It is much slower than its peers.
+    pub has_fault: bool,
+    /// Other nodes should lead its shards, because of a fault or a recent one.
     pub is_avoided: bool,
     pub limits: SharedLimits,
 }
@@ -196,8 +198,8 @@ impl NodeContext {
         }
     }
 
-    /// Whether the node should keep the leaderships that it has.
+    /// Whether the node could lead, however slowly.
     pub fn can_lead(&self) -> bool {
-        !self.is_shutting_down && !self.is_disk_full() && !self.is_avoided
+        !self.is_shutting_down && !self.is_disk_full()
     }
 }

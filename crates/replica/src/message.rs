@@ -93,7 +93,7 @@ pub struct Health {
     pub process_nonce: u64,
     pub map: MapSummary,
     pub disk_full: bool,
-    /// The node is fit to take over leaderships, unless `is_receiving_snapshot` is set.
+    /// The node is fit to take over leaderships, unless one of the next two is set.
     pub is_locally_fit: bool,
     /// The sender may be the cause of that.
     pub is_receiving_snapshot: bool,

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bursa_protocol::{NodeFault, NodeHealthStatus, NodeId};
 
 use self::delay_window::{DelayWindow, Measurement, ReferenceDelay};
-use self::link::Link;
+use self::link::{BACKLOG_RESOLUTION, Link};
 use crate::context::NodeContext;
 use crate::message::{Delays, Health, LinkReport};
 use crate::peers::Peers;
@@ -26,6 +26,15 @@ const DELAYS_MIN: Delays = Delays {
     sync: Duration::from_millis(80),
     round_trip: Duration::from_millis(35),
     backlog: Duration::from_millis(500),
+};
+
+/// What a measurement leaves out. Without it, two backlogs just above its resolution would differ by any
+/// factor.
+const DELAY_OFFSETS: Delays = Delays {
+    scheduling: Duration::ZERO,
+    sync: Duration::ZERO,
+    round_trip: Duration::ZERO,
+    backlog: BACKLOG_RESOLUTION,
 };
 
 /// Above 40 MB/s, the node's own traffic may explain a slow network, and would follow its leaders.
@@ -238,14 +247,16 @@ impl NodeHealth {
             let Measurement { sustained, peak } = measurements[index];
             let is_known = self.get_fault() == Some(fault);
             let mut delay = if is_known { peak } else { sustained };
-            if fault == SlowNetwork {
-                // A late poll delays both the report and its echo.
+            if fault != SlowCpu {
+                // A busy core is late at both ends of an append or a round trip.
                 delay = delay.saturating_sub(2 * poll_delay);
             }
             let compared_delay = if is_known { delay.max(2 * sustained) } else { delay };
             let is_faster = |node: &&NodeId| {
                 let peer_delay = self.links[node].peer_delays.to_array()[index];
-                peer_delay.saturating_mul(OUTLIER_FACTOR) < compared_delay
+                let offset = DELAY_OFFSETS.to_array()[index];
+                peer_delay.saturating_add(offset).saturating_mul(OUTLIER_FACTOR)
+                    < compared_delay + offset
             };
             delay > DELAYS_MIN.to_array()[index]
                 && (fault != SlowNetwork || now >= self.busy_until)

@@ -80,7 +80,7 @@ impl Peers {
         {
             peer.last_delivery = Some(now);
         }
-        let can_lead = health.is_locally_fit && !health.is_receiving_snapshot;
+        let can_lead = health.is_locally_fit && !health.is_receiving_snapshot && !health.has_fault;
         peer.can_lead_since = can_lead.then(|| peer.can_lead_since.unwrap_or(now));
         peer.locally_fit_since =
             health.is_locally_fit.then(|| peer.locally_fit_since.unwrap_or(now));
@@ -125,7 +125,7 @@ impl Peer {
         self.is_reachable(now) && self.can_lead_since.is_some_and(|time| now >= time + duration)
     }
 
-    /// Like [`Self::can_lead_for`], but ignores snapshot downloads.
+    /// Like [`Self::can_lead_for`], but ignores snapshot downloads and a fault.
     pub fn is_locally_fit_for(&self, duration: Duration, now: Duration) -> bool {
         self.is_reachable(now) && self.locally_fit_since.is_some_and(|time| now >= time + duration)
     }

@@ -56,6 +56,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         router: Router::new(0, options.routing, &map),
         disk_free_bytes: Some(u64::MAX),
         is_shutting_down: false,
+        has_fault: false,
         is_avoided: false,
         limits: Default::default(),
         options,

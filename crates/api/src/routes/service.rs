@@ -23,9 +23,15 @@ pub(super) async fn check_health() -> &'static str {
 pub(super) async fn check_readiness(
     State(gateway): State<Gateway>,
 ) -> Result<&'static str, Problem> {
-    match gateway.monitor.get_local_status().await?.ready {
-        true => Ok("ready\n"),
-        false => Err(Problem::unavailable("a replica of this node is behind or has no leader")),
+    let status = gateway.monitor.get_local_status().await?;
+    match (status.ready, status.health.fault) {
+        (true, _) => Ok("ready\n"),
+        (false, Some(fault)) => {
+            Err(Problem::unavailable(format!("this node has the fault {}", fault.get_name())))
+        }
+        (false, None) => {
+            Err(Problem::unavailable("a replica of this node is behind or has no leader"))
+        }
     }
 }
 

@@ -95,7 +95,8 @@ fn a_node_that_is_cut_off_names_its_fault_and_is_not_ready_until_it_is_back() {
 
     cluster.nodes.heal_node(2).unwrap();
     wait_until_healthy(&cluster);
-    assert_eq!(send_request("/readyz").status(), 200);
+    // `/readyz` reuses a status for 50 ms.
+    wait_until("node 2 is ready", || send_request("/readyz").status() == 200);
 }
 
 fn add_node(cluster: &mut TestCluster, host: &str) {

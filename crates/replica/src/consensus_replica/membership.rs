@@ -221,7 +221,10 @@ impl ConsensusReplica {
         let get_id_index = |voter| self.get_member_id_index(voter, own_id_index, context);
         let is_better = |voter: ReplicaId| {
             let peer = context.peers.get(get_node(voter));
-            if context.is_shutting_down || context.is_avoided {
+            if context.is_shutting_down
+                || context.has_fault
+                || context.is_avoided && !peer.is_avoided
+            {
                 peer.can_lead_for(Duration::ZERO, now)
             } else if must_leave
                 || own_id_index == IdIndexState::Missing && get_id_index(voter) < own_id_index
@@ -229,7 +232,9 @@ impl ConsensusReplica {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
                 get_rank(get_node(voter)) < get_rank(context.node)
-                    && (get_rank(get_node(voter)) == 0 && peer.sync_delay < STALL_TIMEOUT
+                    && (get_rank(get_node(voter)) == 0
+                        && !peer.is_avoided
+                        && peer.sync_delay < STALL_TIMEOUT
                         || !context.is_assigned(self.shard))
                     && get_id_index(voter) <= own_id_index
                     && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
@@ -240,7 +245,10 @@ impl ConsensusReplica {
             .filter(|&voter| {
                 voter != self.raft.get_id() && is_better(voter) && self.is_caught_up(voter)
             })
-            .min_by_key(|&voter| (get_id_index(voter), get_rank(get_node(voter))));
+            .min_by_key(|&voter| {
+                let is_avoided = context.peers.get(get_node(voter)).is_avoided;
+                (get_id_index(voter), is_avoided, get_rank(get_node(voter)))
+            });
         if let (Some(successor), Some(leadership)) = (successor, &mut self.leadership) {
             tracing::debug!(
                 shard = self.shard,

@@ -6,7 +6,8 @@ use std::time::Duration;
 use super::ConsensusReplica;
 use crate::context::NodeContext;
 use crate::output::{Action, ReplicaOutput};
-use crate::raft_types::{ReplicaId, get_node};
+use crate::peers::Peer;
+use crate::raft_types::get_node;
 use crate::timing::TICK_INTERVAL;
 
 /// Five seconds, which no single entry takes under overload. Ticks leave out a pause of the process.
@@ -91,22 +92,26 @@ impl ConsensusReplica {
                 || waiting_ticks < SLOW_LINK_TICKS_MAX
                     && self.is_waiting_for_slow_link(TICK_INTERVAL * STALL_TICKS, context)
         };
-        let fit_ticks = match avoided_ticks > AVOIDED_TICKS_MAX {
-            true => 0,
-            false if self.raft.is_leader() && self.is_stalled() && !is_excused() => STALL_TICKS,
-            false => return false,
+        let (now, voters) = (context.get_time(), &self.raft.get_membership().voters);
+        let has_majority = |is_fit: &dyn Fn(Peer) -> bool| {
+            let followers =
+                voters.iter().filter(|&&it| it != self.raft.get_id() && self.is_live(it));
+            followers.filter(|&&it| is_fit(context.peers.get(get_node(it)))).count()
+                > voters.len() / 2
         };
-
-        // A follower that was unfit meanwhile may be the cause, and another leader would not help.
-        // A snapshot download does not count, since this node may be its sender, in any shard.
-        let is_fit = |&&voter: &&ReplicaId| {
-            let peer = context.peers.get(get_node(voter));
-            voter != self.raft.get_id()
-                && self.is_live(voter)
-                && peer.is_locally_fit_for(TICK_INTERVAL * fit_ticks, context.get_time())
-        };
-        let voters = &self.raft.get_membership().voters;
-        if voters.iter().filter(is_fit).count() <= voters.len() / 2 {
+        let is_slower = avoided_ticks > AVOIDED_TICKS_MAX
+            && has_majority(&|peer| {
+                peer.is_locally_fit_for(Duration::ZERO, now)
+                    && !peer.has_fault
+                    && (context.has_fault || !peer.is_avoided)
+            });
+        // A follower that was unfit meanwhile may be the cause, and another leader would not help. One
+        // that is slow or downloads a snapshot is still better than this leader.
+        let is_stalled = self.raft.is_leader()
+            && self.is_stalled()
+            && !is_excused()
+            && has_majority(&|peer| peer.is_locally_fit_for(TICK_INTERVAL * STALL_TICKS, now));
+        if !is_slower && !is_stalled {
             return false;
         }
         tracing::warn!(

@@ -45,6 +45,7 @@ impl Node {
         self.adjust_bulk_rate();
         let NodeServices { health, context, .. } = &mut self.services;
         health.tick(&self.raft_peers, context);
+        context.has_fault = health.get_fault().is_some();
         context.is_avoided = health.is_avoided(context.get_time());
         self.send_health(summaries);
         self.store_map();
@@ -101,7 +102,7 @@ impl Node {
             map: services.context.node_map.get_summary(),
             disk_full: services.context.is_disk_full(),
             is_receiving_snapshot: summaries.iter().any(|summary| summary.is_receiving_snapshot),
-            has_fault: services.health.get_fault().is_some(),
+            has_fault: services.context.has_fault,
             is_avoided: services.context.is_avoided,
             is_locally_fit: services.context.can_lead()
                 && !services.context.wal.is_stalled(services.get_time())

@@ -153,6 +153,7 @@ impl Node {
             router: Router::new(node, options.routing, &map),
             disk_free_bytes: None,
             is_shutting_down: false,
+            has_fault: false,
             is_avoided: false,
             limits: SharedLimits::default(),
             options,

@@ -16,6 +16,9 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A link that is silent for this long is not measured. That is too short for a sustained delay.
 const SILENCE_MAX: Duration = Duration::from_millis(900);
 
+/// The last probe on a lane without any backlog can be this old.
+pub const BACKLOG_RESOLUTION: Duration = DATA_PROBE_INTERVAL.saturating_add(TICK_INTERVAL);
+
 #[derive(Default)]
 pub struct Link {
     pub peer_delays: Delays,
@@ -78,7 +81,7 @@ impl Link {
     /// Returns how far the peer's data lane trails its control lane.
     fn get_inbound_backlog(&self) -> Duration {
         let sent_at = self.report.map_or(Duration::ZERO, |(report, ..)| report.sent_at);
-        sent_at.saturating_sub(self.probe_sent_at + DATA_PROBE_INTERVAL + TICK_INTERVAL)
+        sent_at.saturating_sub(self.probe_sent_at + BACKLOG_RESOLUTION)
     }
 
     /// Returns the round trip beyond the distance, and the backlog of the data lane. Returns `None`

@@ -51,7 +51,6 @@ impl Slowdown {
 fn create_cluster_options(node_count: u32, seed: u64) -> ClusterOptions {
     let mut options = ClusterOptions { seed, ..create_options(SHARD_COUNT, node_count) };
     options.node.log_cache_bytes = 16 << 20;
-    options.node.wal_bytes_max = 64 << 20;
     options.node.history.segment_length = 1 << 16;
     options
 }
@@ -223,6 +222,55 @@ fn a_node_that_is_slow_only_while_it_leads_leads_ever_more_rarely() {
         scenario.advance(Duration::from_secs(1));
     }
     assert_eq!(return_seconds.len(), 4, "node 0 led again at {return_seconds:?} s");
+}
+
+/// Gives `node` a fault and a relapse, after which it is healthy but in its backoff.
+fn start_backoff(scenario: &mut Scenario, node: NodeId) {
+    for _ in 0..2 {
+        Slowdown::Disk.set_active(scenario, node, true);
+        scenario.wait_until(|harness| !list_unhealthy_nodes(harness).is_empty());
+        Slowdown::Disk.set_active(scenario, node, false);
+        scenario.advance(Duration::from_secs(6));
+    }
+    assert!(!list_leaders(scenario).contains(&Some(node)));
+}
+
+#[test]
+fn nodes_in_their_backoff_take_over_from_one_that_cannot_lead() {
+    let faults: [fn(&mut Scenario); 3] = [
+        |scenario| Slowdown::LinkDelay.set_active(scenario, 2, true),
+        |scenario| scenario.cluster.begin_shutdown(2),
+        |scenario| {
+            let disk = scenario.cluster.get_disk(2);
+            disk.set_capacity(Some(disk.get_used_bytes()));
+        },
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let mut scenario = create_scenario(3, 0);
+        start_backoff(&mut scenario, 0);
+        // Node 0's slow syncs would otherwise still excuse those of node 1.
+        for _ in 0..2 {
+            Slowdown::LinkDelay.set_active(&mut scenario, 1, true);
+            scenario.advance(Duration::from_secs(2));
+            Slowdown::LinkDelay.set_active(&mut scenario, 1, false);
+            scenario.advance(Duration::from_secs(7));
+        }
+        assert_eq!(list_leaders(&scenario), [Some(2); SHARD_COUNT as usize]);
+        inject_fault(&mut scenario);
+        scenario.advance(Duration::from_secs(3));
+        let leaders = list_leaders(&scenario);
+        assert!(leaders.iter().all(|it| matches!(it, Some(0 | 1))), "fault {index}: {leaders:?}");
+    }
+}
+
+#[test]
+fn a_stalled_leader_steps_down_although_a_follower_is_in_its_backoff() {
+    let mut scenario = create_scenario(3, 0);
+    start_backoff(&mut scenario, 0);
+    scenario.cluster.network.control_only_sender = Some(1);
+    scenario.advance(Duration::from_secs(8));
+    let leaders = list_leaders(&scenario);
+    assert!(leaders.iter().all(|leader| matches!(leader, Some(0 | 2))), "{leaders:?}");
 }
 
 /// Node `n` is in region `regions[n]`. The round trips between regions take 30, 50 and 70 ms.
