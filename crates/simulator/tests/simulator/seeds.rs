@@ -31,7 +31,6 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "faults/recovery command during a fault",
     "faults/return of two lost nodes",
     "faults/wrong clock in a recovery",
-    "faults/redeployed first state",
     "network/duplicated packets",
     "network/lost packets",
     "network/reordered packets",
@@ -112,6 +111,19 @@ fn fixed_seeds_keep_every_promise() {
         .filter(|name| report.counters.get(name) == 0)
         .collect();
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+/// It needs over three nodes and an unchanged map, so the fixed seeds would reach it only by chance.
+#[test]
+fn a_redeployed_first_state_keeps_every_promise() {
+    let mut redeployment_count = 0;
+    for seed in 0..80 {
+        let focus = Some(Focus::DataLoss(DataLossScenario::RedeployFirstState));
+        let report = run_seed_with(seed, SeedOverrides { focus, ..Default::default() });
+        assert_eq!(report.violation, None, "seed {seed}");
+        redeployment_count += report.counters.get("faults/redeployed first state");
+    }
+    assert!(redeployment_count >= 3, "only {redeployment_count} seeds redeployed a first state");
 }
 
 #[test]
