@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use bursa_api::{FeedEvent, FeedView};
-use bursa_client::{ClientError, FEED_WAIT_MAX, LATEST_FEED_CURSOR, format_time};
+use bursa_client::{Client, ClientError, FEED_WAIT_MAX, FeedPage, LATEST_FEED_CURSOR, format_time};
 use bursa_protocol::PAGE_LENGTH_MAX;
 
 use crate::account_argument::format_account;
@@ -46,13 +46,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     }
     let wait = if arguments.follow { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
     loop {
-        let page = match context.client.get_feed_page(&cursor, arguments.limit, wait).await {
+        let mut page = match context.client.get_feed_page(&cursor, arguments.limit, wait).await {
             Err(ClientError::Timeout { .. }) if arguments.follow => {
                 eprintln!("warning: no shard is available; retrying");
                 continue;
             }
             result => result?,
         };
+        if !arguments.follow {
+            fill_page(&context.client, &mut page, arguments.limit).await;
+        }
         let is_stalled = page.events.is_empty() && !page.is_caught_up();
         let page = FeedView::from(page);
         context.print_result(&page, || format_page(&context, &page))?;
@@ -60,6 +63,25 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             return Ok(if is_stalled { Exit::RetryLater } else { Exit::Done });
         }
         cursor = page.next_cursor;
+    }
+}
+
+/// Appends further pages, up to `limit` records or an empty page. A page with events omits a shard
+/// that answers late, as one may on a new connection, and a short listing would pass for complete.
+async fn fill_page(client: &Client, page: &mut FeedPage, limit: u32) {
+    while (1..limit as usize).contains(&page.events.len()) {
+        let remaining_count = limit - page.events.len() as u32;
+        let result = client.get_feed_page(&page.next_cursor, remaining_count, Duration::ZERO).await;
+        let next_page = match result {
+            Ok(next_page) => next_page,
+            Err(error) => return eprintln!("warning: more events may follow this page: {error}"),
+        };
+        (page.next_cursor, page.unavailable_shards) =
+            (next_page.next_cursor, next_page.unavailable_shards);
+        if next_page.events.is_empty() {
+            return;
+        }
+        page.events.extend(next_page.events);
     }
 }
 
