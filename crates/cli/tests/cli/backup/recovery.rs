@@ -8,8 +8,9 @@ use bursa_server::{Tuning, get_node_directory, write_tuning};
 
 use super::*;
 
-/// Seals one segment, and rotates the WAL past its end.
+/// The first part fills one segment. The rest causes snapshots after its eviction.
 const TRANSFER_COUNT: u64 = 250_000;
+const FIRST_TRANSFER_COUNT: usize = 135_000;
 
 const RECOVER_COMMAND: &str = "cluster recover-shard 0 --accept-data-loss";
 
@@ -62,9 +63,28 @@ impl Scenario {
         let create_transfer =
             |_| Transfer { id: create_transfer_id(), from: 0, to: 1, amount: 1, max_fee: 0 };
         let transfers = Vec::from_iter((0..TRANSFER_COUNT).map(create_transfer));
-        let results = cluster.send_bulk_transfers(&transfers);
-        assert_eq!(results.iter().find(|it| !matches!(it, TransferResult::Credited { .. })), None);
+        let send_transfers = |transfers| {
+            let results = cluster.send_bulk_transfers(transfers);
+            let is_credited = |it: &_| matches!(it, TransferResult::Credited { .. });
+            assert_eq!(results.into_iter().find(|it| !is_credited(it)), None);
+        };
+        let get_snapshot_count = |&node: &NodeId| {
+            let status = cluster.block_on(cluster.client.get_node_status(node));
+            status.unwrap().counters.snapshots_written
+        };
+        send_transfers(&transfers[..FIRST_TRANSFER_COUNT]);
         wait_until("shard 1 has evicted", || nodes[1].iter().all(|&it| cluster.has_evicted(it, 1)));
+
+        // A restart from an earlier snapshot would have the segment's events again.
+        let snapshot_counts = Vec::from_iter(nodes[1].iter().map(get_snapshot_count));
+        send_transfers(&transfers[FIRST_TRANSFER_COUNT..]);
+        wait_until("shard 1 has snapshots from after the eviction", || {
+            nodes[1]
+                .iter()
+                .map(get_snapshot_count)
+                .zip(&snapshot_counts)
+                .all(|(new, &old)| new > old)
+        });
         Self { cluster, nodes, transfers }
     }
 
