@@ -303,3 +303,33 @@ A third model, which wrote none of them, read these.
 | Tokens and the operator's commands on real nodes | As strict or stricter |
 
 That model reversed one test itself: a merge no longer takes the successor of the last admin token. The second model read the checker's part of that change, which removes an exemption.
+
+### Rounds, node health, placement, the gateway and upgrades
+
+A model that wrote none of them compared these with their versions at `ad76348`.
+
+| Check | Verdict |
+|---|---|
+| Four known issues of `health.rs` and `slow_links.rs`, and `an_overload_by_resends_ends_if_16_batches_exceed_the_timeout` | Stricter: the same loads and assertions, which must now hold. `a_slow_inbound_link_delays_no_credit_after_3_seconds` says nothing about the first 3 s, and no test shows that delay any more. |
+| `a_flood_on_slow_disks_moves_only_the_leadership_of_an_outlier` | As strict: it requires exact terms. With one slow disk, it expects one election where it expected none. |
+| `a_surge_ends_if_clients_resend_without_waiting` | The same bound, but behind the gateway's admission. A client of the binary protocol that never backs off still keeps a shard overloaded, and `without_the_gate_such_a_surge_lasts` requires that, although its name has no `known_issue_`. |
+| `near_peak_load_transfers_are_on_time_beside_a_long_catch_up` | Stricter in form, but no evidence of a fix: it passes because index builds slow the catch-up. The issue stays in docs/known-issues.md. |
+| `any_two_hot_shards_…`, `an_outage_moves_no_cold_leader`, `the_followers_of_hot_shards_…` | Weaker by design ([placement.md](placement.md)): nothing bounds the busiest node at 115% of the mean, or requires that an outage's load is spread. The 85% bound applies only to congested nodes. They now require that no cold leader moves. |
+| `a_slow_node_gives_up_leaderships_only_under_load` | Deleted with its mechanism. Its successor requires that the map does not change, and the simulator's `node_health.rs` that the leaderships move. |
+| `a_leader_does_not_move_on_the_first_report_of_a_burst` | As strict: the burst is ten times larger, and the control still shows that it would cause a move |
+| `a_slow_shard_still_takes_one_batch_and_a_quiet_one_a_burst` | As strict at the least capacity. That takes 8 slow answers instead of 1, and a new test requires that one stall sheds nothing. |
+| The pacer's intervals, and `run_contested_election` | As strict: exact values of the new curve, and a change of the setup alone |
+| The workload's drain | As strict: it waits for queued inputs too, with the same timeout and checks |
+| `the_feed_is_fair_waits_for_events_and_refuses_bad_input` | As strict for the promise: the same events in each shard's order. Shards have no order among them. |
+| Fixtures of formats 3, 4 and 5 | The wallet's assertions are unchanged, on format 6. Nothing tests formats 3 to 5, which no release stored. |
+| `every_answer_matches_the_model` | Slightly weaker: an old view may keep cached tables. The cache must still be empty after the last view. |
+| `a_malformed_frame_closes_only_its_connection`, `errors_name_the_field` | As strict: each removed input is now valid or answered, and has its own test |
+
+Not compared: the load shedder's first three tests, which were added and replaced within this release, and the simulator's delay of a split append.
+
+### A setup that did not always evict
+
+`a_closed_map_shard_moves_the_archive_only_to_a_complete_store_and_then_opens` failed in 6 of 7 runs on a busy machine: `set-archive` accepted a store that had only a marker.
+No history was at risk. In three failed runs, that store then had the segment with the original's SHA-256. The setup assumed that its load causes a snapshot after the segment's write.
+But snapshots take priority over that write, which is also staggered. From an earlier snapshot, a restart has the segment's events in memory, and the copy encodes them again.
+The setup now waits for the eviction, sends the rest of the load, and waits for a later snapshot on each node. It then passed 5 of 5 runs. The assertions are unchanged. The reader of the table above wrote this change, so it needs another.
