@@ -133,6 +133,9 @@ fn a_shard_without_a_majority_holds_up_no_other_and_its_events_follow() {
     assert_eq!(get_amounts(&reader), json!(["2", "2", "3", "3"]));
     cluster.run_command(&format!("events --cursor {}", reader.cursor)).assert_code(3);
     cluster.run_command("events --cursor latest").assert_code(4);
+    // A page below its limit names the shard whose events it lacks.
+    let output = cluster.run_command("events");
+    output.assert_code(0).assert_contains("credit").assert_contains("unavailable shards  0");
 
     down_nodes[..2].iter().for_each(|&node| cluster.nodes.start_node(node).unwrap());
     reader.catch_up(node);
