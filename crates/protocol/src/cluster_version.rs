@@ -16,7 +16,7 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(7);
 
     /// The highest version that this binary can write.
-    pub const LATEST: Self = Self(7);
+    pub const LATEST: Self = Self(8);
 
     /// Fails unless a request that needs `self` may run on a shard at version `active`.
     pub fn require_active(self, active: Self) -> Result<(), RequestError> {
