@@ -324,6 +324,9 @@ A model that wrote none of them compared these with their versions at `ad76348`.
 | Fixtures of formats 3, 4 and 5 | The wallet's assertions are unchanged, on format 6. Nothing tests formats 3 to 5, which no release stored. |
 | `every_answer_matches_the_model` | Slightly weaker: an old view may keep cached tables. The cache must still be empty after the last view. |
 | `a_malformed_frame_closes_only_its_connection`, `errors_name_the_field` | As strict: each removed input is now valid or answered, and has its own test |
+| `reads_continue_while_another_program_takes_every_freed_byte` | Stricter: a former known issue, with the same body |
+| `a_failover_at_any_step_credits_each_receipt_once`, `a_dead_destination_costs_bounded_memory_…` | As strict on credits, balances and the outbox's bound. They no longer require an empty outbox at the moment of `credited`, which now precedes the acknowledgement's commit. |
+| The fixed seeds no longer have to reach `faults/redeployed first state` | Stricter: `a_redeployed_first_state_keeps_every_promise` requires it three times in 80 seeds |
 
 Not compared: the load shedder's first three tests, which were added and replaced within this release, and the simulator's delay of a split append.
 
