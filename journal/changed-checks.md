@@ -335,4 +335,9 @@ Not compared: the load shedder's first three tests, which were added and replace
 `a_closed_map_shard_moves_the_archive_only_to_a_complete_store_and_then_opens` failed in 6 of 7 runs on a busy machine: `set-archive` accepted a store that had only a marker.
 No history was at risk. In three failed runs, that store then had the segment with the original's SHA-256. The setup assumed that its load causes a snapshot after the segment's write.
 But snapshots take priority over that write, which is also staggered. From an earlier snapshot, a restart has the segment's events in memory, and the copy encodes them again.
-The setup now waits for the eviction, sends the rest of the load, and waits for a later snapshot on each node. It then passed 5 of 5 runs. The assertions are unchanged. The reader of the table above wrote this change, so it needs another.
+The setup now waits for the eviction, sends the rest of the load, and waits for a later snapshot on each node. It then passed 5 of 5 runs. The assertions are unchanged. Another reader found it as strict: it only adds a precondition that the tests had assumed.
+
+### A hold that expires within a recovery
+
+`87e5e9e8` lets the promise check accept a late expiry if a recovery ends after it, with no event between that only an open shard writes. A second reader found it slightly weaker: a
+late expiry on an open shard now passes if only cross-shard transfers follow it until a recovery. The log has no event for a recovery's start, which an exact check would need.
