@@ -341,3 +341,13 @@ The setup now waits for the eviction, sends the rest of the load, and waits for 
 
 `87e5e9e8` lets the promise check accept a late expiry if a recovery ends after it, with no event between that only an open shard writes. A second reader found it slightly weaker: a
 late expiry on an open shard now passes if only cross-shard transfers follow it until a recovery. The log has no event for a recovery's start, which an exact check would need.
+
+### Three failures after overlapping entries and version 8
+
+These changes have had no second reader.
+
+| Check | Cause | Change |
+|---|---|---|
+| `promises_hold_while_nodes_fail` left two shards without a leader, once | Its fault flips a bit in an entry and one in that append's directory, which costs the whole append. It kept only the chosen entries distinct. An append now holds several entries of a shard, so it destroyed both copies of five entries that the third replica had not received, and the shards rightly stopped | The appends share no entry, as the fault always claimed. The same bits are flipped |
+| `nodes_that_share_a_wrong_copy_replace_no_voter_until_they_mount_the_store` timed out in its setup, twice | Its second `drain-node` had to come before the first drain placed a replica. Afterwards the command rightly refuses, since that replica never votes | One change of the map starts both drains. No assertion changed |
+| `fixed_seeds_keep_every_promise` had no violation, but reached no shortfall | 24 of 3,000 seeds reach one, so 600 seeds miss it after about one change in 120 | Seeds 0..1200, which include the former ones |

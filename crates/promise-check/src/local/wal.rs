@@ -1,5 +1,6 @@
 //! Damage to chosen entries of the WAL, whose layout is that of docs/storage.md.
 
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -29,28 +30,34 @@ struct Entry {
 }
 
 /// Flips a bit in a recent entry of `shard` on each replica, and one in the header or directory of
-/// that append. No two replicas lose the same entry. Returns the files and offsets.
+/// that append. The two together cost the whole append, so no two of the appends share an entry of
+/// any shard. Returns the files and offsets.
 pub fn damage_entries(
     states: &[StateDirectory],
     shard: ShardIndex,
     rng: &mut StdRng,
 ) -> Result<Vec<(PathBuf, usize)>> {
-    let (mut damaged_bodies, mut damage) = (Vec::new(), Vec::new());
+    let (mut lost_bodies, mut damage) = (HashSet::new(), Vec::new());
     for state in states {
-        let mut entries = Vec::new();
+        let (mut entries, mut bodies_by_append) = (Vec::new(), HashMap::<_, Vec<_>>::new());
         for name in state.list_files("wal-0")? {
             let path = state.path.join(name);
             let bytes = fs::read(&path)?;
-            for entry in parse_entries(&bytes).into_iter().filter(|entry| entry.group == shard) {
-                entries.push((bytes[entry.body_range.clone()].to_vec(), path.clone(), entry));
+            for entry in parse_entries(&bytes) {
+                let body = bytes[entry.body_range.clone()].to_vec();
+                bodies_by_append.entry(entry.position).or_default().push(body);
+                if entry.group == shard {
+                    entries.push((path.clone(), entry));
+                }
             }
         }
-        entries.sort_by_key(|(_, _, entry)| entry.position);
-        let (body, path, entry) = (entries.into_iter().rev().take(RECENT_ENTRY_COUNT))
-            .filter(|(body, ..)| !damaged_bodies.contains(body))
+        bodies_by_append.retain(|_, bodies| !bodies.iter().any(|body| lost_bodies.contains(body)));
+        entries.retain(|(_, entry)| bodies_by_append.contains_key(&entry.position));
+        entries.sort_by_key(|(_, entry)| entry.position);
+        let (path, entry) = (entries.into_iter().rev().take(RECENT_ENTRY_COUNT))
             .choose(rng)
             .with_context(|| format!("{} has no entry of shard {shard}", state.path.display()))?;
-        damaged_bodies.push(body);
+        lost_bodies.extend(bodies_by_append.remove(&entry.position).into_iter().flatten());
         for range in [entry.body_range, entry.directory_range] {
             let offset = rng.random_range(range);
             flip_bit(&path, offset, rng)?;

@@ -102,7 +102,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
 
 #[test]
 fn fixed_seeds_keep_every_promise() {
-    let report = run_seeds(0..600, |_| {});
+    let report = run_seeds(0..1200, |_| {});
     assert_eq!(report.failures, []);
     let unreached: Vec<_> = EXPECTED_COUNTERS
         .iter()

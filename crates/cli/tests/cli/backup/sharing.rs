@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 
-use bursa_protocol::{MemberStatus, NodeId};
+use bursa_protocol::{MemberStatus, NodeId, NodeState};
 use bursa_server::{LocalCluster, Tuning, get_node_directory, write_tuning};
 
 use super::archive::assert_history;
@@ -164,7 +164,12 @@ fn nodes_that_share_a_wrong_copy_replace_no_voter_until_they_mount_the_store() {
     let mut cluster = start_cluster_with_linked_store(3, &volume);
     let copy = create_marker_copy(&volume);
     (3..5).for_each(|node| add_node_with_store(&mut cluster, node, &copy));
-    (1..3).for_each(|node| start_drain(&cluster, node));
+    // `drain-node` refuses a second drain once the first has placed a replica that does not vote.
+    let start_drains = cluster.client.update_map(|map| {
+        map.nodes[1..3].iter_mut().for_each(|node| node.state = NodeState::Draining);
+        Ok(())
+    });
+    cluster.block_on(start_drains).unwrap();
     wait_until("a replica is placed on an added node", || {
         fetch_replica_nodes(&cluster).iter().any(|&node| node >= 3)
     });
