@@ -60,7 +60,7 @@ so cache misses inflate all of this. A release build on a quiet machine was not 
 | Tried or considered | Result |
 |---|---|
 | Waking at most every 400 µs | At 9,700/s, from 10% less to 2% more in six pairs of runs. At 19,300/s, from 21% less to the same. That is within the noise, and it adds latency, so it was removed. It is a `thread::sleep` in the runtime's `on_thread_park`, and may gain more on an idle machine |
-| One thread per 40,000 requests/s | It fell 9 to 14 s behind in 8 s. Now 20,000 |
+| One thread per 40,000 requests/s | It fell 9 to 14 s behind in 8 s. Then 20,000, and [now 10,000](#the-rate-of-040) |
 | Putting a tick's requests on one HTTP/2 connection | Not built. It would save the nodes system calls that 1,024 independent connections cost them |
 | Writing HTTP/2 frames directly | Not built. It could save the 10 to 13 µs of user time by which `h2` exceeds HTTP/1.1 |
 
@@ -124,3 +124,50 @@ reverted; `7ce4e22` has it, for a comparison on a quiet machine.
 
 The final check did shrink. With nodes of the same executable it reads events and balances through the binary protocol. For 200,000 accounts and 2 million transfers it took 3.5 s instead of 22.9 s,
 in one run each. The prefill took 3.4 s instead of 1.3 s in the same pair, so no gain is shown there. Nodes of another executable still get only HTTP.
+
+## The rate of 0.4.0
+
+All runs are of release builds on an otherwise idle machine with 32 cores, and none had a violation. A first survey ran `754357dc` with the reads of `39e41a25`, once per row, on a copy of the workload
+with 40 s of load and 12 million prefilled. Cores were sampled from `/proc` for 8 s before the kill. Latencies are p50/p99 in ms.
+
+| HTTP | Scale | Credits, reads on time | Credits | Balances | Generator's lag, ms | Node, generator µs | Cores: client threads, core threads, idle | Busiest generator thread |
+|---|---|---|---|---|---|---|---|---|
+| 2 | 0.3 | 94.1%, 86.9% | 43/352 | 11/293 | 234 | 223, 52 | 12.3, 3.4, 10.6 | 97% |
+| 2 | 0.5 | 93.9%, 86.0% | 82/426 | 22/369 | 451 | 139, 49 | 12.1, 3.2, 7.5 | 85% |
+| 2 | 0.75 | 48.4%, 28.9% | 274/1,540 | 163/1,393 | 1,440 | 99, 43 | 13.0, 3.1, 5.3 | 79% |
+| 2 | 1.0 | 65.4%, 21.4% | 166/1,303 | 126/1,262 | 1,216 | 78, 37 | 13.7, 2.9, 4.1 | 72% |
+| 1.1 | 0.5 | 100%, 99.9% | 44/79 | 10/23 | 116 | 136, 39 | 11.6, 3.5, 9.6 | 69% |
+| 1.1 | 0.75 | 98.6%, 94.1% | 68/293 | 21/212 | 329 | 102, 36 | 13.4, 3.4, 6.3 | 67% |
+
+The guess was a limit of CPU time between scales 0.5 and 1.3. But HTTP/2 missed even 0.3, with a third of the machine idle, and the p99 followed the generator's lag: at 50 µs, a thread cannot send 20,000 requests/s.
+`00eab86b` gives it a thread per 10,000. With that, the shortened run at 0.5 with HTTP/2 had a lag of 129 ms and 98.3% of its reads on time, at 56 µs per request in the generator. The host took 1.9 cores
+during its sample, and 2.5 during the earlier one. Since it missed, the full-size runs used 0.3.
+
+Above that, the cause is open. No thread was saturated at 0.75 or 1.0, and the nodes' CPU time hardly grew with the rate. Those scales were not run again with the further threads, and neither was
+0.3.0 at 0.2, whose miss in the baseline came with a lag of 2.5 s.
+
+`00eab86b` against 0.3.0 at full size, in alternation:
+
+| Nodes, HTTP, scale | Seed | Sustained | Customers' p50/p99 | Statements' p50/p99 | Node, generator µs | Lag, ms | `resume_ms` |
+|---|---|---|---|---|---|---|---|
+| 0.3.0, 1.1, 0.1 | 72032 | Yes | 21.5/36.9 | 10.0/18.3 | 692, 52 | 28 | 99 |
+| | 65527 | Yes | 19.6/31.0 | 9.2/15.7 | 661, 49 | 34 | 135 |
+| | 70429 | Yes | 20.0/35.1 | 9.4/18.3 | 671, 50 | 15 | 220 |
+| `00eab86b`, 2, 0.3 | 86427 | Yes | 34.3/52.2 | 6.4/12.9 | 225, 67 | 9 | 60 |
+| | 5339 | Yes | 45.3/89.6 | 9.0/20.5 | 215, 68 | 14 | 78 |
+| | 11189 | Yes | 35.1/56.3 | 6.6/13.8 | 224, 68 | 37 | 65 |
+| `00eab86b`, 1.1, 0.5 | 73832 | Yes | 42.0/66.0 | 9.8/18.7 | 135, 48 | 13 | 114 |
+| | 29841 | Yes | 40.7/62.5 | 9.5/17.8 | 134, 47 | 13 | 106 |
+| | 61461 | Yes | 39.2/62.2 | 9.3/17.5 | 132, 46 | 10 | 105 |
+
+The batch workloads ran in the same alternation, each version with its own generator. Payday at `--scale 16` was on time less often than with 0.3.0, and the cause was not investigated.
+
+| Nodes | Payday: worst stream on time | Per CPU-second | p50/p99 | Refused | Elections | `resume_ms` | Normal day: per CPU-second | p50/p99 | CPU-seconds that the host withheld in the round |
+|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 99.99% | 466,624 | 111/1,204 | 4,441 | 154 | 156 | 33,305 | 11.2/70.1 | 146 |
+| | 97.70% | 494,138 | 112/1,557 | 818,609 | 77 | 147 | 35,130 | 11.1/28.5 | 14 |
+| | 99.18% | 479,115 | 119/1,483 | 361,313 | 115 | 1,433 | 33,511 | 10.9/28.4 | 8 |
+| `00eab86b` | 97.76% | 506,144 | 144/2,032 | 341,020 | 46 | 171 | 43,363 | 12.0/38.1 | 28 |
+| | 84.85% | 485,025 | 144/3,064 | 5,448,319 | 26 | 3,357 | 40,193 | 12.5/39.9 | 135 |
+| | 97.14% | 496,984 | 145/2,064 | 625,485 | 24 | 174 | 41,515 | 12.4/39.4 | 17 |
+| The survey's build | 96.02% | 458,790 | 154/2,130 | 811,705 | 57 | 199 | 39,655 | 12.7/43.5 | 3 |

@@ -449,3 +449,17 @@ No node logged a step-down or an unfit link in the payday runs of `af9cd2a` or `
 | The same, in alternation | 0.2.0 | 3 | **Sustained in two**; the other's worst stream was 95.65% on time. 465,000 to 481,000 per CPU-second, with 11 to 22 elections |
 | Normal day | `3248659`, of 0.3.0 | 3 | 26,900 to 33,400 per CPU-second, with a p99 of 34.8 to 50.4 ms |
 | The same, in alternation | 0.2.0 | 3 | 31,700 to 35,000 per CPU-second, with a p99 of 27.3 to 37.4 ms |
+
+## Early builds of 0.4.0
+
+`3902c80` and `5cada46` had one sync per append.
+
+| Workload | Version | Runs | Result |
+|---|---|---|---|
+| [Interactive payday](benchmarking.md) with 4 million accounts | `3902c80`, of 0.4.0 | 3 | **Sustained at 10,000/s in all**, with a p99 of 29 to 42 ms for customers, and at 20,000/s in none |
+| The same, in alternation | 0.3.0 | 3 | Sustained at 10,000/s in one; the host was contended in the others |
+| Payday at 2,400,000/s, on a busy machine | `63e12e7`, of 0.4.0 | 1 | Not sustained; the worst stream was 91.0% on time. 2.9% of the transfers were refused. The killed leader's shards resumed after 228 ms |
+| Payday at 2,400,000/s | `5cada46`, of 0.4.0 | 3 | **Sustained in none**; the worst stream was 84.8 to 98.97% on time. 0.3 to 4.9% of the transfers were refused. 469,000 to 475,000 per CPU-second, with 97 to 149 elections |
+| The same, in alternation | 0.3.0 | 3 | **Sustained in none**; the worst stream was 84.2 to 90.7% on time. 3.0 to 4.8% were refused. 450,000 to 462,000 per CPU-second, with 71 to 113 elections |
+| Normal day | `5cada46`, of 0.4.0 | 3 | 35,500 to 36,400 per CPU-second, with a p50 of 10.8 to 11.1 ms and a p99 of 28.9 to 29.8 ms |
+| The same, in alternation | 0.3.0 | 3 | 24,300 to 31,900 per CPU-second, with a p50 of 11.8 to 12.9 ms and a p99 of 34.3 to 36.9 ms |
