@@ -348,6 +348,6 @@ These changes have had no second reader.
 
 | Check | Cause | Change |
 |---|---|---|
-| `promises_hold_while_nodes_fail` left two shards without a leader, once | Its fault flips a bit in an entry and one in that append's directory, which costs the whole append. It kept only the chosen entries distinct. An append now holds several entries of a shard, so it destroyed both copies of five entries that the third replica had not received, and the shards rightly stopped | The appends share no entry, as the fault always claimed. The same bits are flipped |
+| `promises_hold_while_nodes_fail` left two shards without a leader, in two of three runs | Its fault flips a bit in an entry and one in that append's directory, which costs the whole append. It kept only the chosen entries distinct. An append now holds several entries of a shard, so it destroyed both copies of five entries that the third replica had not received, and the shards rightly stopped. In the other run, all three appends held the same entry | The appends share no entry, as the fault always claimed. The same bits are flipped |
 | `nodes_that_share_a_wrong_copy_replace_no_voter_until_they_mount_the_store` timed out in its setup, twice | Its second `drain-node` had to come before the first drain placed a replica. Afterwards the command rightly refuses, since that replica never votes | One change of the map starts both drains. No assertion changed |
 | `fixed_seeds_keep_every_promise` had no violation, but reached no shortfall | 24 of 3,000 seeds reach one, so 600 seeds miss it after about one change in 120 | Seeds 0..1200, which include the former ones |
