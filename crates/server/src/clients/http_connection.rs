@@ -98,7 +98,8 @@ fn admit_head<B>(
 ) -> Result<Option<Reservation>, Problem> {
     let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
     let lines = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
-    let head_bytes = target_bytes + lines.sum::<usize>();
+    let framing_bytes = request.method().as_str().len() + "  HTTP/1.1\r\n\r\n".len();
+    let head_bytes = framing_bytes + target_bytes + lines.sum::<usize>();
     if head_bytes > bytes_max {
         let detail = format!("the request's head is longer than the limit of {bytes_max} bytes");
         return Err(Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail));
