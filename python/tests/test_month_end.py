@@ -57,7 +57,7 @@ def test_a_period_that_has_ended_only_for_the_caller_is_unavailable(
     assert (len(page.lines), page.is_final) == (1, False)
 
     # The caller's clock is now an hour ahead of all nodes.
-    monkeypatch.setattr("bursa._client.datetime", Mock(wraps=datetime, now=lambda _: end))
+    monkeypatch.setattr("bursa._calls.statements.datetime", Mock(wraps=datetime, now=lambda _: end))
     with pytest.raises(UnavailableError, match="check both clocks"):
         client.get_statement(1, end=end)
     with pytest.raises(UnavailableError, match="check both clocks"):

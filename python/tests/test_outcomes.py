@@ -39,7 +39,7 @@ def create_client() -> Iterator[CreateClient]:
         def create_mocked_client(handler: Handler) -> Client:
             client = Client(["http://a.invalid", "http://b.invalid"], "token")
             client.close()
-            client._transport._http = httpx.Client(transport=httpx.MockTransport(handler))
+            client._transport._http = httpx.AsyncClient(transport=httpx.MockTransport(handler))
             return stack.enter_context(client)
 
         yield create_mocked_client
@@ -223,18 +223,19 @@ class SlowFeed:
         self.latencies = list(latencies)
         self.elapsed_seconds = 0.0
         monkeypatch.setattr("bursa._transport.time", self)
-        monkeypatch.setattr("bursa._client.time", self)
+        monkeypatch.setattr("bursa._transport.asyncio", self)
+        monkeypatch.setattr("bursa._calls.feed.time", self)
 
     def monotonic(self) -> float:
         return self.elapsed_seconds
 
-    def sleep(self, seconds: float) -> None:
+    async def sleep(self, seconds: float) -> None:
         self.elapsed_seconds += seconds
 
     def handle_request(self, request: httpx.Request) -> httpx.Response:
         latency = self.latencies.pop(0) if len(self.latencies) > 1 else self.latencies[0]
         timeout = request.extensions["timeout"]["read"]
-        self.sleep(min(latency, timeout))
+        self.elapsed_seconds += min(latency, timeout)
         if latency > timeout:
             raise httpx.ReadTimeout("silent")
         return create_feed_page(0, 1)

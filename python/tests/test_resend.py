@@ -1,12 +1,14 @@
 """The resend rules, against scripted answers."""
 
+import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator
 
 import pytest
 
 from bursa import Client, Status, TransferResult, UnavailableError, create_transfer_id
 from bursa._resend import settle_transfers
+from bursa._runner import Runner
 from bursa._transport import AttemptError, AttemptSchedule, Transport
 
 NOT_SENT = AttemptError("connection refused", was_sent=False)
@@ -18,11 +20,12 @@ Attempt = dict[int, Status] | AttemptError
 
 class FixedSchedule(AttemptSchedule):
     def __init__(self, attempt_count: int) -> None:
-        super().__init__(timeout=1.0)
+        super().__init__(timeout=1.0, runner=Runner())
         self._attempt_count = attempt_count
 
-    def __iter__(self) -> Iterator[float]:
-        return iter([1.0] * self._attempt_count)
+    async def __aiter__(self) -> AsyncIterator[float]:
+        for _ in range(self._attempt_count):
+            yield 1.0
 
 
 @pytest.mark.parametrize(
@@ -41,14 +44,14 @@ def test_reported_statuses(attempts: list[Attempt], expected: list[Status]) -> N
     ids = [create_transfer_id() for _ in expected]
     remaining = iter(attempts)
 
-    def send_attempt(indexes: list[int], _seconds_left: float) -> list[TransferResult]:
+    async def send_attempt(indexes: list[int], _seconds_left: float) -> list[TransferResult]:
         attempt = next(remaining)
         if isinstance(attempt, AttemptError):
             raise attempt
         assert indexes == list(attempt)
         return [TransferResult(ids[index], status) for index, status in attempt.items()]
 
-    results = settle_transfers(ids, FixedSchedule(len(attempts)), send_attempt)
+    results = asyncio.run(settle_transfers(ids, FixedSchedule(len(attempts)), send_attempt))
     assert [result.status for result in results] == expected
     assert [result.id for result in results] == ids
 
@@ -68,11 +71,11 @@ def test_overloaded_is_reported_only_if_every_attempt_was_shed(
     id = create_transfer_id()
     remaining = iter(reasons)
 
-    def send_attempt(_indexes: list[int], _seconds_left: float) -> list[TransferResult]:
+    async def send_attempt(_indexes: list[int], _seconds_left: float) -> list[TransferResult]:
         reason = next(remaining)
         return [TransferResult(id, "retry_later" if reason == "congested" else "unknown", reason)]
 
-    [result] = settle_transfers([id], FixedSchedule(len(reasons)), send_attempt)
+    [result] = asyncio.run(settle_transfers([id], FixedSchedule(len(reasons)), send_attempt))
     assert result.reason == expected_reason
 
 
@@ -82,11 +85,13 @@ def test_a_resend_waits_for_retry_after_ms() -> None:
     hints_ms = iter([200, 120_000])
     send_times = []
 
-    def send_attempt(_indexes: list[int], _seconds_left: float) -> list[TransferResult]:
+    async def send_attempt(_indexes: list[int], _seconds_left: float) -> list[TransferResult]:
         send_times.append(time.monotonic())
         return [TransferResult(id, "unknown", "overloaded", retry_after_ms=next(hints_ms))]
 
-    [result] = settle_transfers([id], AttemptSchedule(timeout=60), send_attempt)
+    [result] = asyncio.run(
+        settle_transfers([id], AttemptSchedule(timeout=60, runner=Runner()), send_attempt)
+    )
     assert send_times[1] - send_times[0] >= 0.2
     assert (result.reason, result.retry_after_ms) == ("overloaded", 120_000)
 
@@ -102,7 +107,7 @@ def test_timeout_of_the_last_attempt_does_not_hide_the_cause(
 ) -> None:
     errors = iter([NOT_SENT, AttemptError("timed out")])
 
-    def fail_attempt(*_arguments: object) -> None:
+    async def fail_attempt(*_arguments: object) -> None:
         raise next(errors)
 
     monkeypatch.setattr(Transport, "schedule_attempts", lambda _: FixedSchedule(2))

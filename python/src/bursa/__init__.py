@@ -1,6 +1,6 @@
 """Typed client for the Bursa payment ledger. Amounts are integers in minor units."""
 
-from bursa._client import Client
+from bursa._client import AsyncClient, Client
 from bursa._errors import ApiError, BursaError, UnavailableError
 from bursa._models import (
     Account,
@@ -39,6 +39,7 @@ __all__ = [
     "AccountReference",
     "AccountStatus",
     "ApiError",
+    "AsyncClient",
     "Audit",
     "BursaError",
     "Capture",

@@ -1,18 +1,24 @@
 """Resending transfers without misreporting an outcome."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from uuid import UUID
 
 from bursa._errors import ApiError
 from bursa._models import TransferResult
 from bursa._transport import AttemptError, AttemptSchedule
 
-SendAttempt = Callable[[list[int], float], list[TransferResult]]
+SendAttempt = Callable[[list[int], float], Awaitable[list[TransferResult]]]
 """Sends the transfers at the given indexes once, within the given seconds."""
 
+ReportResult = Callable[[int, TransferResult], None]
+"""Receives a transfer's index and result once that is final, before others are resent."""
 
-def settle_transfers(
-    ids: Sequence[UUID], attempts: AttemptSchedule, send_attempt: SendAttempt
+
+async def settle_transfers(
+    ids: Sequence[UUID],
+    attempts: AttemptSchedule,
+    send_attempt: SendAttempt,
+    report_result: ReportResult = lambda _index, _result: None,
 ) -> list[TransferResult]:
     """Resend each transfer whose outcome is unknown, until it is known or `attempts` ends.
 
@@ -24,9 +30,9 @@ def settle_transfers(
     # its own attempt, so reporting it would wrongly tell the caller that nothing can be saved.
     doubtful_indexes: set[int] = set()
     shed_results: dict[int, TransferResult] = {}
-    for seconds_left in attempts:
+    async for seconds_left in attempts:
         try:
-            answers = send_attempt(open_indexes, seconds_left)
+            answers = await send_attempt(open_indexes, seconds_left)
         except ApiError:
             if not results and not doubtful_indexes:
                 raise
@@ -42,6 +48,7 @@ def settle_transfers(
                 doubtful_indexes.add(index)
             elif answer.status != "retry_later" or index not in doubtful_indexes:
                 results[index] = answer
+                report_result(index, answer)
                 continue
             attempts.postpone_next((answer.retry_after_ms or 0) / 1000)
         open_indexes = [index for index in open_indexes if index not in results]
@@ -52,4 +59,5 @@ def settle_transfers(
             results[index] = shed_results[index]
         else:
             results[index] = TransferResult(ids[index], "unknown", "timeout")
+        report_result(index, results[index])
     return [results[index] for index in range(len(ids))]

@@ -9,9 +9,9 @@ def create_tls_context(ca_file: str | Path | None, removed_nodes: Iterable[int])
     """Return a context that trusts `ca_file`, but not the certificates of `removed_nodes`."""
     removed_names = {f"node-{node}.bursa.invalid": node for node in removed_nodes}
 
-    class NodeSocket(ssl.SSLSocket):
-        def do_handshake(self, block: bool = False) -> None:
-            super().do_handshake(block)
+    class NodeConnection(ssl.SSLObject):
+        def do_handshake(self) -> None:
+            super().do_handshake()
             for entry in (self.getpeercert() or {}).get("subjectAltName", ()):
                 if (node := removed_names.get(str(entry[1]))) is not None:
                     raise ssl.SSLCertVerificationError(
@@ -19,5 +19,5 @@ def create_tls_context(ca_file: str | Path | None, removed_nodes: Iterable[int])
                     )
 
     context = ssl.create_default_context(cafile=ca_file)
-    context.sslsocket_class = NodeSocket
+    context.sslobject_class = NodeConnection
     return context

@@ -1,19 +1,22 @@
 """HTTP requests with failover between nodes."""
 
+import asyncio
 import os
 import random
 import ssl
 import time
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import httpx
 import msgspec
 
 from bursa._errors import ApiError, UnavailableError
+from bursa._runner import Runner
+from bursa._watchdog import Readiness, Watchdog
 
 T = TypeVar("T")
 
@@ -26,11 +29,15 @@ FEED_ATTEMPT_TIMEOUT_SECONDS = 32.0
 AUDIT_ATTEMPT_TIMEOUT_SECONDS = 62.0
 PROBE_TIMEOUT_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 5.0
+# A longer wait takes several requests, which a load balancer would not take for idle.
+LONG_POLL_SECONDS_MAX = 5.0
+READINESS_TIMEOUT_SECONDS = 0.75
 FIRST_DELAY_SECONDS = 0.01
 DELAY_SECONDS_MAX = 0.5
 LOOKUP_PATH = "/v1/accounts/lookup"
 FEED_PATH = "/v1/events"
 HEALTH_PATH = "/healthz"
+READINESS_PATH = "/readyz"
 
 
 @dataclass(frozen=True)
@@ -44,6 +51,8 @@ class Request:
     needs_health_check: bool = False
     # The node has answered the previous attempt, and has kept its progress.
     is_resumed: bool = False
+    # Otherwise it reaches at most one node.
+    is_idempotent: bool = True
 
     @property
     def is_write(self) -> bool:
@@ -63,20 +72,22 @@ class AttemptError(UnavailableError):
 class AttemptSchedule:
     """Yields the seconds left for each attempt, with jittered backoff, until the timeout."""
 
-    def __init__(self, timeout: float) -> None:
+    def __init__(self, timeout: float, runner: Runner) -> None:
         self._timeout = timeout
+        self._runner = runner
         self._retry_after_seconds = 0.0
 
     def postpone_next(self, seconds: float) -> None:
         """Make the next attempt wait for at least `seconds`, or drop it if that is too long."""
         self._retry_after_seconds = max(self._retry_after_seconds, seconds)
 
-    def __iter__(self) -> Iterator[float]:
+    async def __aiter__(self) -> AsyncIterator[float]:
         deadline = time.monotonic() + self._timeout
         yield self._timeout
         backoff = FIRST_DELAY_SECONDS
         while time.monotonic() + self._retry_after_seconds + backoff < deadline:
-            time.sleep(self._retry_after_seconds + random.uniform(backoff / 2, backoff))
+            delay = self._retry_after_seconds + random.uniform(backoff / 2, backoff)
+            await self._runner.run(asyncio.sleep(delay))
             self._retry_after_seconds = 0.0
             yield max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
             backoff = min(2 * backoff, DELAY_SECONDS_MAX)
@@ -91,7 +102,12 @@ class Transport:
     """Uses one node until an attempt fails, and then the next."""
 
     def __init__(
-        self, endpoints: Sequence[str], token: str, tls_context: ssl.SSLContext, timeout: float
+        self,
+        endpoints: Sequence[str],
+        token: str,
+        tls_context: ssl.SSLContext,
+        timeout: float,
+        runner: Runner,
     ) -> None:
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError(f"endpoints must be a non-empty list of URLs, not {endpoints!r}")
@@ -105,51 +121,60 @@ class Transport:
         self._probe_offset = 0
         self._next_probe_time = time.monotonic()
         self._timeout = timeout
+        self._runner = runner
+        self.long_poll_seconds = min(LONG_POLL_SECONDS_MAX, timeout / 4)
         self._create_http_client = partial(
-            httpx.Client,
+            httpx.AsyncClient,
+            limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
             headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
             verify=tls_context,
             # A proxy from the environment would see the token of a plain HTTP request.
             trust_env=False,
         )
+        self._create_process_state()
+
+    def _create_process_state(self) -> None:
         self._http = self._create_http_client()
+        self._watchdog = Watchdog(len(self._endpoints), self._probe_readiness)
         self._process_id = os.getpid()
 
-    def close(self) -> None:
-        self._get_http_client().close()
+    async def close(self) -> None:
+        await self.run_on_loop(self._close_connections())
 
-    def _get_http_client(self) -> httpx.Client:
-        """Return this process's pool. On an inherited socket, it could read another's response."""
+    async def _close_connections(self) -> None:
+        await self._watchdog.close()
+        await self._http.aclose()
+
+    async def run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
+        """Run `coroutine`, which may suspend, on the event loop that owns the connections."""
         if self._process_id != os.getpid() and not self._http.is_closed:
-            # The inherited pool is not closed, since a thread of the parent may have held its lock.
-            self._http = self._create_http_client()
-            self._process_id = os.getpid()
-        return self._http
+            # On an inherited socket, a forked process could read another's response.
+            self._create_process_state()
+        return await self._runner.run(coroutine)
 
     def schedule_attempts(self) -> AttemptSchedule:
-        return AttemptSchedule(self._timeout)
+        return AttemptSchedule(self._timeout, self._runner)
 
-    def send(
+    async def send(
         self,
         request: Request,
         response_type: type[T],
         *,
-        is_idempotent: bool = True,
         wait_seconds: float = 0.0,
     ) -> T:
-        """Send `request` until a node answers. Unless idempotent, it reaches at most one node.
+        """Send `request` until a node answers.
 
         A refusal covers only its own attempt, so after a write that may have arrived it is raised
         as `UnavailableError`. A feed request's last attempt may end up to `wait_seconds` late.
         """
         errors: list[AttemptError] = []
         start_time = time.monotonic()
-        for seconds_left in self.schedule_attempts():
+        async for seconds_left in self.schedule_attempts():
             if request.path == FEED_PATH and _is_failover_exhausted(start_time, seconds_left):
                 request = replace(request, attempt_timeout=FEED_ATTEMPT_TIMEOUT_SECONDS)
                 seconds_left = min(seconds_left + wait_seconds, self._timeout)
             try:
-                return self.send_once(request, response_type, seconds_left)
+                return await self.send_once(request, response_type, seconds_left)
             except ApiError as error:
                 # A cancel that names the payee has that outcome on every attempt.
                 is_outcome = (error.status, error.field) == (httpx.codes.CONFLICT, "id")
@@ -159,13 +184,13 @@ class Transport:
             except AttemptError as error:
                 errors.append(error)
                 request = replace(request, is_resumed=error.is_resumable)
-                if error.was_sent and not is_idempotent:
+                if error.was_sent and not request.is_idempotent:
                     break
         # The deadline may have cut the last attempt short, so its timeout alone hides the cause.
         details = "; then ".join(dict.fromkeys(map(str, errors[-2:])))
         raise UnavailableError(f"{request.method} {request.path}: {details}") from errors[-1]
 
-    def send_once(
+    async def send_once(
         self,
         request: Request,
         response_type: type[T],
@@ -174,18 +199,23 @@ class Transport:
     ) -> T:
         """A response that `is_unsettled` is returned, but the next attempt goes to another node."""
         index = self._endpoint_index
-        next_index = (index + 1) % len(self._endpoints)
         try:
-            value = self._fetch_value(index, request, response_type, seconds_left)
+            value = await self._fetch_value(index, request, response_type, seconds_left)
         except AttemptError as error:
             if not error.is_resumable:
-                self._endpoint_index = next_index
+                self._leave_node(index)
             raise
         if is_unsettled(value):
-            self._endpoint_index = next_index
+            self._leave_node(index)
         return value
 
-    def probe_other_node(
+    def _leave_node(self, index: int, next_index: int | None = None) -> None:
+        """Of the concurrent attempts that fail on a node, only the first selects the next."""
+        if self._endpoint_index == index:
+            following_index = (index + 1) % len(self._endpoints)
+            self._endpoint_index = following_index if next_index is None else next_index
+
+    async def probe_other_node(
         self, request: Request, response_type: type[T], is_better: Callable[[T], bool]
     ) -> None:
         """Switch to another node if its response `is_better`, at most once per probe interval.
@@ -199,32 +229,58 @@ class Transport:
         self._probe_offset = self._probe_offset % other_count + 1
         index = (self._endpoint_index + self._probe_offset) % len(self._endpoints)
         with suppress(AttemptError, ApiError):
-            if is_better(self._fetch_value(index, request, response_type, PROBE_TIMEOUT_SECONDS)):
+            if is_better(
+                await self._fetch_value(index, request, response_type, PROBE_TIMEOUT_SECONDS)
+            ):
                 self._endpoint_index = index
 
-    def _fetch_value(
+    async def _fetch_value(
         self, index: int, request: Request, response_type: type[T], seconds_left: float
     ) -> T:
         if request.needs_health_check:
             deadline = time.monotonic() + seconds_left
-            self._exchange(self._endpoints[index], Request("GET", HEALTH_PATH), seconds_left)
+            await self._exchange(index, Request("GET", HEALTH_PATH), seconds_left)
             seconds_left = max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
-        response = self._exchange(self._endpoints[index], request, seconds_left)
+        response = await self._exchange(index, request, seconds_left)
         if not response.is_success:
             problem = _decode_problem(response)
             raise ApiError(response.status_code, problem.detail, problem.field)
         # Lax mode converts the decimal strings of amounts to integers.
         return msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
 
-    def _exchange(self, endpoint: str, request: Request, seconds_left: float) -> httpx.Response:
-        timeout = min(seconds_left, request.attempt_timeout)
+    async def _probe_readiness(self, index: int) -> Readiness:
+        url = self._endpoints[index] + READINESS_PATH
         try:
-            response = self._get_http_client().request(
-                request.method,
-                endpoint + request.path,
-                params=request.query or None,
-                content=None if request.body is None else msgspec.json.encode(request.body),
-                timeout=httpx.Timeout(timeout, connect=min(timeout, CONNECT_TIMEOUT_SECONDS)),
+            async with asyncio.timeout(READINESS_TIMEOUT_SECONDS):
+                response = await self._http.get(url)
+        except (httpx.TransportError, TimeoutError):
+            return Readiness.SILENT
+        return Readiness.READY if response.is_success else Readiness.UNREADY
+
+    async def _send_watched(
+        self, index: int, http_request: httpx.Request, is_idempotent: bool
+    ) -> httpx.Response:
+        """Abandon an idempotent request once another node is in a better state than its own."""
+        if not is_idempotent:
+            return await self._http.send(http_request)
+        outcome = await self._watchdog.watch_request(index, self._http.send(http_request))
+        if isinstance(outcome, httpx.Response):
+            return outcome
+        self._leave_node(index, outcome)
+        raise AttemptError(f"{self._endpoints[index]}: the node is silent or not ready")
+
+    async def _exchange(self, index: int, request: Request, seconds_left: float) -> httpx.Response:
+        endpoint, timeout = self._endpoints[index], min(seconds_left, request.attempt_timeout)
+        http_request = self._http.build_request(
+            request.method,
+            endpoint + request.path,
+            params=request.query or None,
+            content=None if request.body is None else msgspec.json.encode(request.body),
+            timeout=httpx.Timeout(timeout, connect=min(timeout, CONNECT_TIMEOUT_SECONDS)),
+        )
+        try:
+            response = await self.run_on_loop(
+                self._send_watched(index, http_request, request.is_idempotent)
             )
         except httpx.TransportError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)

@@ -1,0 +1,65 @@
+"""What the groups of calls share."""
+
+import re
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from dataclasses import replace
+from itertools import islice
+from typing import TypeVar
+
+from bursa._errors import ApiError, UnavailableError
+from bursa._models import Account, AccountReference
+from bursa._transport import Request, Transport
+
+T = TypeVar("T")
+
+DEFAULT_PAGE_LENGTH = 1000
+
+
+class BaseCalls:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    async def _read_account(self, account: AccountReference) -> Account:
+        return await self._transport.send(Request("GET", get_account_path(account)), Account)
+
+    async def _write_at_version(
+        self,
+        request: Request,
+        parameter: str,
+        read_version: Callable[[], Awaitable[int]],
+        send_request: Callable[[Request], Awaitable[T]],
+    ) -> T:
+        """Send `request` with the current version, so that a delayed copy changes nothing."""
+        async for _ in self._transport.schedule_attempts():
+            query = {**request.query, parameter: await read_version()}
+            try:
+                return await send_request(replace(request, query=query))
+            except ApiError as error:
+                if (error.status, error.field) != (409, parameter):
+                    raise
+        raise UnavailableError(f"{request.method} {request.path}: {parameter} kept changing")
+
+    async def _find(self, request: Request, response_type: type[T]) -> T | None:
+        try:
+            return await self._transport.send(request, response_type)
+        except ApiError as error:
+            if error.status == 404 and error.field in ("id", "uuid"):
+                return None
+            raise
+
+
+def get_account_path(account: AccountReference) -> str:
+    if not isinstance(account, str):
+        return f"/v1/accounts/{account:d}"
+    # An external id such as "123" would read another account.
+    if not re.fullmatch("issuer|recovery|fees:[0-9]+", account):
+        raise ValueError(
+            f"account is {account!r}, but must be an int, 'issuer', 'recovery' or 'fees:SHARD'"
+        )
+    return f"/v1/accounts/{account}"
+
+
+def split_batches(items: Iterable[T], length: int) -> Iterator[list[T]]:
+    iterator = iter(items)
+    while batch := list(islice(iterator, length)):
+        yield batch

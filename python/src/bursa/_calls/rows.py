@@ -1,0 +1,96 @@
+"""Writes that have an id and a transfer's statuses, sent in batches."""
+
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain
+from typing import Protocol
+from uuid import UUID
+
+from msgspec import Struct
+
+from bursa._calls.base import BaseCalls, split_batches
+from bursa._errors import ApiError
+from bursa._models import AccountReference, Split, Transfer, TransferResult, Wait
+from bursa._resend import ReportResult, settle_transfers
+from bursa._transport import Request, Transport
+
+BATCH_LENGTH_MAX = 16_384
+# A body is limited to 4 MiB, and a row can have an escaped reference and 16 legs.
+DETAILED_BATCH_LENGTH_MAX = 2048
+UNSETTLED_ID_COUNT_MAX = 65_536
+
+
+class Row(Protocol):
+    @property
+    def id(self) -> UUID: ...
+
+    @property
+    def payer(self) -> AccountReference: ...
+
+
+class _Results(Struct):
+    results: list[TransferResult]
+
+
+class RowCalls(BaseCalls):
+    def __init__(self, transport: Transport) -> None:
+        super().__init__(transport)
+        # The payers and ids that this client has sent without a final result, oldest first.
+        self._unsettled_ids: deque[tuple[AccountReference, str]] = deque(
+            maxlen=UNSETTLED_ID_COUNT_MAX
+        )
+
+    async def _send_rows(
+        self, path: str, key: str, rows: Iterable[Row], wait: Wait
+    ) -> list[TransferResult]:
+        results: list[TransferResult] = []
+        batches = _split_rows(rows)
+        for batch in batches:
+            try:
+                results += await self._send_batch(path, key, wait, batch)
+            except ApiError:
+                if not results:
+                    raise
+                for row in chain(batch, chain.from_iterable(batches)):
+                    results.append(TransferResult(row.id, "unknown", "timeout"))
+                    self._record_result(row.payer, results[-1])
+        return results
+
+    async def _send_batch(
+        self,
+        path: str,
+        key: str,
+        wait: Wait,
+        batch: Sequence[Row],
+        report_result: ReportResult = lambda _index, _result: None,
+    ) -> list[TransferResult]:
+        async def send_attempt(indexes: list[int], seconds_left: float) -> list[TransferResult]:
+            body = {key: [batch[index] for index in indexes]}
+            request = Request("POST", path, body, {"wait": wait})
+            response = await self._transport.send_once(
+                request, _Results, seconds_left, lambda it: any(map(is_unknown, it.results))
+            )
+            return response.results
+
+        def handle_result(index: int, result: TransferResult) -> None:
+            self._record_result(batch[index].payer, result)
+            report_result(index, result)
+
+        ids, attempts = [row.id for row in batch], self._transport.schedule_attempts()
+        return await settle_transfers(ids, attempts, send_attempt, handle_result)
+
+    def _record_result(self, payer: AccountReference, result: TransferResult) -> None:
+        if result.status in ("unknown", "retry_later"):
+            self._unsettled_ids.append((payer, str(result.id)))
+
+
+def is_unknown(result: TransferResult) -> bool:
+    return result.status == "unknown"
+
+
+def _split_rows(rows: Iterable[Row]) -> Iterator[list[Row]]:
+    for batch in split_batches(rows, BATCH_LENGTH_MAX):
+        is_detailed = any(
+            row.reference if isinstance(row, Transfer) else isinstance(row, Split) for row in batch
+        )
+        yield from split_batches(batch, DETAILED_BATCH_LENGTH_MAX) if is_detailed else [batch]

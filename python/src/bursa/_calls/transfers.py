@@ -1,0 +1,81 @@
+"""Transfers and their outcomes."""
+
+import os
+from collections.abc import Iterable
+from functools import partial
+from urllib.parse import quote
+from uuid import UUID
+
+from msgspec import json
+
+from bursa._batcher import Batcher
+from bursa._calls.base import get_account_path
+from bursa._calls.rows import DETAILED_BATCH_LENGTH_MAX, RowCalls
+from bursa._models import AccountReference, Quote, Split, Trace, Transfer, TransferResult, Wait
+from bursa._transport import Request, Transport
+
+
+class TransferCalls(RowCalls):
+    def __init__(self, transport: Transport) -> None:
+        super().__init__(transport)
+        self._create_batchers()
+
+    def _create_batchers(self) -> None:
+        self._process_id = os.getpid()
+        self._batchers: dict[Wait, Batcher[Transfer | Split]] = {}
+
+    async def send_transfer(
+        self, transfer: Transfer | Split, *, wait: Wait = "saved"
+    ) -> TransferResult:
+        """Concurrent calls share a request. Cancelling the call does not cancel the transfer."""
+        # A value that cannot be encoded must fail this call, and not the others of its batch.
+        json.encode(transfer)
+        if self._process_id != os.getpid():
+            self._create_batchers()
+        return await self._transport.run_on_loop(self._submit_transfer(transfer, wait))
+
+    async def _submit_transfer(self, transfer: Transfer | Split, wait: Wait) -> TransferResult:
+        if wait not in self._batchers:
+            send_batch = partial(self._send_batch, "/v1/transfers", "transfers", wait)
+            self._batchers[wait] = Batcher(send_batch, DETAILED_BATCH_LENGTH_MAX)
+        return await self._batchers[wait].submit(transfer)
+
+    async def send_transfers(
+        self, transfers: Iterable[Transfer | Split], *, wait: Wait = "saved"
+    ) -> list[TransferResult]:
+        """Send any number of transfers, and return one result for each, in order.
+
+        The timeout applies to each batch of 16,384. `ApiError` means that nothing was saved. A
+        refusal that follows other results ends the call with the remaining ones `unknown`.
+        """
+        return await self._send_rows("/v1/transfers", "transfers", transfers, wait)
+
+    async def get_transfer(self, payer: AccountReference, id: UUID) -> TransferResult | None:
+        """Return `None` if no outcome is committed yet, which is not final."""
+        return await self._find(Request("GET", _get_transfer_path(payer, id)), TransferResult)
+
+    async def cancel_transfer(
+        self, payer: AccountReference, id: UUID, *, as_payer: bool = False
+    ) -> TransferResult:
+        """Return the transfer's outcome if it has one, and otherwise reject `id` permanently.
+
+        `as_payer` asserts that `payer` is not the payee, which skips the search of every shard and
+        of its statement. It is implied if this client has returned `unknown` or `retry_later` for
+        that payer and id.
+        """
+        # Another thread may append during the comparisons, but not during the copy.
+        as_payer = as_payer or (payer, str(id)) in self._unsettled_ids.copy()
+        query = {"as_payer": "true"} if as_payer else {}
+        request = Request("POST", f"{_get_transfer_path(payer, id)}/cancel", query=query)
+        return await self._transport.send(request, TransferResult)
+
+    async def trace_transfer(self, payer: AccountReference, id: UUID) -> Trace | None:
+        return await self._find(Request("GET", f"{_get_transfer_path(payer, id)}/trace"), Trace)
+
+    async def get_quote(self, payer: AccountReference, payee: AccountReference) -> Quote:
+        request = Request("GET", "/v1/quote", query={"from": payer, "to": payee})
+        return await self._transport.send(request, Quote)
+
+
+def _get_transfer_path(payer: AccountReference, id: UUID) -> str:
+    return f"{get_account_path(payer)}/transfers/{quote(str(id), safe='')}"
