@@ -9,6 +9,7 @@
 //! to the entry that is being built, and `apply` executes them on every replica.
 
 mod accounts;
+mod assets;
 mod backlog;
 mod builder;
 mod closures;

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountStatus, Amount, SHARD_COUNT_MAX, ShardId};
+use crate::asset::SYSTEM_ACCOUNT_STRIDE;
+use crate::{AccountStatus, Amount, AssetId, FIRST_ASSET, SHARD_COUNT_MAX, ShardId, get_asset};
 
 /// An id assigned by the ledger, or that of a system account. A shard assigns consecutive ids,
 /// except that a recovery skips ahead.
@@ -14,33 +15,62 @@ pub const SUPPLY_MAX: Amount = i64::MAX as Amount;
 pub const EXTERNAL_ID_BYTES_MAX: usize = 128;
 
 /// The system account on shard 0 that holds `SUPPLY_MAX - supply`. A mint is a transfer from it
-/// and a burn is a transfer to it, so both get the guarantees of an ordinary transfer.
+/// and a burn is a transfer to it, so both get the guarantees of an ordinary transfer. This is the
+/// first asset's; see [`get_issuer_account`].
 pub const ISSUER_ACCOUNT: AccountId = 0xFFFF_0000_0000_0000;
 
 /// The payer of `Shortfall` records, and the payee of `Repayment` records. No transfer can pay it, and
 /// no shard stores it: its balance is `SUPPLY_MAX` less the audit's `recovery_adjustment`.
 pub const RECOVERY_ACCOUNT: AccountId = ISSUER_ACCOUNT - 1;
 
-const FIRST_FEE_ACCOUNT: AccountId = ISSUER_ACCOUNT + 1;
-
-/// Returns the system account that holds the congestion fees collected by `shard`.
-pub const fn get_fee_account(shard: ShardId) -> AccountId {
-    FIRST_FEE_ACCOUNT + shard as u64
+pub const fn get_issuer_account(asset: AssetId) -> AccountId {
+    ISSUER_ACCOUNT + asset as u64 * SYSTEM_ACCOUNT_STRIDE
 }
 
+pub const fn get_recovery_account(asset: AssetId) -> AccountId {
+    get_issuer_account(asset) - 1
+}
+
+/// Returns the system account that holds the congestion fees that `shard` collects in `asset`.
+pub const fn get_asset_fee_account(asset: AssetId, shard: ShardId) -> AccountId {
+    get_issuer_account(asset) + 1 + shard as u64
+}
+
+/// Returns the fee account of `shard` for the first asset.
+pub const fn get_fee_account(shard: ShardId) -> AccountId {
+    get_asset_fee_account(FIRST_ASSET, shard)
+}
+
+pub const fn is_issuer_account(account: AccountId) -> bool {
+    account == get_issuer_account(get_asset(account))
+}
+
+pub const fn is_recovery_account(account: AccountId) -> bool {
+    account == get_recovery_account(get_asset(account))
+}
+
+/// Whether `account` is the issuer or a fee account of any asset.
+#[inline]
 pub const fn is_system_account(account: AccountId) -> bool {
-    account.wrapping_sub(ISSUER_ACCOUNT) <= SHARD_COUNT_MAX as u64
+    account >= ISSUER_ACCOUNT && get_system_offset(account).is_some()
+}
+
+/// Returns 0 for an issuer, and the shard plus 1 for a fee account.
+#[cold]
+const fn get_system_offset(account: AccountId) -> Option<u64> {
+    let offset = account.wrapping_sub(get_issuer_account(get_asset(account)));
+    if offset <= SHARD_COUNT_MAX as u64 { Some(offset) } else { None }
 }
 
 /// Returns the shard that owns `account`, whether or not the account exists.
 #[inline]
 pub const fn get_shard(account: AccountId, shard_count: u32) -> ShardId {
-    let key = if is_system_account(account) {
-        account.saturating_sub(FIRST_FEE_ACCOUNT)
-    } else {
-        account
-    };
-    split_account(key, shard_count).1
+    if account >= ISSUER_ACCOUNT
+        && let Some(offset) = get_system_offset(account)
+    {
+        return offset.saturating_sub(1) as ShardId % shard_count;
+    }
+    split_account(account, shard_count).1
 }
 
 /// Returns the index of an ordinary account within its shard, and that shard.

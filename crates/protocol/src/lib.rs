@@ -2,8 +2,10 @@
 
 mod access;
 mod account;
+mod account_group;
 mod account_name;
 mod archive_config;
+mod asset;
 mod backup;
 mod bounded;
 mod closure;
@@ -37,8 +39,10 @@ pub mod wire;
 
 pub use access::*;
 pub use account::*;
+pub use account_group::*;
 pub use account_name::*;
 pub use archive_config::*;
+pub use asset::*;
 pub use backup::*;
 pub use closure::*;
 pub use cluster_map::*;

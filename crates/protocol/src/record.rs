@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Details, HoldState, RejectReason, ShardId, TransferId, get_fee_account,
+    AccountId, Amount, Details, HoldState, RejectReason, ShardId, TransferId, get_asset,
+    get_asset_fee_account,
 };
 
 /// Fields that a kind does not use are zero.
@@ -111,6 +112,9 @@ define_kind_codes! {
     30 => AccountClosed,
     31 => Rejected(AccountClosed),
     32 => Repayment,
+    33 => Rejected(AssetMismatch),
+    34 => Rejected(PayersNotColocated),
+    35 => Rejected(LimitExceeded),
 }
 
 impl RecordKind {
@@ -180,7 +184,7 @@ pub enum PostingKind {
     Debit,
     /// Adds `amount`.
     Credit,
-    /// Adds `amount` to a shard's fee account.
+    /// Adds `amount` to a shard's fee account for the payer's asset.
     Fee,
 }
 
@@ -228,11 +232,13 @@ impl Record {
         let Self { kind, from, to, amount, fee, .. } = *self;
         let (is_debit, is_credit) = (kind.has_debit_posting(), kind.credits_payee());
         let create_posting = |kind, account, amount, fee| Posting { kind, account, amount, fee };
-        let fee_posting = create_posting(PostingKind::Fee, get_fee_account(shard), fee, 0);
+        let create_fee_posting = || {
+            create_posting(PostingKind::Fee, get_asset_fee_account(get_asset(from), shard), fee, 0)
+        };
         [
             is_debit.then_some(create_posting(PostingKind::Debit, from, amount, fee)),
             is_credit.then_some(create_posting(PostingKind::Credit, to, amount, 0)),
-            (is_debit & (fee > 0)).then_some(fee_posting),
+            (is_debit & (fee > 0)).then(create_fee_posting),
         ]
     }
 

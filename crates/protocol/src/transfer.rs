@@ -101,6 +101,12 @@ pub enum RejectReason {
     HoldVoided,
     HoldExpired,
     AmountExceedsHold,
+    /// The payer and the payee have different assets. It precedes `UnknownAccount` for the payee.
+    AssetMismatch,
+    /// The payers of a transaction are not one group and house accounts of its shard.
+    PayersNotColocated,
+    /// The debit or the hold would exceed a spending limit of its payer.
+    LimitExceeded,
 }
 
 impl RejectReason {
@@ -123,6 +129,9 @@ impl RejectReason {
             Self::HoldVoided => "hold_voided",
             Self::HoldExpired => "hold_expired",
             Self::AmountExceedsHold => "amount_exceeds_hold",
+            Self::AssetMismatch => "asset_mismatch",
+            Self::PayersNotColocated => "payers_not_colocated",
+            Self::LimitExceeded => "limit_exceeded",
         }
     }
 

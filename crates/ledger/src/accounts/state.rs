@@ -173,6 +173,11 @@ impl Accounts {
         self.created.external_ids[self.get_offset(account)?.checked_sub(genesis_count)?].as_deref()
     }
 
+    /// Returns `None` for a system account, and for one without an external id.
+    pub fn get_group(&self, account: AccountId) -> Option<AccountGroup<&str>> {
+        self.get_external_id(account).map(AccountGroup::Named)
+    }
+
     pub fn create_account(&mut self, external_id: Option<&str>) -> AccountId {
         self.insert_account(self.get_index_end(), external_id)
     }

@@ -367,7 +367,10 @@ impl Model {
             | RejectReason::HoldCaptured
             | RejectReason::HoldVoided
             | RejectReason::HoldExpired
-            | RejectReason::AmountExceedsHold => false,
+            | RejectReason::AmountExceedsHold
+            | RejectReason::PayersNotColocated
+            | RejectReason::LimitExceeded => false,
+            RejectReason::AssetMismatch => !bursa_protocol::have_same_asset(record.from, record.to),
             RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
             RejectReason::SameAccount => record.from == record.to,
             RejectReason::AccountFrozen => payer.is_some_and(|payer| payer.frozen),

@@ -135,7 +135,10 @@ impl<'a> Accounts<'a> {
             | RejectReason::HoldCaptured
             | RejectReason::HoldVoided
             | RejectReason::HoldExpired
-            | RejectReason::AmountExceedsHold => false,
+            | RejectReason::AmountExceedsHold
+            | RejectReason::AssetMismatch
+            | RejectReason::PayersNotColocated
+            | RejectReason::LimitExceeded => false,
             RejectReason::InvalidAmount => !is_valid_amount(terms.amount),
             RejectReason::SameAccount => from == terms.to,
             RejectReason::UnknownAccount if balance.is_none() => true,
