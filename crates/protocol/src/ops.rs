@@ -12,6 +12,7 @@ pub mod admin;
 mod cost;
 pub mod history;
 pub mod holds;
+pub mod payroll;
 pub mod transfers;
 pub(crate) mod variants;
 

@@ -1,10 +1,12 @@
 //! Payroll batches, which the payer's shard records so that no payout is made twice.
 
 mod batch_name;
+mod runs;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::batch_name::BatchName;
+pub use self::runs::*;
 use crate::bounded::decode_batch;
 use crate::{AccountId, RecoveryId, Transfer, TransferId, Wait};
 
@@ -203,6 +205,14 @@ pub enum PayrollResponse {
         next_key: Option<ChunkKey>,
     },
     RestoredDebits(Vec<DebitKey>),
+    Status(Box<PayrollStatus>),
+    Refused(RunRefusal),
+    /// `next_index` is absent after the last page.
+    DraftPages {
+        version: u64,
+        pages: Vec<(u32, DraftPage)>,
+        next_index: Option<u32>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

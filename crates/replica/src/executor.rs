@@ -319,6 +319,7 @@ impl ShardExecutor {
             // Until then, its state may be rolled back.
             if !self.peer_check.is_awaiting_peers(&self.replica) {
                 self.replica.run_pipeline(context, ShardPipeline::poll_map);
+                self.replica.run_pipeline(context, ShardPipeline::poll_payroll);
             }
             self.replica.run_pipeline(context, ShardPipeline::poll_tokens);
             self.replica.process_ready(context);

@@ -208,6 +208,14 @@ impl ShardPipeline {
         });
     }
 
+    /// Submits the rows of payroll runs that are due.
+    pub fn poll_payroll(&mut self, context: &mut PipelineContext) {
+        let Some(leader) = &mut self.leader else { return };
+        for (id, operation) in leader.payroll_scheduler.take_requests(&context.machine.ledger) {
+            self.submit_to_leader(id, operation, context);
+        }
+    }
+
     /// Makes the next round build an entry.
     pub fn request_entry(&mut self) {
         self.is_entry_requested = true;
@@ -226,6 +234,7 @@ impl ShardPipeline {
         let Some(leader) = &mut self.leader else { return };
         let mut output = Output::default();
         step(leader, &context.machine.ledger, &mut output);
+        leader.payroll_scheduler.take_responses(&context.machine.ledger, &mut output.responses);
         for (id, response) in output.responses {
             let arrival = match response.is_last() {
                 true => self.open_requests.remove(&id),

@@ -80,7 +80,8 @@ impl<'a> BalanceRules<'a> {
         }
     }
 
-    /// Checks the amount against the payer's balance, less its debt, plus the hold that it captures.
+    /// Checks the amount against the payer's balance, less its debt and its reserved sum, plus what
+    /// is held or reserved for the transfer.
     #[inline(always)]
     pub(super) fn check_balance(
         &self,
@@ -91,7 +92,8 @@ impl<'a> BalanceRules<'a> {
         let mut balance_index = balances.load_balance(transfer.from);
         let fee_max = transfer.max_fee.min(self.ledger.config.fee_ceiling);
         let (captured, debt) = (context.get_captured_funds(), self.ledger.get_debt(transfer.from));
-        let get_funds = |balance: Amount| balance.saturating_sub(debt) + captured;
+        let unavailable = debt + balances.reservations.get_sum(transfer.from);
+        let get_funds = |balance: Amount| balance.saturating_sub(unavailable) + captured;
         if balances.lacks_credits
             && get_funds(balances.overlay[balance_index]) < transfer.amount.saturating_add(fee_max)
         {

@@ -4,6 +4,7 @@ use bursa_protocol::{AccountId, Posting};
 
 use super::SpeculativeState;
 use super::balance_overlay::{BalanceIndex, BalanceOverlay};
+use super::reservations::EntryReservations;
 use crate::ledger::Ledger;
 
 pub struct EntryBalances<'a> {
@@ -11,6 +12,7 @@ pub struct EntryBalances<'a> {
     /// `overlay` lacks the credits of the entries in flight, which few payers need.
     pub lacks_credits: bool,
     pub depends_on_credits: bool,
+    pub reservations: EntryReservations<'a>,
     ledger: &'a Ledger,
     in_flight: &'a SpeculativeState,
 }
@@ -21,6 +23,7 @@ impl<'a> EntryBalances<'a> {
             overlay: BalanceOverlay::new(capacity),
             lacks_credits: in_flight.get_credits().next().is_some(),
             depends_on_credits: false,
+            reservations: EntryReservations::new(ledger),
             ledger,
             in_flight,
         };

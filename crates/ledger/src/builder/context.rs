@@ -53,6 +53,7 @@ impl TransferContext<'_> {
     pub fn get_captured_funds(&self) -> Amount {
         match self.role {
             Role::Capture { held_amount } => held_amount,
+            Role::PayrollRow(claim) if claim.is_reserved() => self.attempt.transfer.amount,
             _ => 0,
         }
     }

@@ -10,6 +10,7 @@ mod context;
 mod deduplication;
 mod entry_ids;
 mod ids;
+mod reservations;
 mod savepoint;
 mod speculative_state;
 
@@ -112,10 +113,11 @@ impl<'a> EntryBuilder<'a> {
         self.rules.check_balance(context, &mut self.balances)
     }
 
-    /// Returns the balance of `account` that its debt leaves, without the credits in flight.
+    /// Returns the balance of `account` that its debt and its payroll runs leave, without the credits in flight.
     pub fn get_spendable_balance(&mut self, account: AccountId) -> Amount {
         let index = self.balances.load_balance(account);
-        self.balances.overlay[index].saturating_sub(self.ledger.get_debt(account))
+        let reserved = self.balances.reservations.get_sum(account);
+        self.balances.overlay[index].saturating_sub(self.ledger.get_debt(account) + reserved)
     }
 
     /// Appends the record of a transfer that spends `funds`, and applies its postings. Where `kind`
@@ -189,6 +191,12 @@ impl<'a> EntryBuilder<'a> {
                 return self.refuse(attempt, RetryReason::AccountFrozen, 0);
             }
             Role::Capture { .. } => {}
+            // So does a reserved row.
+            Role::PayrollRow(claim)
+                if claim.is_reserved() && reason == RejectReason::AccountFrozen =>
+            {
+                return self.refuse(attempt, RetryReason::AccountFrozen, 0);
+            }
             // A split that has moved money must not be rejected.
             Role::Split { paid_legs: [_, ..] } => return self.report_unknown(attempt),
             _ => _ = self.push_transfer(context, RecordKind::Rejected(reason), 0, 0),

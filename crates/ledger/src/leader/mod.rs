@@ -23,7 +23,6 @@ mod window_allocator;
 mod witnesses;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::*;
@@ -45,6 +44,7 @@ use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_ent
 use crate::holds::decide::{EntryHolds, expire_holds};
 use crate::ledger::Ledger;
 use crate::message::{Body, Feedback, PairMessage};
+use crate::payroll::runs::PayrollScheduler;
 use crate::receipt::fold_checksum;
 use crate::refunds::decide::decide_waiting_refunds;
 use crate::refunds::{RefundRead, RefundTotals, Refunds, Subject, WAITING_REFUNDS_MAX};
@@ -89,6 +89,8 @@ pub struct Leader {
     refunds: Refunds,
     closure_coordinator: ClosureCoordinator,
     witnesses: Witnesses,
+    /// The caller submits its requests, and passes every [`Output::responses`] through it.
+    pub payroll_scheduler: PayrollScheduler,
 }
 
 pub type RequestId = u64;
@@ -142,6 +144,7 @@ impl Leader {
             refunds: Refunds::new(nonce),
             closure_coordinator: ClosureCoordinator::new(nonce),
             witnesses: Witnesses::new(ledger),
+            payroll_scheduler: PayrollScheduler::default(),
         }
     }
 
@@ -512,8 +515,9 @@ impl Leader {
                         credit_deadline,
                         prefetched.first_event,
                     );
-                    if let Some(tag) = tag {
-                        self.requests.set_batch_tag(serial, Arc::clone(tag));
+                    let run_tag = self.payroll_scheduler.open_request(*id, serial);
+                    if let Some(tag) = tag.take().or(run_tag) {
+                        self.requests.set_batch_tag(serial, tag);
                     }
                     self.requests.set_details(serial, std::mem::take(details));
                     if let Some(action) = *hold_action {
@@ -557,6 +561,7 @@ impl Leader {
             builder: &mut builder,
             header,
             sender,
+            now,
             created: Default::default(),
             closing: Default::default(),
             freeze_requests: Default::default(),
@@ -567,6 +572,11 @@ impl Leader {
         }
         self.sender.finish_entry(&mut builder, header);
         std::mem::take(&mut builder.claims).prepend_updates(&mut header.account_updates);
+        let updates = &mut header.account_updates;
+        self.payroll_scheduler.plan_progress(ledger, builder.requests, updates);
+        if header.seal.is_some() {
+            payroll::runs::decide::plan_seal(ledger, header, now);
+        }
         payroll::decide::plan_expiry(ledger, header);
         builder.into_effects()
     }

@@ -12,7 +12,7 @@ use crate::closures::requests::{plan_close_request, validate_close_request};
 use crate::early_credits::{EarlyCredits, ResultReader, UncertainCredit};
 use crate::entry::Header;
 use crate::ledger::Ledger;
-use crate::payroll::decide as payroll;
+use crate::payroll::{BatchKey, decide as payroll, runs};
 use crate::transfers::decide::cancel_transfer;
 
 /// Bounds the step of one audit, so that no request can exhaust the epochs.
@@ -47,6 +47,9 @@ pub enum Query {
         epoch: u64,
     },
     Payroll(PayrollResponse),
+    PayrollStatus(BatchKey),
+    /// It depends on a write of the same entry, so the next one plans it.
+    Deferred(LedgerOperation),
     /// Waits for the feedback to `probe_number`.
     GetQuote {
         destination: ShardId,
@@ -95,6 +98,9 @@ pub fn validate(
         }
         Payroll(request) => {
             check_account("payer", &request.payer).and(payroll::validate_request(request))
+        }
+        PayrollRun(request) => {
+            check_account("payer", &request.payer).and(runs::decide::validate_request(request))
         }
         GetIdPaddings => Ok(1),
         Cancel { from, .. } => check_account("from", from).map(|()| 1),
@@ -153,6 +159,7 @@ pub struct Planner<'a, 'b> {
     pub builder: &'a mut EntryBuilder<'b>,
     pub header: &'a mut Header,
     pub sender: &'a mut Sender,
+    pub now: Time,
     /// The external ids that this entry creates.
     pub created: BTreeSet<String>,
     /// The closures that this entry starts or changes.
@@ -194,6 +201,9 @@ impl Planner<'_, '_> {
                     Err(message) => Query::Fail(RequestError::Invalid(message)),
                 }
             }
+            LedgerOperation::PayrollRun(request) => {
+                runs::decide::plan_request(self.builder, self.header, self.now, request)
+            }
             LedgerOperation::FindPendingPayment { .. }
             | LedgerOperation::GetIdPaddings
             | LedgerOperation::GetRecoveryDetails
@@ -220,6 +230,9 @@ impl Planner<'_, '_> {
 impl Query {
     /// Returns the operation to plan again, now that the shard knows what it lacked.
     pub fn get_resubmission(&self, ledger: &Ledger) -> Option<LedgerOperation> {
+        if let Self::Deferred(operation) = self {
+            return Some(operation.clone());
+        }
         let Self::VerifySweepTarget { request, freeze_version, .. } = *self else { return None };
         ledger
             .is_known_account(request.sweep_to)
@@ -283,6 +296,10 @@ impl Query {
                 )
             }
             Self::Payroll(ref response) => Response::Payroll(response.clone()),
+            Self::PayrollStatus(ref key) => {
+                Response::Payroll(PayrollResponse::Status(ledger.get_payroll_status(key).into()))
+            }
+            Self::Deferred(_) => unreachable!("it is always submitted again"),
             Self::Read(ref operation) => ledger.answer_read(operation),
             Self::Audit { .. } if ledger.has_halted_pair() => {
                 let message =

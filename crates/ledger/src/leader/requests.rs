@@ -193,6 +193,13 @@ impl OpenRequests {
         self.batch_tags.get(&slot.get_serial()).cloned()
     }
 
+    /// Removes the results of `serial` that no response has taken yet.
+    pub fn take_results(&mut self, serial: u64) -> Vec<(u32, TransferResult)> {
+        let index = serial.checked_sub(self.first_serial);
+        let request = index.and_then(|index| self.requests.get_mut(index as usize)?.as_mut());
+        request.map(|request| std::mem::take(&mut request.updates.results)).unwrap_or_default()
+    }
+
     pub fn set_hold_action(&mut self, serial: u64, action: HoldAction) {
         self.hold_actions.insert(serial, action);
     }

@@ -227,7 +227,7 @@ impl Ledger {
         Some(Account {
             id: account,
             balance: self.accounts.get_balance(account)? + held,
-            held,
+            held: held + self.payroll.runs.get_reserved(account),
             debt: self.get_debt(account),
             frozen: self.accounts.is_frozen(account),
             freeze_version: self.accounts.get_freeze_version(account),

@@ -136,6 +136,8 @@ impl Ledger {
         self.recovery.summary =
             RecoverySummary { recovery_count: previous.recovery_count + 1, ..summary };
         self.recovery.is_second_voter_required = false;
+        let unix_ms = self.get_stamp().unix_ms;
+        Arc::make_mut(&mut self.payroll).cancel_runs_for_recovery(unix_ms);
         if !is_injected(InjectedBug::RecoveryWithoutReconciliation) {
             self.close(RecoveryPhase::Copying);
         }

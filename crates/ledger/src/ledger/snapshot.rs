@@ -6,6 +6,8 @@
 //! of restored payroll debits, and `Details::is_non_payroll`. From 7 on, the format is the shard's
 //! cluster version, and each [`SnapshotSection`] has a tag.
 
+use std::sync::Arc;
+
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::{ClusterVersion, LedgerConfig, ShardId};
 use serde::{Deserialize, Serialize};
@@ -27,6 +29,7 @@ enum SnapshotSection {
     Heights,
     Debts,
     UncertainCredits,
+    PayrollRuns,
 }
 
 impl SnapshotSection {
@@ -39,6 +42,7 @@ impl SnapshotSection {
         Self::Heights,
         Self::Debts,
         Self::UncertainCredits,
+        Self::PayrollRuns,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -52,6 +56,7 @@ impl SnapshotSection {
             | Self::Heights
             | Self::Debts
             | Self::UncertainCredits => ClusterVersion::FIRST,
+            Self::PayrollRuns => ClusterVersion(8),
         }
     }
 
@@ -137,6 +142,7 @@ impl Ledger {
     fn encode_section(&self, section: SnapshotSection, output: &mut Vec<u8>) {
         match section {
             SnapshotSection::Payroll => self.payroll.encode(output),
+            SnapshotSection::PayrollRuns => encode_value(&self.payroll.runs, output),
             SnapshotSection::Holds => self.holds.encode(output),
             SnapshotSection::ReceiptDetails => {
                 for (outgoing, incoming) in self.outgoing.iter().zip(&self.incoming) {
@@ -162,6 +168,9 @@ impl Ledger {
                 let Progress { local_count, debit_count, stamp, .. } = self.progress;
                 let last_debit_unix_ms = (local_count + debit_count > 0).then_some(stamp.unix_ms);
                 self.payroll = PayrollBatches::decode(input, version, last_debit_unix_ms)?.into();
+            }
+            SnapshotSection::PayrollRuns => {
+                Arc::make_mut(&mut self.payroll).runs = take_value(input)?
             }
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,
             SnapshotSection::ReceiptDetails => {

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
+use super::runs::RunUpdate;
 use super::{BatchKey, BatchRecord, Cutoffs, PayeeSet, PayrollBatches};
 use crate::entry::AccountUpdate;
 use crate::ledger::Ledger;
-use crate::ledger::apply::{self, create_violation};
+use crate::ledger::apply::{self, create_violation, ensure};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum BatchUpdate {
@@ -47,6 +48,7 @@ pub enum BatchUpdate {
     Release {
         recovery_count: u32,
     },
+    Run(RunUpdate),
 }
 
 /// The debits of one batch in one entry.
@@ -64,9 +66,19 @@ impl Ledger {
         key: &BatchKey,
         update: &BatchUpdate,
     ) -> apply::Result {
-        let unix_ms = self.get_stamp().unix_ms;
-        let result = Arc::make_mut(&mut self.payroll).apply_update(key, update, unix_ms);
-        result.map_err(|cause| create_violation(format_args!("batch {key:?} {cause}")))
+        let (unix_ms, digest) = (self.get_stamp().unix_ms, self.get_digest());
+        let batches = Arc::make_mut(&mut self.payroll);
+        let result = match update {
+            BatchUpdate::Run(update) => batches.apply_run_update(key, update, unix_ms, digest),
+            _ => batches.apply_update(key, update, unix_ms),
+        };
+        result.map_err(|cause| create_violation(format_args!("batch {key:?} {cause}")))?;
+        if let BatchUpdate::Run(RunUpdate::Start { has_reservation: true, .. }) = update {
+            let (reserved, balance) =
+                (self.payroll.runs.get_reserved(key.0), self.accounts.get_balance(key.0));
+            ensure!(Some(reserved) <= balance, "batch {key:?} reserves {reserved} of {balance:?}");
+        }
+        Ok(())
     }
 
     pub(crate) fn expire_payroll(&mut self, cutoffs: Cutoffs) {
@@ -182,7 +194,8 @@ impl PayrollBatches {
             | BatchUpdate::AcceptRows { .. }
             | BatchUpdate::AddRestoredDebits { .. }
             | BatchUpdate::AddResentDebits { .. }
-            | BatchUpdate::Release { .. } => {}
+            | BatchUpdate::Release { .. }
+            | BatchUpdate::Run(_) => {}
             BatchUpdate::ClaimRestoredDebits { debits } => {
                 let Some(restored) = self.restored_debits.get_mut(&key.0) else { return Ok(()) };
                 for debit_key in debits {
@@ -222,7 +235,9 @@ impl PayrollBatches {
         Ok(())
     }
 
-    pub fn expire_state(&mut self, Cutoffs { rows_unix_ms, claims_unix_ms }: Cutoffs) {
+    pub fn expire_state(&mut self, cutoffs: Cutoffs) {
+        let Cutoffs { rows_unix_ms, claims_unix_ms } = cutoffs;
+        self.expire_runs(cutoffs);
         self.restored_debits.retain(|_, debits| debits.last_unix_ms >= claims_unix_ms);
         for (key, claims) in
             self.claims.extract_if(.., |_, claims| claims.used_unix_ms < claims_unix_ms)

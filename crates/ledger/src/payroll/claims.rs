@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bursa_protocol::{
-    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, RecoveryId, RejectReason, Transfer,
-    Wait,
+    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, RecoveryId, RejectReason, RunId,
+    RunSummary, Transfer, Wait,
 };
 
 use super::decide::needs_release;
@@ -32,7 +32,14 @@ pub struct BatchTag {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Origin {
-    Run { pays_pending: bool },
+    /// A client of version 0.3.0 or earlier, which sends the rows itself.
+    Client {
+        pays_pending: bool,
+    },
+    Run {
+        id: RunId,
+        has_reservation: bool,
+    },
     Resend,
 }
 
@@ -53,9 +60,20 @@ pub struct EntryClaims {
     pub reserved: MemoryUsage,
     /// An upper bound on the size of the updates for `debits`.
     pub encoded_bytes: usize,
+    /// The batches whose draft or run the entry writes, each with whether it only stores pages.
+    pub written_batches: BTreeMap<BatchKey, bool>,
 }
 
 impl BatchTag {
+    pub fn for_run(ledger: &Ledger, key: &BatchKey, run: &RunSummary) -> Self {
+        Self {
+            key: key.clone(),
+            allows_repeated_payee: run.start.allows_repeated_payee,
+            expected_recovery: ledger.get_last_recovery(),
+            origin: Origin::Run { id: run.start.id, has_reservation: run.has_reservation },
+        }
+    }
+
     /// # Panics
     /// Unless the action is `Pay` or `Resend`.
     pub fn split_payment(request: PayrollRequest) -> (Vec<Transfer>, Wait, Arc<Self>) {
@@ -65,9 +83,11 @@ impl BatchTag {
             Arc::new(Self { key, allows_repeated_payee, expected_recovery, origin })
         };
         match action {
-            PayrollAction::Pay { transfers, wait, allows_repeated_payee, pays_pending } => {
-                (transfers, wait, create_tag(allows_repeated_payee, Origin::Run { pays_pending }))
-            }
+            PayrollAction::Pay { transfers, wait, allows_repeated_payee, pays_pending } => (
+                transfers,
+                wait,
+                create_tag(allows_repeated_payee, Origin::Client { pays_pending }),
+            ),
             PayrollAction::Resend { transfers, wait } => {
                 (transfers, wait, create_tag(true, Origin::Resend))
             }
@@ -77,6 +97,11 @@ impl BatchTag {
 }
 
 impl PendingClaim {
+    /// Whether the row's amount is part of its payer's reserved sum.
+    pub fn is_reserved(&self) -> bool {
+        matches!(self.tag.origin, Origin::Run { has_reservation: true, .. })
+    }
+
     /// Returns the row's batch, if it pays each payee only once.
     pub fn get_exclusive_batch(&self) -> Option<Arc<BatchTag>> {
         (!self.tag.allows_repeated_payee).then(|| Arc::clone(&self.tag))
@@ -108,14 +133,18 @@ impl EntryClaims {
         let (payer, claims) = (tag.key.0, ledger.payroll.get_claims(&tag.key));
         let is_claimed = claims.is_some_and(|claims| claims.contains(payee))
             || self.debits.get(&tag.key).is_some_and(|debits| debits.claimed.0.contains(payee));
-        let Origin::Run { pays_pending } = tag.origin else {
-            return if is_claimed { Err(RejectReason::PayeeAlreadyPaid) } else { Ok(false) };
+        let may_pay = match tag.origin {
+            Origin::Resend if is_claimed => return Err(RejectReason::PayeeAlreadyPaid),
+            Origin::Resend => return Ok(false),
+            Origin::Client { pays_pending } => pays_pending || !needs_release(ledger),
+            // A row may have waited for its destination since before the run was cancelled.
+            Origin::Run { id, .. } => ledger.payroll.runs.is_paying(&tag.key, id),
         };
         let has_all_claims = || {
             ledger.payroll.get_record(&tag.key).is_some_and(|record| record.batch.has_all_claims)
         };
         if claims.is_none()
-            || !pays_pending && needs_release(ledger)
+            || !may_pay
             || self.resent_debits.contains_key(&payer)
             || ledger.payroll.get_usage().is_exhausted(payer)
         {

@@ -74,12 +74,8 @@ pub fn plan_request(
     let (batches, key) = (&ledger.payroll, (request.payer, request.batch_name));
     let is_open = batches.get_claims(&key).is_some();
     let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
-    let reserve_bytes = |reserved: &mut MemoryUsage, bytes| {
-        let balance = ledger.get_account(key.0).map(|account| account.balance);
-        let balance =
-            balance.ok_or_else(|| format!("the payer, account {}, does not exist", key.0))?;
-        batches.get_usage().reserve_bytes(reserved, key.0, balance, bytes)
-    };
+    let reserve_bytes =
+        |reserved: &mut MemoryUsage, bytes| reserve_memory(ledger, reserved, key.0, bytes);
     let updates = match request.action {
         PayrollAction::Pay { .. } | PayrollAction::Resend { .. } => {
             unreachable!("payments go with the transfers")
@@ -212,6 +208,18 @@ pub fn plan_request(
     let create_update = |update| AccountUpdate::PayrollBatch(key.clone(), Box::new(update));
     header.account_updates.extend(updates.into_iter().map(create_update));
     Ok(PayrollResponse::Done)
+}
+
+/// Adds `bytes` to the `reserved` memory of the entry, unless that exceeds the limit of `payer`.
+pub(super) fn reserve_memory(
+    ledger: &Ledger,
+    reserved: &mut MemoryUsage,
+    payer: AccountId,
+    bytes: u64,
+) -> Result<(), String> {
+    let balance = ledger.get_account(payer).map(|account| account.balance);
+    let balance = balance.ok_or_else(|| format!("the payer, account {payer}, does not exist"))?;
+    ledger.payroll.get_usage().reserve_bytes(reserved, payer, balance, bytes)
 }
 
 /// Must follow the entry's other payroll updates, which rely on the claims.

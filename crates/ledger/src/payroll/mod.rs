@@ -5,6 +5,7 @@ pub mod claims;
 pub mod decide;
 mod restored;
 mod rows;
+pub mod runs;
 mod state;
 mod timeline;
 mod unrecorded;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::restored::{RestoredDebit, RestoredDebits};
 use super::rows::StoredRows;
+use super::runs::PayrollRuns;
 use super::timeline::Timeline;
 use super::unrecorded::UnrecordedDebits;
 use super::{Cutoffs, MemoryUsage};
@@ -52,6 +53,9 @@ pub struct PayrollBatches {
     /// The shard's `recovery_count` when an admin last released payroll. From format 7 on.
     #[serde(skip)]
     pub(super) released_recovery_count: u32,
+    /// Has its own section of a snapshot.
+    #[serde(skip)]
+    pub runs: PayrollRuns,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -231,10 +235,12 @@ impl PayrollBatches {
         self.records.get(key).map_or(0, BatchRecord::get_bytes) + self.get_claim_bytes(key)
     }
 
-    pub fn has_expired_state(&self, Cutoffs { rows_unix_ms, claims_unix_ms }: Cutoffs) -> bool {
+    pub fn has_expired_state(&self, cutoffs: Cutoffs) -> bool {
+        let Cutoffs { rows_unix_ms, claims_unix_ms } = cutoffs;
         self.claims.values().any(|claims| claims.used_unix_ms < claims_unix_ms)
             || self.restored_debits.values().any(|debits| debits.last_unix_ms < claims_unix_ms)
             || self.rows.find_expired_files(&self.records, rows_unix_ms).next().is_some()
+            || self.runs.find_expired(cutoffs).next().is_some()
     }
 }
 

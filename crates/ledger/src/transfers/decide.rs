@@ -112,7 +112,7 @@ fn pay_transfer(
     let transfer = &context.attempt.transfer;
     match context.role {
         Role::Capture { .. } => release_captured_hold(builder, context, funds),
-        Role::PayrollRow(claim) => builder.claims.add_debit(claim, transfer),
+        Role::PayrollRow(claim) => builder.add_payroll_debit(claim, transfer),
         Role::Payment | Role::Split { .. } | Role::Reservation => {}
     }
     if let Some(original) = context.get_original() {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::RequestCost;
 use crate::*;
 
-collect_operations!(transfers, holds, accounts, history, admin);
+collect_operations!(transfers, holds, accounts, history, admin, payroll);
 
 const _: u128 = Operation::TAG_SET;
 

@@ -1,0 +1,336 @@
+//! Decides the requests about drafts and runs, and what a seal does to the unfinished runs.
+
+use bursa_protocol::*;
+
+use super::RunUpdate;
+use super::pages::{PaymentPage, list_segments};
+use super::state::{Payout, get_draft_page_bytes, get_object_bytes};
+use crate::builder::EntryBuilder;
+use crate::entry::{AccountUpdate, Header};
+use crate::leader::operations::{Query, check_range};
+use crate::ledger::Ledger;
+use crate::payroll::decide::{needs_release, reserve_memory};
+use crate::payroll::{BatchKey, BatchUpdate};
+
+/// The batch of an unfinished run counts as active again after this time.
+const REFRESH_INTERVAL_MS: u64 = 3600 * 1000;
+
+/// The most runs that one seal changes.
+const SEAL_UPDATES_MAX: usize = 4096;
+
+/// This many bytes of a page weigh as much as a small request.
+const PAGE_BYTES_PER_WEIGHT: usize = 128;
+
+enum Failure {
+    Refused(RunRefusal),
+    Error(RequestError),
+}
+
+/// Returns the request's weight against the request queue limits. The caller checks the payer's shard.
+pub fn validate_request(request: &RunRequest) -> Result<usize, String> {
+    let name_bytes = request.batch_name.len();
+    check_range("the byte length of the batch name", name_bytes, 1..=PAYROLL_NAME_BYTES_MAX)?;
+    let check_index =
+        |index: u32| check_range("page", index as usize, 0..=PAYROLL_PAGE_COUNT_MAX as usize - 1);
+    let page_bytes = match &request.action {
+        RunAction::OpenDraft { terms, .. } => {
+            check_range("row_count", terms.row_count as usize, 1..=DRAFT_ROW_COUNT_MAX as usize)?;
+            0
+        }
+        RunAction::StoreDraftPage { index, page } => {
+            check_index(*index)?;
+            check_range("the length of rows", page.total.row_count as usize, 0..=BATCH_LENGTH_MAX)?;
+            check_range("the byte length of rows", page.rows.len(), 0..=DRAFT_PAGE_BYTES_MAX)?
+        }
+        RunAction::StorePayments { transfers, .. }
+            if transfers.iter().any(|transfer| transfer.from != request.payer) =>
+        {
+            return Err(format!(
+                "every transfer must be from the batch's payer, {}",
+                request.payer
+            ));
+        }
+        RunAction::StorePayments { index, transfers, .. } => {
+            check_index(*index)?;
+            check_range("the length of transfers", transfers.len(), 1..=BATCH_LENGTH_MAX)?;
+            size_of_val(&transfers[..])
+        }
+        _ => 0,
+    };
+    Ok(64 + page_bytes / PAGE_BYTES_PER_WEIGHT)
+}
+
+/// Adds the request's write to `header`. `now` is the leader's own clock, which unlike the entry's
+/// time does not stay ahead after another leader's was wrong.
+pub fn plan_request(
+    builder: &mut EntryBuilder,
+    header: &mut Header,
+    now: Time,
+    request: Box<RunRequest>,
+) -> Query {
+    let key = (request.payer, request.batch_name.clone());
+    let is_page = matches!(
+        request.action,
+        RunAction::StoreDraftPage { .. } | RunAction::StorePayments { .. }
+    );
+    // A write is decided from the applied state, so only pages of one batch may share an entry.
+    if request.action.is_write() {
+        match builder.claims.written_batches.get(&key) {
+            Some(&has_only_pages) if !(has_only_pages && is_page) => {
+                return Query::Deferred(LedgerOperation::PayrollRun(request));
+            }
+            _ => _ = builder.claims.written_batches.insert(key.clone(), is_page),
+        }
+    }
+    let (ledger, absent) = (builder.ledger, Payout::default());
+    let payout = ledger.payroll.runs.payouts.get(&key).unwrap_or(&absent);
+    let mut planner = Planner { builder, header, key: &key, payout };
+    let result = match request.action {
+        RunAction::GetStatus => Ok(()),
+        RunAction::ReadDraftPages { first_index, row_count } => {
+            return Query::Payroll(read_draft_pages(payout, first_index, row_count));
+        }
+        RunAction::OpenDraft { terms, replaces_committed } => {
+            planner.open_draft(terms, replaces_committed)
+        }
+        RunAction::StoreDraftPage { index, page } => planner.store_draft_page(index, page),
+        RunAction::StorePayments { run_id, index, transfers } => {
+            planner.store_payments(run_id, index, &transfers)
+        }
+        RunAction::Start(start) => {
+            let run_id = start.id;
+            planner.start_run(start, now).inspect_err(|_| planner.cancel(Some(run_id)))
+        }
+        RunAction::Cancel { run_id } => {
+            planner.cancel(run_id);
+            Ok(())
+        }
+    };
+    match result {
+        Ok(()) => Query::PayrollStatus(key),
+        Err(Failure::Refused(refusal)) => Query::Payroll(PayrollResponse::Refused(refusal)),
+        Err(Failure::Error(error)) => Query::Fail(error),
+    }
+}
+
+/// Begins the runs that are due, cancels those that would delay their payer's closure, and keeps
+/// the guards of the others. Must precede the entry's expiry of payroll state.
+pub fn plan_seal(ledger: &Ledger, header: &mut Header, now: Time) {
+    if ledger.get_recovery_phase() != RecoveryPhase::Open {
+        return;
+    }
+    let updates = ledger.payroll.runs.iter_unfinished().filter_map(|(key, run)| {
+        let (start, is_scheduled) = (&run.summary.start, run.summary.state == RunState::Scheduled);
+        let active_unix_ms = ledger.payroll.get_record(key).map(|it| it.get_active_unix_ms());
+        let update = if active_unix_ms
+            .is_some_and(|unix_ms| header.unix_ms.saturating_sub(unix_ms) > REFRESH_INTERVAL_MS)
+        {
+            RunUpdate::Refresh
+        } else if is_scheduled && ledger.closures.is_closed(key.0) {
+            RunUpdate::Cancel { run_id: Some(start.id), cause: CancelCause::PayerClosed }
+        } else if is_scheduled && is_due(start, now) {
+            RunUpdate::Begin { run_id: start.id }
+        } else {
+            return None;
+        };
+        Some(create_update(key, update))
+    });
+    let updates = Vec::from_iter(updates.take(SEAL_UPDATES_MAX));
+    header.account_updates.extend(updates);
+}
+
+pub(super) fn create_update(key: &BatchKey, update: RunUpdate) -> AccountUpdate {
+    AccountUpdate::PayrollBatch(key.clone(), Box::new(BatchUpdate::Run(update)))
+}
+
+fn is_due(start: &RunStart, now: Time) -> bool {
+    start.execute_at_ms.is_none_or(|unix_ms| unix_ms <= now.unix_ms)
+}
+
+fn read_draft_pages(payout: &Payout, first_index: u32, row_count: u64) -> PayrollResponse {
+    let Some(draft) = &payout.draft else { return PayrollResponse::Refused(RunRefusal::NoDraft) };
+    let (mut pages, mut next_index) = (Vec::new(), None);
+    let (mut read_bytes, mut read_row_count) = (0, 0);
+    for (&index, page) in draft.pages.range(first_index..) {
+        if read_bytes >= PAYROLL_READ_BYTES_MAX as u64 || read_row_count >= row_count.max(1) {
+            next_index = Some(index);
+            break;
+        }
+        read_bytes += get_draft_page_bytes(page);
+        read_row_count += page.total.row_count;
+        pages.push((index, page.clone()));
+    }
+    PayrollResponse::DraftPages { version: draft.version, pages, next_index }
+}
+
+struct Planner<'a, 'b> {
+    builder: &'a mut EntryBuilder<'b>,
+    header: &'a mut Header,
+    key: &'a BatchKey,
+    payout: &'a Payout,
+}
+
+impl Planner<'_, '_> {
+    fn open_draft(&mut self, terms: DraftTerms, replaces_committed: bool) -> Result<(), Failure> {
+        match self.payout.draft.as_ref().map(|draft| (draft.stage, draft.terms == terms)) {
+            None => self.reserve_memory(get_object_bytes(self.key))?,
+            Some((DraftStage::Open, true)) => return Ok(()),
+            Some((DraftStage::Open | DraftStage::Discarded, _)) => {}
+            Some((_, true)) if !replaces_committed => return Ok(()),
+            Some(_) if !replaces_committed => return Err(RunRefusal::Committed.into()),
+            Some(_) if self.payout.get_unfinished_run().is_some() => {
+                return Err(RunRefusal::OtherRun.into());
+            }
+            Some(_) => {}
+        }
+        self.add_update(RunUpdate::OpenDraft(terms));
+        Ok(())
+    }
+
+    fn store_draft_page(&mut self, index: u32, page: DraftPage) -> Result<(), Failure> {
+        let draft = self.payout.draft.as_ref().filter(|it| it.stage != DraftStage::Discarded);
+        let draft = draft.ok_or(RunRefusal::NoDraft)?;
+        let stored = draft.pages.get(&index);
+        if stored.map_or(page.total.row_count == 0, |stored| *stored == page) {
+            return Ok(());
+        }
+        if draft.stage != DraftStage::Open {
+            return Err(RunRefusal::Committed.into());
+        }
+        let stored_bytes = stored.map_or(0, get_draft_page_bytes);
+        self.reserve_memory(get_draft_page_bytes(&page).saturating_sub(stored_bytes))?;
+        self.add_update(RunUpdate::StoreDraftPage { index, page });
+        Ok(())
+    }
+
+    fn store_payments(
+        &mut self,
+        run_id: RunId,
+        index: u32,
+        transfers: &[Transfer],
+    ) -> Result<(), Failure> {
+        let upload = self.payout.uploads.get(&run_id);
+        if !self.is_latest_run(run_id) && !upload.is_some_and(|it| it.pages.contains_key(&index)) {
+            let page = PaymentPage::new(transfers, self.builder.ledger.config.shard_count);
+            let object_bytes = upload.map_or(get_object_bytes(self.key), |_| 0);
+            self.reserve_memory(object_bytes + page.get_bytes())?;
+            self.add_update(RunUpdate::StorePayments { run_id, index, page });
+        }
+        Ok(())
+    }
+
+    fn start_run(&mut self, start: Box<RunStart>, now: Time) -> Result<(), Failure> {
+        if self.is_latest_run(start.id) {
+            return Ok(());
+        }
+        self.check_preconditions(&start)?;
+        let has_reservation = match self.check_payments(&start)? {
+            Some(total) => match self.reserve_funds(total.amount) {
+                Err(_) if start.allows_partial => false,
+                result => result.map(|()| true)?,
+            },
+            None => self.reserve_memory(get_object_bytes(self.key)).map(|()| false)?,
+        };
+        self.add_update(RunUpdate::Start { is_due: is_due(&start, now), has_reservation, start });
+        Ok(())
+    }
+
+    /// Checks that nothing which the client has read for the run has changed.
+    fn check_preconditions(&self, start: &RunStart) -> Result<(), RunRefusal> {
+        let has_version = |version| {
+            self.payout.draft.as_ref().is_some_and(|draft| {
+                draft.version == version
+                    && matches!(draft.stage, DraftStage::Open | DraftStage::Committed)
+            })
+        };
+        if start.expected_recovery != self.builder.ledger.get_last_recovery() {
+            Err(RunRefusal::NotOpen)
+        } else if self.payout.get_unfinished_run().is_some()
+            || start.previous_id != self.payout.run.as_ref().map(|run| run.summary.start.id)
+        {
+            Err(RunRefusal::OtherRun)
+        } else if !start.draft_version.is_none_or(has_version) {
+            Err(RunRefusal::DraftChanged)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Returns the total of the run's payments, unless it has none.
+    fn check_payments(&self, start: &RunStart) -> Result<Option<RowTotal>, Failure> {
+        let (ledger, upload) = (self.builder.ledger, self.payout.uploads.get(&start.id));
+        let indexes = upload.into_iter().flat_map(|upload| upload.pages.keys().copied());
+        if !indexes.eq(0..start.page_count) {
+            return Err(RunRefusal::NotOpen.into());
+        }
+        let Some(upload) = upload else { return Ok(None) };
+        if !list_segments(upload.pages.values()).is_sorted_by_key(|(destination, _)| destination) {
+            let message = "the payments must be in the order of their payees' shards";
+            return Err(Failure::Error(RequestError::Invalid(message.into())));
+        }
+        let has_all_claims =
+            ledger.payroll.get_record(self.key).is_some_and(|record| record.batch.has_all_claims);
+        if needs_release(ledger) && !start.pays_pending {
+            Err(RunRefusal::NeedsRelease.into())
+        } else if ledger.payroll.get_claims(self.key).is_none()
+            || !(has_all_claims || start.allows_repeated_payee)
+        {
+            Err(RunRefusal::NotOpen.into())
+        } else {
+            Ok(Some(upload.get_total()))
+        }
+    }
+
+    fn reserve_funds(&mut self, required: u128) -> Result<(), RunRefusal> {
+        let (ledger, payer) = (self.builder.ledger, self.key.0);
+        let available = self.builder.get_spendable_balance(payer);
+        if ledger.closures.is_closed(payer) {
+            Err(RunRefusal::PayerClosed)
+        } else if ledger.accounts.is_frozen(payer) {
+            Err(RunRefusal::PayerFrozen)
+        } else if required > available.into() {
+            Err(RunRefusal::InsufficientFunds { required, available })
+        } else {
+            self.builder.add_reservation(payer, required as Amount);
+            Ok(())
+        }
+    }
+
+    fn cancel(&mut self, run_id: Option<RunId>) {
+        let has_effect = match run_id {
+            Some(id) => self.is_latest_run(id) || self.payout.uploads.contains_key(&id),
+            None => *self.payout != Payout::default(),
+        };
+        if has_effect {
+            self.add_update(RunUpdate::Cancel { run_id, cause: CancelCause::Request });
+        }
+    }
+
+    fn is_latest_run(&self, id: RunId) -> bool {
+        self.payout.run.as_ref().is_some_and(|run| run.summary.start.id == id)
+    }
+
+    fn reserve_memory(&mut self, bytes: u64) -> Result<(), Failure> {
+        let (ledger, payer) = (self.builder.ledger, self.key.0);
+        if ledger.accounts.get_balance(payer).is_none() {
+            Err(Failure::Error(RequestError::UnknownAccount(payer)))
+        } else if bytes == 0 {
+            Ok(())
+        } else if self.builder.is_disk_full {
+            Err(Failure::Error(RequestError::DiskFull))
+        } else {
+            reserve_memory(ledger, &mut self.builder.claims.reserved, payer, bytes)
+                .map_err(|message| Failure::Error(RequestError::Invalid(message)))
+        }
+    }
+
+    fn add_update(&mut self, update: RunUpdate) {
+        self.header.account_updates.push(create_update(self.key, update));
+    }
+}
+
+impl From<RunRefusal> for Failure {
+    fn from(refusal: RunRefusal) -> Self {
+        Self::Refused(refusal)
+    }
+}

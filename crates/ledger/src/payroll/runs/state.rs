@@ -1,0 +1,176 @@
+//! The draft and the latest run of each batch.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bursa_protocol::*;
+use serde::{Deserialize, Serialize};
+
+use super::pages::{PAGE_OVERHEAD_BYTES, PaymentPage, RowSet};
+use crate::ledger::Ledger;
+use crate::payroll::{BatchKey, Cutoffs};
+
+/// The tree nodes and the fixed fields of a draft, an upload or a run.
+const OBJECT_OVERHEAD_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PayrollRuns {
+    pub(super) payouts: BTreeMap<BatchKey, Payout>,
+    /// The batches whose run is scheduled or paying.
+    pub(super) unfinished: BTreeSet<BatchKey>,
+    /// By payer, the sum that its runs reserve. It stays part of the payer's balance, so statements
+    /// and audits do not see it.
+    pub(crate) reserved: BTreeMap<AccountId, Amount>,
+    /// Increases whenever a run enters [`RunState::Paying`].
+    pub(super) begun_count: u64,
+}
+
+/// What the shard holds of one batch, besides its record.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Payout {
+    pub draft: Option<Draft>,
+    /// The payments of runs that have not started.
+    pub uploads: BTreeMap<RunId, Upload>,
+    pub run: Option<Run>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Draft {
+    pub terms: DraftTerms,
+    pub stage: DraftStage,
+    /// The ledger's digest at the last change, which no history after a recovery repeats.
+    pub version: u64,
+    pub changed_unix_ms: u64,
+    pub pages: BTreeMap<u32, DraftPage>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Upload {
+    pub pages: BTreeMap<u32, PaymentPage>,
+    pub changed_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Run {
+    pub summary: RunSummary,
+    /// This and `pending` are empty once the run has ended.
+    pub pages: Vec<PaymentPage>,
+    pub pending: RowSet,
+    /// By destination, the highest sequence of a paid row that was not credited at once.
+    pub last_sequences: BTreeMap<ShardId, u64>,
+}
+
+impl PayrollRuns {
+    pub fn get_reserved(&self, payer: AccountId) -> Amount {
+        self.reserved.get(&payer).copied().unwrap_or(0)
+    }
+
+    pub(super) fn get_run(&self, key: &BatchKey) -> Option<&Run> {
+        self.payouts.get(key)?.run.as_ref()
+    }
+
+    /// Returns the run with `id`, if it may pay rows.
+    pub(super) fn get_paying_run(&self, key: &BatchKey, id: RunId) -> Option<&Run> {
+        let run = self.get_run(key)?;
+        (run.summary.start.id == id && run.summary.state == RunState::Paying).then_some(run)
+    }
+
+    pub fn is_paying(&self, key: &BatchKey, id: RunId) -> bool {
+        self.get_paying_run(key, id).is_some()
+    }
+
+    pub(super) fn iter_unfinished(&self) -> impl Iterator<Item = (&BatchKey, &Run)> {
+        self.unfinished.iter().filter_map(|key| Some((key, self.get_run(key)?)))
+    }
+
+    pub fn find_expired(&self, cutoffs: Cutoffs) -> impl Iterator<Item = &BatchKey> {
+        let payouts = self.payouts.iter().filter(move |(_, payout)| {
+            payout.is_draft_expired(cutoffs)
+                || payout.is_run_expired(cutoffs)
+                || payout.uploads.values().any(|upload| upload.is_expired(cutoffs))
+        });
+        payouts.map(|(key, _)| key)
+    }
+}
+
+impl Payout {
+    /// Estimates the memory that the batch `key` takes besides its record.
+    pub fn get_bytes(&self, key: &BatchKey) -> u64 {
+        let object_count = usize::from(self.draft.is_some())
+            + usize::from(self.run.is_some())
+            + self.uploads.len();
+        let draft_pages = self.draft.iter().flat_map(|draft| draft.pages.values());
+        let uploaded_pages = self.uploads.values().flat_map(|upload| upload.pages.values());
+        let payment_pages = uploaded_pages.chain(self.run.iter().flat_map(|run| &run.pages));
+        let sequence_count = self.run.as_ref().map_or(0, |run| run.last_sequences.len());
+        object_count as u64 * get_object_bytes(key)
+            + draft_pages.map(get_draft_page_bytes).sum::<u64>()
+            + payment_pages.map(PaymentPage::get_bytes).sum::<u64>()
+            + (sequence_count * 2 * size_of::<(ShardId, u64)>()) as u64
+    }
+
+    pub fn get_unfinished_run(&self) -> Option<&Run> {
+        self.run.as_ref().filter(|run| run.summary.is_unfinished())
+    }
+
+    /// A committed draft has the references of the results, so it stays as long as the run.
+    pub fn is_draft_expired(&self, cutoffs: Cutoffs) -> bool {
+        self.draft.as_ref().is_some_and(|draft| match draft.stage {
+            DraftStage::Open | DraftStage::Discarded => {
+                draft.changed_unix_ms < cutoffs.rows_unix_ms
+            }
+            DraftStage::Committed | DraftStage::Cancelled => self.is_run_expired(cutoffs),
+        })
+    }
+
+    pub fn is_run_expired(&self, cutoffs: Cutoffs) -> bool {
+        let ended_unix_ms = self.run.as_ref().and_then(|run| run.summary.ended_unix_ms);
+        ended_unix_ms.is_some_and(|unix_ms| unix_ms < cutoffs.claims_unix_ms)
+    }
+}
+
+impl Upload {
+    pub const fn is_expired(&self, cutoffs: Cutoffs) -> bool {
+        self.changed_unix_ms < cutoffs.rows_unix_ms
+    }
+
+    pub fn get_total(&self) -> RowTotal {
+        self.pages.values().map(|page| page.total).sum()
+    }
+}
+
+impl Draft {
+    pub fn get_summary(&self) -> DraftSummary {
+        let uploaded = self.pages.values().map(|page| page.total).sum();
+        DraftSummary { terms: self.terms, stage: self.stage, version: self.version, uploaded }
+    }
+}
+
+pub fn get_object_bytes(key: &BatchKey) -> u64 {
+    (OBJECT_OVERHEAD_BYTES + 2 * key.1.len()) as u64
+}
+
+pub fn get_draft_page_bytes(page: &DraftPage) -> u64 {
+    (PAGE_OVERHEAD_BYTES + page.rows.len()) as u64
+}
+
+impl Ledger {
+    /// Whether a run is scheduled or paying. Both states need the shard's seals.
+    pub fn has_unfinished_payroll(&self) -> bool {
+        !self.payroll.runs.unfinished.is_empty()
+    }
+
+    pub(crate) fn get_payroll_status(&self, key: &BatchKey) -> PayrollStatus {
+        let payout = self.payroll.runs.payouts.get(key);
+        let is_credited = |(&destination, &sequence): (&ShardId, &u64)| {
+            sequence < self.outgoing[destination as usize].acknowledged.sequence
+        };
+        PayrollStatus {
+            draft: payout.and_then(|payout| payout.draft.as_ref()).map(Draft::get_summary),
+            run: self.payroll.runs.get_run(key).map(|run| RunSummary {
+                is_credited: run.last_sequences.iter().all(is_credited),
+                ..run.summary.clone()
+            }),
+            batch: self.payroll.get_record(key).map(|record| record.batch.clone()),
+        }
+    }
+}
