@@ -21,6 +21,10 @@ impl Clock {
         self.start.elapsed()
     }
 
+    pub fn block_until_start(self) {
+        std::thread::sleep(self.start - Instant::now());
+    }
+
     pub async fn sleep_until(self, time: Duration) {
         sleep_until(self.start + time).await;
     }

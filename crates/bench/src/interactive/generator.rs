@@ -9,7 +9,7 @@ use bursa_workload::{Plan, ReadFeed, ReadOrigin, ReadPlan, Source, Workload};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 
-use super::connection::Endpoint;
+use super::endpoint::Endpoint;
 use super::pool::NodeShare;
 use super::readiness::Readiness;
 use super::worker::{Assignment, Feed, WorkerHandle, WorkerLog};
@@ -25,8 +25,8 @@ const UNJUDGED_CONNECTION_COUNT_MAX: u32 = 2048;
 /// Such a stream's backlog is dropped this long after the last block.
 const UNJUDGED_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// At 50 µs per HTTP/2 request, it leaves a thread half idle, so that its queue adds little latency.
-const THREAD_REQUEST_RATE: f64 = 10_000.0;
+/// At 25 µs per request, it leaves a thread half idle, so that its queue adds little latency.
+const THREAD_REQUEST_RATE: f64 = 20_000.0;
 
 /// The transfers of a batch that cost the generator as much as a request.
 const TRANSFERS_PER_REQUEST_COST: u64 = 16;

@@ -4,7 +4,11 @@
 
 mod check;
 mod connection;
+mod endpoint;
+mod exchange;
 mod generator;
+mod http1;
+mod http2;
 mod pool;
 mod prefill;
 mod readiness;
@@ -32,18 +36,18 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use tokio::task::block_in_place;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use self::check::{BlockLog, CheckInput, check_cluster, fetch_shards, wait_until_idle};
-use self::connection::Endpoint;
+use self::endpoint::Endpoint;
 use self::generator::{Generator, GeneratorOptions};
+use self::pool::Pool;
 use self::prefill::{PrefillClient, settle_prefill};
 use self::readiness::Readiness;
 pub use self::unchecked::run_unchecked_load;
 use self::worker::WorkerLog;
 use crate::benchmark::*;
 use crate::clock::{Clock, get_unix_time};
-use crate::cluster::CONNECT_TIMEOUT;
 use crate::faults::{FaultInjector, LeaderLookup};
 use crate::http_client::HttpClient;
 use crate::json::StatementView;
@@ -113,9 +117,9 @@ impl<'a> InteractiveBenchmark<'a> {
         let readiness = Readiness::fetch(&client, node_count).await;
         let node =
             (0..node_count).find(|&node| readiness.is_ready(node)).context("no node is ready")?;
-        let endpoints =
+        let mut endpoints =
             Endpoint::create_all(&cluster.config, workload.http_version.unwrap_or_default())?;
-        timeout(CONNECT_TIMEOUT, endpoints[node].connect()).await??;
+        block_in_place(|| Pool::check_endpoint(endpoints.swap_remove(node)))?;
 
         let (ledger, shards) = fetch_ledger(&client, workload, options.part).await?;
         options.validate(workload, node_count, shards.iter().copied())?;

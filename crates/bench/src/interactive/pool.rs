@@ -1,43 +1,68 @@
-//! One thread's connections to all nodes.
+//! One thread's connections to all nodes, and the event loop that serves them.
 
-use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
-use std::rc::Rc;
+use std::io::ErrorKind;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, bail};
+use anyhow::{Context, anyhow};
+use mio::{Events, Interest, Poll, Token};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::Semaphore;
-use tokio::task::spawn_local;
-use tokio::time::{Instant, sleep, timeout};
 
-use super::connection::{Connection, Endpoint};
+use super::connection::{Buffers, Connection};
+use super::endpoint::Endpoint;
+use super::exchange::{HttpRequest, HttpResponse, OnEnd, Ticket};
 use super::readiness::Readiness;
+use super::timer::PreciseTimer;
 
 /// Per thread and node. More would delay the thread's requests when a node returns.
 const HANDSHAKE_COUNT_MAX: usize = 8;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-const CONNECT_RETRY_DELAY: Duration = Duration::from_millis(20);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 
+/// The resolution of timeouts, and the delay after a failed connection attempt.
+const SCAN_INTERVAL: Duration = Duration::from_millis(20);
+
+const EVENT_COUNT_MAX: usize = 1024;
+const TIMER_TOKEN: Token = Token(usize::MAX);
+
 pub struct Pool {
+    poll: Poll,
+    events: Events,
+    timer: PreciseTimer,
+    /// Indexed by token.
+    slots: Vec<Slot>,
     nodes: Vec<NodePool>,
+    buffers: Buffers,
+    next_scan: Instant,
     readiness: Arc<Readiness>,
-    random: RefCell<SmallRng>,
+    random: SmallRng,
+}
+
+/// A connection, and its successors.
+struct Slot {
+    node: usize,
+    connection: Option<Connection>,
+    /// Present until the connection can take its first request.
+    connect_deadline: Option<Instant>,
+    /// Whether it is in `NodePool::available`.
+    is_listed: bool,
 }
 
 struct NodePool {
     endpoint: Endpoint,
     share: NodeShare,
-    /// The connections that can take a request. They are used in turn, so that all carry load.
-    available: RefCell<VecDeque<Connection>>,
-    /// Includes the busy connections, and the broken ones that no request has tried yet.
-    open_count: Cell<usize>,
-    handshakes: Semaphore,
-    last_error: RefCell<Option<anyhow::Error>>,
+    /// Has every slot that can take a request. They are used in turn, so that all carry load.
+    available: VecDeque<usize>,
+    empty_slots: Vec<usize>,
+    open_count: usize,
+    /// Selects the address, so that each of a host's addresses is tried.
+    failure_count: usize,
+    /// Suspends connection attempts until the next scan.
+    has_recent_failure: bool,
+    last_error: Option<anyhow::Error>,
 }
 
 #[derive(Clone, Copy)]
@@ -47,49 +72,76 @@ pub struct NodeShare {
     pub is_preferred: bool,
 }
 
-/// Must be returned to [`Pool::release`].
-pub struct Lease {
-    pub node: usize,
-    pub connection: Connection,
-}
-
 impl Pool {
-    /// Returns once every ready node has its connections. Must run in a `LocalSet`.
-    pub async fn open(
+    /// Blocks until every ready node has its connections.
+    pub fn open(
         endpoints: Vec<Endpoint>,
         shares: Vec<NodeShare>,
         readiness: Arc<Readiness>,
-    ) -> anyhow::Result<Rc<Self>> {
-        let create_node = |(endpoint, share)| NodePool {
-            endpoint,
-            share,
-            available: RefCell::default(),
-            open_count: Cell::new(0),
-            handshakes: Semaphore::new(HANDSHAKE_COUNT_MAX),
-            last_error: RefCell::default(),
-        };
-        let nodes = endpoints.into_iter().zip(shares).map(create_node).collect();
-        let pool = Rc::new(Self { nodes, readiness, random: SmallRng::from_os_rng().into() });
-        for (index, node) in pool.nodes.iter().enumerate() {
-            (0..node.share.connection_count).for_each(|_| pool.add_connection(index));
-        }
+    ) -> anyhow::Result<Self> {
+        let mut pool = Self::new(endpoints, shares, readiness)?;
         let deadline = Instant::now() + STARTUP_TIMEOUT;
-        for (index, node) in pool.nodes.iter().enumerate() {
-            while node.available.borrow().len() < node.share.connection_count
-                && pool.readiness.is_ready(index)
+        for node in 0..pool.nodes.len() {
+            while pool.nodes[node].open_count < pool.nodes[node].share.connection_count
+                && pool.readiness.is_ready(node)
             {
                 if Instant::now() >= deadline {
-                    let cause = node.last_error.take().unwrap_or_else(|| anyhow!("timeout"));
-                    bail!("cannot open the connections to node {index}: {cause:#}");
+                    return Err(pool.nodes[node].take_error());
                 }
-                sleep(CONNECT_RETRY_DELAY).await;
+                pool.poll_idle_connections()?;
             }
         }
         Ok(pool)
     }
 
-    pub fn get_endpoint(&self, node: usize) -> &Endpoint {
-        &self.nodes[node].endpoint
+    /// Blocks until one connection to `endpoint` is open, or each of its addresses has failed.
+    pub fn check_endpoint(endpoint: Endpoint) -> anyhow::Result<()> {
+        let share = NodeShare { connection_count: 1, is_preferred: true };
+        let attempt_count = endpoint.addresses.len().max(1);
+        let mut pool = Self::new(vec![endpoint], vec![share], Readiness::new([true]).into())?;
+        while pool.nodes[0].open_count == 0 {
+            if pool.nodes[0].failure_count >= attempt_count {
+                return Err(pool.nodes[0].take_error());
+            }
+            pool.poll_idle_connections()?;
+        }
+        Ok(())
+    }
+
+    fn new(
+        endpoints: Vec<Endpoint>,
+        shares: Vec<NodeShare>,
+        readiness: Arc<Readiness>,
+    ) -> anyhow::Result<Self> {
+        let (mut slots, mut nodes) = (Vec::new(), Vec::new());
+        for (node, (endpoint, share)) in endpoints.into_iter().zip(shares).enumerate() {
+            let indexes = slots.len()..slots.len() + share.connection_count;
+            let create_slot =
+                || Slot { node, connection: None, connect_deadline: None, is_listed: false };
+            slots.resize_with(indexes.end, create_slot);
+            nodes.push(NodePool {
+                endpoint,
+                share,
+                available: VecDeque::new(),
+                empty_slots: indexes.collect(),
+                open_count: 0,
+                failure_count: 0,
+                has_recent_failure: false,
+                last_error: None,
+            });
+        }
+        let poll = Poll::new()?;
+        Ok(Self {
+            timer: PreciseTimer::new(poll.registry(), TIMER_TOKEN)?,
+            poll,
+            events: Events::with_capacity(EVENT_COUNT_MAX),
+            slots,
+            nodes,
+            buffers: Buffers::default(),
+            next_scan: Instant::now(),
+            readiness,
+            random: SmallRng::from_os_rng(),
+        })
     }
 
     pub fn get_node_count(&self) -> usize {
@@ -98,19 +150,19 @@ impl Pool {
 
     /// Whether `node` is ready and has an open connection.
     pub fn is_reachable(&self, node: usize) -> bool {
-        self.readiness.is_ready(node) && self.nodes[node].open_count.get() > 0
+        self.readiness.is_ready(node) && self.nodes[node].open_count > 0
     }
 
     /// Returns a random reachable node, however busy it is: skipping a busy one would hide its
     /// latency. `failed_node` is used only if no other is reachable, and an ejected node only if all
     /// are ejected.
-    pub fn select_node(&self, failed_node: Option<usize>) -> usize {
-        let (mut random, mut best, mut candidate_count) = (self.random.borrow_mut(), None, 0_u32);
+    pub fn select_node(&mut self, failed_node: Option<usize>) -> usize {
+        let (mut best, mut candidate_count) = (None, 0_u32);
         // One pass of reservoir sampling, since another thread changes the readiness.
         for (index, node) in self.nodes.iter().enumerate() {
             let rank = (
                 !self.readiness.is_ready(index),
-                node.open_count.get() == 0,
+                node.open_count == 0,
                 Some(index) == failed_node,
                 !node.share.is_preferred,
             );
@@ -118,7 +170,7 @@ impl Pool {
                 (best, candidate_count) = (Some((rank, index)), 1);
             } else if best.is_some_and(|(best_rank, _)| rank == best_rank) {
                 candidate_count += 1;
-                if random.random_range(0..candidate_count) == 0 {
+                if self.random.random_range(0..candidate_count) == 0 {
                     best = Some((rank, index));
                 }
             }
@@ -126,64 +178,152 @@ impl Pool {
         best.expect("a cluster has a node").1
     }
 
-    /// Absent if `node` has no free connection.
-    pub fn acquire(&self, node: usize) -> Option<Lease> {
-        let mut available = self.nodes[node].available.borrow_mut();
-        let connection = available.pop_front()?;
-        if let Connection::Http2(shared) = &connection {
-            shared.stream_count.update(|count| count + 1);
-            if shared.stream_count.get() < shared.stream_count_max {
-                available.push_back(Connection::Http2(Rc::clone(shared)));
+    /// Returns the slot for the next request to `node`, unless no connection is free.
+    pub fn acquire_slot(&mut self, node: usize) -> Option<usize> {
+        loop {
+            let index = self.nodes[node].available.pop_front()?;
+            let slot = &mut self.slots[index];
+            slot.is_listed = false;
+            if slot.connection.as_ref().is_some_and(Connection::has_capacity) {
+                return Some(index);
             }
         }
-        Some(Lease { node, connection })
     }
 
-    /// Replaces the connection if it is closed.
-    pub fn release(self: &Rc<Self>, Lease { node, connection }: Lease) {
-        let mut available = self.nodes[node].available.borrow_mut();
-        match &connection {
-            Connection::Http1(Some(_)) => available.push_back(connection),
-            Connection::Http1(None) => self.replace_connection(node),
-            Connection::Http2(shared) => {
-                let stream_count = shared.stream_count.replace(shared.stream_count.get() - 1);
-                if shared.is_closed.get() {
-                    available.retain(
-                        |it| !matches!(it, Connection::Http2(it) if Rc::ptr_eq(it, shared)),
-                    );
-                    if stream_count == 1 {
-                        self.replace_connection(node);
-                    }
-                } else if stream_count == shared.stream_count_max {
-                    available.push_back(connection);
+    /// `index` must be the last result of [`Self::acquire_slot`].
+    pub fn send_request(
+        &mut self,
+        index: usize,
+        request: &HttpRequest,
+        ticket: Ticket,
+        on_end: &mut impl OnEnd,
+    ) {
+        let Slot { node, connection, .. } = &mut self.slots[index];
+        let connection = connection.as_mut().expect("an acquired slot has a connection");
+        let endpoint = &self.nodes[*node].endpoint;
+        let result = connection.send_request(endpoint, request, ticket, &mut self.buffers);
+        self.update_slot(index, result.map_err(Into::into), on_end);
+    }
+
+    /// Serves the connections for a short time, while no request is open.
+    pub fn poll_idle_connections(&mut self) -> anyhow::Result<()> {
+        self.wait_for_events(SCAN_INTERVAL)?;
+        self.handle_events(Duration::ZERO, &mut |_, _: Option<HttpResponse>| {});
+        Ok(())
+    }
+
+    /// Must be followed by [`Self::handle_events`].
+    pub fn wait_for_events(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        if !timeout.is_zero() {
+            self.timer.start(timeout)?;
+        }
+        match self.poll.poll(&mut self.events, timeout.is_zero().then_some(timeout)) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
+            result => result.context("cannot poll the connections"),
+        }
+    }
+
+    /// `now` is on the clock of the tickets' deadlines.
+    pub fn handle_events(&mut self, now: Duration, on_end: &mut impl OnEnd) {
+        let events = std::mem::replace(&mut self.events, Events::with_capacity(0));
+        for event in &events {
+            let Token(index) = event.token();
+            if let Some(Slot { node, connection: Some(connection), .. }) = self.slots.get_mut(index)
+            {
+                let endpoint = &self.nodes[*node].endpoint;
+                let result = connection.handle_event(event, endpoint, &mut self.buffers, on_end);
+                self.update_slot(index, result, on_end);
+            }
+        }
+        self.events = events;
+        if Instant::now() >= self.next_scan {
+            self.scan_slots(now, on_end);
+        }
+        (0..self.nodes.len()).for_each(|node| self.open_connections(node));
+    }
+
+    fn scan_slots(&mut self, now: Duration, on_end: &mut impl OnEnd) {
+        let instant = Instant::now();
+        self.next_scan = instant + SCAN_INTERVAL;
+        self.nodes.iter_mut().for_each(|node| node.has_recent_failure = false);
+        for index in 0..self.slots.len() {
+            let Slot { connection: Some(connection), connect_deadline, .. } =
+                &mut self.slots[index]
+            else {
+                continue;
+            };
+            let result = match connect_deadline.is_some_and(|deadline| instant >= deadline) {
+                true => Err(anyhow!("no answer within {CONNECT_TIMEOUT:?}")),
+                false => {
+                    connection.expire_requests(now, &mut self.buffers, on_end).map_err(Into::into)
                 }
+            };
+            self.update_slot(index, result, on_end);
+        }
+    }
+
+    /// Lists or closes the connection at `index`, after a call of it that gave `result`.
+    fn update_slot(&mut self, index: usize, result: anyhow::Result<()>, on_end: &mut impl OnEnd) {
+        let slot = &mut self.slots[index];
+        let node = &mut self.nodes[slot.node];
+        if let Some(mut connection) =
+            slot.connection.take_if(|it| result.is_err() || it.is_finished())
+        {
+            // The socket is about to be closed.
+            let _ = connection.expire_requests(Duration::MAX, &mut self.buffers, on_end);
+            node.empty_slots.push(index);
+            match slot.connect_deadline.take() {
+                Some(_) => node.record_failure(result.err()),
+                None => node.open_count -= 1,
+            }
+        } else if slot.connection.as_ref().is_some_and(Connection::has_capacity) {
+            node.open_count += usize::from(slot.connect_deadline.take().is_some());
+            if !std::mem::replace(&mut slot.is_listed, true) {
+                node.available.push_back(index);
             }
         }
     }
 
-    fn replace_connection(self: &Rc<Self>, index: usize) {
-        self.nodes[index].open_count.update(|count| count - 1);
-        self.add_connection(index);
+    fn open_connections(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        while !node.has_recent_failure
+            && node.count_handshakes() < HANDSHAKE_COUNT_MAX
+            && let Some(&index) = node.empty_slots.last()
+        {
+            let open_connection = || {
+                let addresses = &node.endpoint.addresses;
+                let address_index = node.failure_count.checked_rem(addresses.len());
+                let address = addresses[address_index.context("the host is unknown")?];
+                let mut connection = Connection::open(&node.endpoint, address)?;
+                let interest = Interest::READABLE | Interest::WRITABLE;
+                self.poll.registry().register(&mut connection.socket, Token(index), interest)?;
+                Ok(connection)
+            };
+            match open_connection() {
+                Ok(connection) => {
+                    node.empty_slots.pop();
+                    self.slots[index].connection = Some(connection);
+                    self.slots[index].connect_deadline = Some(Instant::now() + CONNECT_TIMEOUT);
+                }
+                Err(error) => node.record_failure(Some(error)),
+            }
+        }
+    }
+}
+
+impl NodePool {
+    fn count_handshakes(&self) -> usize {
+        self.share.connection_count - self.open_count - self.empty_slots.len()
     }
 
-    fn add_connection(self: &Rc<Self>, index: usize) {
-        let pool = Rc::clone(self);
-        spawn_local(async move {
-            let node = &pool.nodes[index];
-            let _permit = node.handshakes.acquire().await;
-            loop {
-                match timeout(CONNECT_TIMEOUT, node.endpoint.connect())
-                    .await
-                    .unwrap_or_else(|it| Err(it.into()))
-                {
-                    Ok(connection) => {
-                        node.open_count.update(|count| count + 1);
-                        return node.available.borrow_mut().push_back(connection);
-                    }
-                    Err(error) => node.last_error.replace(Some(error)),
-                };
-                sleep(CONNECT_RETRY_DELAY).await;
-            }
-        });
+    fn record_failure(&mut self, error: Option<anyhow::Error>) {
+        // The attempts that started together count once, so that the next ones use the next address.
+        self.failure_count += usize::from(!self.has_recent_failure);
+        (self.has_recent_failure, self.last_error) = (true, error);
+    }
+
+    fn take_error(&mut self) -> anyhow::Error {
+        let cause = self.last_error.take().unwrap_or_else(|| anyhow!("timeout"));
+        cause.context(format!("cannot connect to {}", self.endpoint.uri))
     }
 }

@@ -22,11 +22,11 @@ use serde_json::{Value, json};
 use tempfile::NamedTempFile;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tokio::task::LocalSet;
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::connection::Endpoint;
+use super::endpoint::Endpoint;
 use super::generator::{Generator, GeneratorOptions};
 use super::pool::{NodeShare, Pool};
 use super::readiness::Readiness;
@@ -329,10 +329,11 @@ async fn a_node_without_http_2_is_named() {
     let cluster = MockCluster::start(&[Behavior::AnswerWithoutHttp2]).await;
     let endpoint = Endpoint::create_all(&cluster.config, Http2).unwrap().remove(0);
     let expected = format!(
-        "{}/ does not negotiate HTTP/2; pass --http-version 1.1",
+        "cannot connect to {}/: it does not negotiate HTTP/2; pass --http-version 1.1",
         cluster.config.endpoints[0]
     );
-    assert_eq!(endpoint.connect().await.err().unwrap().to_string(), expected);
+    let error = spawn_blocking(|| Pool::check_endpoint(endpoint)).await.unwrap().unwrap_err();
+    assert_eq!(format!("{error:#}"), expected);
 }
 
 #[tokio::test]
@@ -350,16 +351,16 @@ async fn a_node_without_a_free_connection_gets_its_share_of_the_requests() {
     let cluster = MockCluster::start(&[Behavior::Answer; 2]).await;
     let endpoints = Endpoint::create_all(&cluster.config, Http1).unwrap();
     let shares = vec![NodeShare { connection_count: 1, is_preferred: true }; 2];
-    let check = async {
-        let pool = Pool::open(endpoints, shares, Readiness::new([true; 2]).into()).await.unwrap();
-        let _lease = pool.acquire(0).unwrap();
-        assert!(pool.acquire(0).is_none());
+    let check = || {
+        let mut pool = Pool::open(endpoints, shares, Readiness::new([true; 2]).into()).unwrap();
+        pool.acquire_slot(0).unwrap();
+        assert!(pool.acquire_slot(0).is_none());
         // The standard deviation is 50.
         let selection_count = (0..10_000).filter(|_| pool.select_node(None) == 0).count();
         assert!((4500..5500).contains(&selection_count), "{selection_count}");
         assert!((0..100).all(|_| pool.select_node(Some(1)) == 0));
     };
-    LocalSet::new().run_until(check).await;
+    spawn_blocking(check).await.unwrap();
 }
 
 #[tokio::test]

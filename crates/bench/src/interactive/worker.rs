@@ -3,12 +3,10 @@
 //! It sheds nothing. A request waits in its node's queue for a free connection, and the wait counts as
 //! latency. While the queues are full, due requests stay ungenerated in the plan, which bounds memory.
 
-use std::cell::RefCell;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
-use std::rc::Rc;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use bursa_protocol::{Transfer, TransferUpdates};
@@ -17,14 +15,13 @@ use bursa_workload::{
 };
 use http::StatusCode;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::task::{LocalSet, spawn_local, yield_now};
-use tokio::time::timeout;
+use slab::Slab;
+use tokio::sync::oneshot::{self, error::TryRecvError};
 
-use super::connection::{Endpoint, HttpRequest, HttpResponse};
-use super::pool::{Lease, NodeShare, Pool};
+use super::endpoint::Endpoint;
+use super::exchange::{HttpRequest, HttpResponse, Ticket};
+use super::pool::{NodeShare, Pool};
 use super::readiness::Readiness;
-use super::timer::{PreciseTimer, block_for_sleeper, sleep_without_io};
 use crate::clock::Clock;
 use crate::http_client::is_permanent_error;
 use crate::json::{TRANSFERS_PATH, decode_answer, decode_outcomes, encode_transfers};
@@ -37,20 +34,22 @@ const SLEEP_MIN: Duration = Duration::from_micros(100);
 
 /// A busy thread wakes only this often, so that many sends and responses share a wake-up. That adds
 /// up to twice as much to a latency.
-const BATCH_INTERVAL: Duration = Duration::from_micros(500);
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 
 /// Requests per second from which a thread is busy.
 const BATCHING_RATE_MIN: f64 = 5000.0;
 
-/// Bounds the wait of a resend, which wakes nothing.
+/// Bounds the delay of a timeout, and of an ejection.
 const SLEEP_MAX: Duration = Duration::from_millis(2);
 
 /// A thread that lags handles responses after each of these many sends.
-const BURST_LENGTH_MAX: usize = 32;
+const BURST_LENGTH_MAX: usize = 128;
 
 /// The most transfers and reads in a thread's queues. It exceeds the load of one `REQUEST_TIMEOUT`,
 /// so that a slow node does not delay the requests to the others.
 const QUEUED_OPERATION_COUNT_MAX: usize = 1 << 17;
+
+const PATH_BYTES_MAX: usize = 80;
 
 const CONTRADICTION_COUNT_MAX: usize = 10;
 
@@ -87,14 +86,13 @@ pub struct WorkerLog {
 }
 
 struct Worker {
-    pool: Rc<Pool>,
-    clock: Clock,
-    plan: Arc<ReadPlan>,
-    state: RefCell<State>,
+    pool: Pool,
+    state: State,
 }
 
-#[derive(Default)]
 struct State {
+    clock: Clock,
+    plan: Arc<ReadPlan>,
     feeds: Vec<Feed>,
     /// By feed. An entry of `schedule` with another time is obsolete.
     due_times: Vec<Option<Duration>>,
@@ -104,6 +102,8 @@ struct State {
     /// By node: the requests that wait for a connection, each with the start of its wait.
     queues: Vec<VecDeque<(Request, Duration)>>,
     queued_operation_count: usize,
+    /// By the keys of their tickets.
+    sent_requests: Slab<SentRequest>,
     open_count: usize,
     log: WorkerLog,
     error: Option<anyhow::Error>,
@@ -112,6 +112,12 @@ struct State {
 struct Request {
     http: HttpRequest,
     content: Content,
+}
+
+struct SentRequest {
+    request: Request,
+    node: usize,
+    start: Duration,
 }
 
 enum Content {
@@ -126,23 +132,22 @@ impl WorkerHandle {
         readiness: Arc<Readiness>,
     ) -> anyhow::Result<Self> {
         let (opened_sender, opened) = oneshot::channel();
-        let (assignment, assignment_receiver) = oneshot::channel();
+        let (assignment, mut assignment_receiver) = oneshot::channel();
         let (log_sender, log) = oneshot::channel();
-        let runtime = tokio::runtime::Builder::new_current_thread()
-            .on_thread_park(block_for_sleeper)
-            .enable_all()
-            .build()?;
-        std::thread::Builder::new().name("load".into()).spawn(move || {
-            let result = LocalSet::new().block_on(&runtime, async {
-                let pool = Pool::open(endpoints, shares, readiness).await?;
-                // A send fails only if the run was abandoned.
-                let _ = opened_sender.send(());
-                Worker::run(pool, assignment_receiver.await?).await
-            });
-            // Closes the connections, and releases the sources.
-            drop(runtime);
-            let _ = log_sender.send(result);
-        })?;
+        let run = move || {
+            let mut pool = Pool::open(endpoints, shares, readiness)?;
+            // A send fails only if the run was abandoned.
+            let _ = opened_sender.send(());
+            loop {
+                match assignment_receiver.try_recv() {
+                    Err(TryRecvError::Empty) => pool.poll_idle_connections()?,
+                    assignment => return Worker::run(pool, assignment?),
+                }
+            }
+        };
+        std::thread::Builder::new()
+            .name("load".into())
+            .spawn(move || drop(log_sender.send(run())))?;
         match opened.await {
             Ok(()) => Ok(Self { assignment, log }),
             Err(_) => Err(log.await?.err().context("a load thread ended early")?),
@@ -172,35 +177,33 @@ impl Request {
 }
 
 impl Worker {
-    async fn run(pool: Rc<Pool>, assignment: Assignment) -> anyhow::Result<WorkerLog> {
+    fn run(pool: Pool, assignment: Assignment) -> anyhow::Result<WorkerLog> {
         let Assignment { clock, deadline, plan, feeds, request_rate } = assignment;
-        let mut state = State { due_times: vec![None; feeds.len()], feeds, ..State::default() };
-        state.queues.resize_with(pool.get_node_count(), VecDeque::new);
-        (0..state.feeds.len()).for_each(|feed| state.schedule_feed(feed));
-        let worker = Rc::new(Self { pool, clock, plan, state: state.into() });
-        let timer = PreciseTimer::new()?;
-        // The clock reads zero until the start.
-        clock.sleep_until(Duration::ZERO).await;
+        let state = State::new(clock, plan, feeds, pool.get_node_count());
+        let mut worker = Self { pool, state };
+        clock.block_until_start();
         while let now = clock.get_time()
             && now < deadline
-            && !worker.state.borrow().is_done()
+            && !worker.state.is_done()
         {
-            match worker.send_due_requests(now) {
+            let timeout = match worker.send_due_requests(now) {
                 Some(_) if request_rate >= BATCHING_RATE_MIN => {
-                    sleep_without_io(Instant::now() + BATCH_INTERVAL).await
+                    std::thread::sleep((now + BATCH_INTERVAL).saturating_sub(clock.get_time()));
+                    Duration::ZERO
                 }
-                Some(wait) => timer.sleep(wait.clamp(SLEEP_MIN, SLEEP_MAX)).await?,
-                None => yield_now().await,
-            }
+                Some(wait) => wait.clamp(SLEEP_MIN, SLEEP_MAX),
+                None => Duration::ZERO,
+            };
+            let Self { pool, state } = &mut worker;
+            pool.wait_for_events(timeout)?;
+            pool.handle_events(now, &mut |ticket, response| state.end_request(ticket, response));
         }
-        let State { log, error, .. } = worker.state.take();
-        error.map_or(Ok(log), Err)
+        worker.state.error.map_or(Ok(worker.state.log), Err)
     }
 
     /// Returns how long nothing more can be sent, or `None` if more is due.
-    fn send_due_requests(self: &Rc<Self>, now: Duration) -> Option<Duration> {
-        let state = &mut *self.state.borrow_mut();
-        let mut wait = None;
+    fn send_due_requests(&mut self, now: Duration) -> Option<Duration> {
+        let (state, mut wait) = (&mut self.state, None);
         for _ in 0..BURST_LENGTH_MAX {
             let (request, failed_node) = match state.take_resend() {
                 Some((request, node)) => (Some(request), Some(node)),
@@ -209,7 +212,7 @@ impl Worker {
                     if wait.is_some() {
                         break;
                     }
-                    (state.take_request(&self.plan, now), None)
+                    (state.take_request(now), None)
                 }
             };
             if let Some(request) = request {
@@ -218,69 +221,87 @@ impl Worker {
             }
         }
         for node in 0..state.queues.len() {
-            if !self.drain_queue(state, node, now) {
+            if !self.drain_queue(node, now) {
                 wait = None;
             }
         }
-        // A released connection wakes nothing.
-        wait.map(|wait| if state.queued_operation_count > 0 { SLEEP_MIN } else { wait })
+        wait
     }
 
     /// Sends the requests that wait for `node`, or moves them to other nodes. Returns false if it
     /// stopped at `BURST_LENGTH_MAX`.
-    fn drain_queue(self: &Rc<Self>, state: &mut State, node: usize, now: Duration) -> bool {
+    fn drain_queue(&mut self, node: usize, now: Duration) -> bool {
+        let Self { pool, state } = self;
         for _ in 0..BURST_LENGTH_MAX {
             let Some(&(_, queued_time)) = state.queues[node].front() else { return true };
-            let is_abandoned =
-                !self.pool.is_reachable(node) || now >= queued_time + REQUEST_TIMEOUT;
-            let other_node = is_abandoned.then(|| self.pool.select_node(Some(node)));
-            if let Some(other) = other_node.filter(|&it| it != node && self.pool.is_reachable(it)) {
+            let is_abandoned = !pool.is_reachable(node) || now >= queued_time + REQUEST_TIMEOUT;
+            let other_node = is_abandoned.then(|| pool.select_node(Some(node)));
+            if let Some(other) = other_node.filter(|&it| it != node && pool.is_reachable(it)) {
                 let (request, _) = state.queues[node].pop_front().expect("the queue has a request");
                 state.queues[other].push_back((request, now));
-            } else if let Some(lease) = self.pool.acquire(node) {
+            } else if let Some(slot) = pool.acquire_slot(node) {
                 let (request, _) = state.queues[node].pop_front().expect("the queue has a request");
                 state.queued_operation_count -= request.count_operations();
-                spawn_local(Rc::clone(self).send_request(lease, request));
+                let (entry, start) = (state.sent_requests.vacant_entry(), state.clock.get_time());
+                let ticket = Ticket { key: entry.key(), deadline: start + REQUEST_TIMEOUT };
+                let http = &entry.insert(SentRequest { request, node, start }).request.http;
+                let mut failures = Vec::new();
+                pool.send_request(slot, http, ticket, &mut |ticket, _| failures.push(ticket));
+                failures.into_iter().for_each(|ticket| state.end_request(ticket, None));
             } else {
                 return true;
             }
         }
         false
     }
-
-    async fn send_request(self: Rc<Self>, mut lease: Lease, request: Request) {
-        let (node, start) = (lease.node, self.clock.get_time());
-        let exchange = lease.connection.exchange(self.pool.get_endpoint(node), &request.http);
-        let result = timeout(REQUEST_TIMEOUT, exchange).await;
-        let end = self.clock.get_time();
-        self.pool.release(lease);
-        let state = &mut *self.state.borrow_mut();
-        let Ok(Ok(response)) = result else { return state.resends.push_back((request, node)) };
-        state.open_count -= 1;
-        state.log.response_count += 1;
-        let HttpResponse { status, body } = &response;
-        if is_permanent_error(*status) && *status != StatusCode::NOT_FOUND {
-            let (path, problem) = (request.http.path, String::from_utf8_lossy(body));
-            return state.error =
-                Some(anyhow!("node {node} answered {path} with {status}: {problem}"));
-        }
-        let result = match request.content {
-            Content::Transfers { feed, batch, transfers } => {
-                state.record_outcomes(feed, batch, &transfers, &response, end)
-            }
-            Content::Read(read) => state.record_answer(&self.plan, &read, &response, [start, end]),
-        };
-        if let Err(error) = result
-            && state.log.contradictions.len() < CONTRADICTION_COUNT_MAX
-        {
-            let evidence =
-                format!("node {node} gave a wrong answer to {}: {error:#}", request.http.path);
-            state.log.contradictions.push(evidence);
-        }
-    }
 }
 
 impl State {
+    fn new(clock: Clock, plan: Arc<ReadPlan>, feeds: Vec<Feed>, node_count: usize) -> Self {
+        let mut state = Self {
+            clock,
+            plan,
+            due_times: vec![None; feeds.len()],
+            feeds,
+            schedule: BinaryHeap::new(),
+            resends: VecDeque::new(),
+            queues: (0..node_count).map(|_| VecDeque::new()).collect(),
+            queued_operation_count: 0,
+            sent_requests: Slab::new(),
+            open_count: 0,
+            log: WorkerLog::default(),
+            error: None,
+        };
+        (0..state.feeds.len()).for_each(|feed| state.schedule_feed(feed));
+        state
+    }
+
+    fn end_request(&mut self, ticket: Ticket, response: Option<HttpResponse>) {
+        let SentRequest { request, node, start } = self.sent_requests.remove(ticket.key);
+        let Some(response) = response else { return self.resends.push_back((request, node)) };
+        let (end, path) = (self.clock.get_time(), request.http.path);
+        self.open_count -= 1;
+        self.log.response_count += 1;
+        let HttpResponse { status, body } = response;
+        if is_permanent_error(status) && status != StatusCode::NOT_FOUND {
+            let problem = String::from_utf8_lossy(body);
+            self.error = Some(anyhow!("node {node} answered {path} with {status}: {problem}"));
+            return;
+        }
+        let result = match request.content {
+            Content::Transfers { feed, batch, transfers } => {
+                self.record_outcomes(feed, batch, &transfers, &response, end)
+            }
+            Content::Read(read) => self.record_answer(&read, &response, [start, end]),
+        };
+        if let Err(error) = result
+            && self.log.contradictions.len() < CONTRADICTION_COUNT_MAX
+        {
+            let evidence = format!("node {node} gave a wrong answer to {path}: {error:#}");
+            self.log.contradictions.push(evidence);
+        }
+    }
+
     fn is_done(&self) -> bool {
         self.error.is_some() || (self.open_count == 0 && self.schedule.is_empty())
     }
@@ -317,7 +338,7 @@ impl State {
     }
 
     /// Absent if the first entry of the schedule is obsolete.
-    fn take_request(&mut self, plan: &ReadPlan, now: Duration) -> Option<Request> {
+    fn take_request(&mut self, now: Duration) -> Option<Request> {
         let Reverse((due, feed)) = self.schedule.pop()?;
         self.due_times[feed].take_if(|current| *current == due)?;
         let request = match &mut self.feeds[feed] {
@@ -332,7 +353,7 @@ impl State {
                 })
             }
             Feed::Reads(next) => next.take().map(|read| {
-                *next = plan.find_next_read(read.id.get_next());
+                *next = self.plan.find_next_read(read.id.get_next());
                 let http = HttpRequest { path: format_path(&read), body: None };
                 Request { http, content: Content::Read(read) }
             }),
@@ -352,7 +373,7 @@ impl State {
         now: Duration,
     ) -> anyhow::Result<()> {
         let outcomes = match response.status {
-            StatusCode::OK => decode_outcomes(&response.body, transfers).map(Some),
+            StatusCode::OK => decode_outcomes(response.body, transfers).map(Some),
             StatusCode::NOT_FOUND => Err(anyhow!("status 404")),
             _ => Ok(None),
         };
@@ -374,18 +395,17 @@ impl State {
     /// A read that is refused stays unanswered.
     fn record_answer(
         &mut self,
-        plan: &ReadPlan,
         read: &Read,
         response: &HttpResponse,
         [start, end]: [Duration; 2],
     ) -> anyhow::Result<()> {
         let answer = match (response.status, read.kind) {
-            (StatusCode::OK, _) => decode_answer(&response.body, read)?,
+            (StatusCode::OK, _) => decode_answer(response.body, read)?,
             (StatusCode::NOT_FOUND, ReadKind::Status) => ReadAnswer::NOT_FOUND,
             (StatusCode::NOT_FOUND, _) => return Err(anyhow!("status 404")),
             _ => return Ok(()),
         };
-        let (logs, shard) = (&mut self.log.reads, plan.get_shard(read) as usize);
+        let (logs, shard) = (&mut self.log.reads, self.plan.get_shard(read) as usize);
         logs.resize_with(logs.len().max(shard + 1), ReadLog::default);
         logs[shard].record_answer(read.id, start, end, answer);
         Ok(())
@@ -400,11 +420,17 @@ impl State {
 }
 
 fn format_path(Read { kind, account, transfer_id, .. }: &Read) -> String {
+    let mut path = String::with_capacity(PATH_BYTES_MAX);
+    path.extend(["/v1/accounts/", itoa::Buffer::new().format(*account)]);
     match kind {
-        ReadKind::Balance => format!("/v1/accounts/{account}"),
-        ReadKind::Status => format!("/v1/accounts/{account}/transfers/{transfer_id}"),
+        ReadKind::Balance => {}
+        ReadKind::Status => {
+            path.extend(["/transfers/", transfer_id.hyphenated().encode_lower(&mut [0; 36])]);
+        }
         ReadKind::Statement => {
-            format!("/v1/accounts/{account}/statement?order=desc&limit={STATEMENT_LINE_COUNT}")
+            let mut limit = itoa::Buffer::new();
+            path.extend(["/statement?order=desc&limit=", limit.format(STATEMENT_LINE_COUNT)]);
         }
     }
+    path
 }
