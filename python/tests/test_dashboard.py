@@ -115,8 +115,7 @@ def test_shows_load_audit_and_failures(page: Page, cluster: LocalCluster, client
     address = cluster.endpoints[2].removeprefix("http://")
     expect(page.get_by_text(f"Down: node 2 ({address})")).to_be_in_viewport()
     cluster.kill_node(1)
-    expected_status = "Payments are stopped · Node 0: isolated · 2 nodes: down"
-    expect(page.get_by_role("status")).to_contain_text(expected_status)
+    expect(page.get_by_role("status")).to_contain_text("Payments are stopped · 2 nodes: down")
     expect(page.locator("#node-summary")).to_have_text("0 of 3 ready")
     assert page.locator("#audit, #in-flight").all_inner_texts() == ["Unknown", "Unknown"]
     assert get_green_texts(page) == []

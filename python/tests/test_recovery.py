@@ -59,7 +59,7 @@ def test_recovery_shows_on_the_dashboard_and_ends_later_cursors(
             cluster.kill_node(node)
             shutil.rmtree(cluster.directory / f"node-{node}" / "state")
         cluster.start_node(survivor)
-        expect(page.locator("#problems")).to_contain_text(f"Isolated: node {survivor}")
+        expect(page.locator("#problems")).to_contain_text(f"Not ready: node {survivor}")
         expect(page.get_by_role("status")).to_contain_text("Payments are stopped on 1 of 3 shards")
 
         # Shard 1 cannot finish reconciling without shard 2.
@@ -71,8 +71,7 @@ def test_recovery_shows_on_the_dashboard_and_ends_later_cursors(
             expect(page.get_by_role("status")).to_contain_text("Pair halted")
             for node in placement[2]:
                 cluster.start_node(node)
-            expected_status = f"2 nodes: down · Node {survivor}: isolated · Degraded"
-        expect(page.get_by_role("status")).to_have_text(expected_status)
+            expect(page.get_by_role("status")).to_have_text("2 nodes: down · Degraded")
 
         # The history is longer again than it was at the lost cursors.
         send_and_get_cursors(3)

@@ -1,12 +1,14 @@
 //! Status, the audit and changes to the cluster map.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::ops::admin::AuditReply;
 use bursa_protocol::{
-    AccountId, Audit, CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeStatus, Operation, Query, Quote,
-    RecoveryId, RequestError, Response, Scope, ShardId, ShardStatus, UnknownReason, ops,
+    AccountId, Audit, CLUSTER_MAP_SHARD, ClusterMap, NodeFault, NodeId, NodeStatus, Operation,
+    Query, Quote, RecoveryId, RequestError, Response, Scope, ShardId, ShardStatus, UnknownReason,
+    ops,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -47,7 +49,7 @@ impl Client {
     }
 
     /// Asks every member concurrently. A silent node delays the call by the timeout, and on a
-    /// large cluster by another second.
+    /// large cluster by another second. A node whose peers are all down is not reported as isolated.
     pub async fn get_node_statuses(&self) -> Vec<(NodeId, Result<NodeStatus, ClientError>)> {
         let nodes: Vec<NodeId> = self.get_map().get_members().map(|(node, _)| node).collect();
         let delegation = &Delegation::new(self);
@@ -55,7 +57,9 @@ impl Client {
             let response = delegation.run_query(Query::NodeStatus { node }).await;
             (node, response.and_then(parse_node_status))
         };
-        join_all(nodes.into_iter().map(get_status)).await
+        let mut statuses = join_all(nodes.into_iter().map(get_status)).await;
+        clear_isolation_of_survivors(&self.get_map(), &mut statuses);
+        statuses
     }
 
     /// Sums all shards at one consistent cut, taken during the call.
@@ -191,6 +195,21 @@ impl Client {
         let map = parse_response::<ops::admin::GetClusterMap>(response)?;
         self.set_map(Arc::clone(&map));
         Ok(map)
+    }
+}
+
+/// A node cannot tell its own isolation from the loss of all its peers. The caller can: it has asked them.
+fn clear_isolation_of_survivors(
+    map: &ClusterMap,
+    statuses: &mut [(NodeId, Result<NodeStatus, ClientError>)],
+) {
+    let live_nodes = BTreeSet::from_iter(statuses.iter().filter(|it| it.1.is_ok()).map(|it| it.0));
+    for NodeStatus { node, health, .. } in statuses.iter_mut().flat_map(|(_, status)| status) {
+        let mut peers = map.placement.iter().filter(|nodes| nodes.contains(node)).flatten();
+        health.fault.take_if(|fault| {
+            *fault == NodeFault::Isolated
+                && !peers.any(|peer| peer != node && live_nodes.contains(peer))
+        });
     }
 }
 

@@ -171,7 +171,13 @@ impl NodeHealth {
         })
     }
 
-    pub fn tick(&mut self, raft_peers: &BTreeSet<NodeId>, context: &mut NodeContext) {
+    /// Without `needs_peers`, the node commits alone, and so serves however silent they are.
+    pub fn tick(
+        &mut self,
+        raft_peers: &BTreeSet<NodeId>,
+        needs_peers: bool,
+        context: &mut NodeContext,
+    ) {
         let now = context.get_time();
         self.links.retain(|node, _| raft_peers.contains(node));
         for &node in raft_peers {
@@ -200,7 +206,8 @@ impl NodeHealth {
         self.reference_delays = std::array::from_fn(update_reference).into();
 
         let is_reachable = |&node: &NodeId| context.peers.get(node).is_reachable(now);
-        let is_isolated = raft_peers.len() > 1 && !raft_peers.iter().any(is_reachable);
+        let is_isolated =
+            needs_peers && raft_peers.len() > 1 && !raft_peers.iter().any(is_reachable);
         self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(now));
         let healthy_peers = live_peers.iter().filter(|&&node| !context.peers.get(node).has_fault);
         self.has_healthy_majority = self.is_majority(healthy_peers.count());

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 use bursa_client::create_transfer_id;
-use bursa_protocol::{ClusterHealth, NodeId, Transfer, TransferResult, Wait};
+use bursa_protocol::{ClusterHealth, NodeFault, NodeId, Transfer, TransferResult, Wait};
 use bursa_server::{Tuning, find_free_base_port, write_tuning};
 use serde_json::json;
 
@@ -97,6 +97,29 @@ fn a_node_that_is_cut_off_names_its_fault_and_is_not_ready_until_it_is_back() {
     wait_until_healthy(&cluster);
     // `/readyz` reuses a status for 50 ms.
     wait_until("node 2 is ready", || send_request("/readyz").status() == 200);
+}
+
+#[test]
+fn the_survivor_of_dead_peers_is_not_isolated_and_is_ready_after_a_recovery() {
+    let mut cluster = TestCluster::start(SMALL_FLAGS);
+    wait_until_healthy(&cluster);
+    let client = cluster.client.clone();
+    (1..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    let get_status = || cluster.block_on(client.get_node_status(0)).unwrap();
+    wait_until("node 0 hears no peer", || get_status().health.fault == Some(NodeFault::Isolated));
+    let output = cluster.run_command("status --timeout 1s").assert_contains("not_ready");
+    assert!(!output.stdout.contains("isolated"), "{}", output.stdout);
+
+    cluster.run_json("cluster recover-shard --all --accept-data-loss --lost-nodes 1,2", 0);
+    wait_until("node 0 is ready", || get_status().ready);
+    // Outlasts the timeout of an isolation.
+    let get_height = || cluster.block_on(client.get_shard_status(0)).unwrap().summary.height;
+    let end_height = get_height() + 20;
+    wait_until("20 blocks are sealed", || {
+        let status = get_status();
+        assert_eq!((status.ready, status.health.fault), (true, None));
+        get_height() >= end_height
+    });
 }
 
 fn add_node(cluster: &mut TestCluster, host: &str) {

@@ -13,6 +13,8 @@ pub struct ExecutorSummary {
     pub report: Option<ShardReport>,
     /// With repetitions.
     pub peer_nodes: Vec<NodeId>,
+    /// It commits without a peer, as after a recovery.
+    pub is_sole_voter: bool,
     pub is_ready: bool,
     /// It is not unverified, and has reached its vote floor.
     pub is_verified: bool,
@@ -49,10 +51,12 @@ impl ShardExecutor {
             archived_segment_count: (machine.history.get_manifest().get_archived_count())
                 .min(machine.history.get_manifest().get_segment_count()),
         });
+        let raft = &replica.consensus.raft;
         ExecutorSummary {
             status: self.get_status(context),
             report: self.get_report(context),
             peer_nodes: replica.get_peer_nodes(context).collect(),
+            is_sole_voter: raft.get_membership().is_quorum(|voter| voter == raft.get_id()),
             is_verified: !replica.consensus.state.is_verifying(),
             is_ready: replica.is_ready(),
             is_catching_up: replica.is_catching_up(),

@@ -44,7 +44,8 @@ impl Node {
         self.pacer.record_event_count(event_count, self.services.get_time());
         self.adjust_bulk_rate();
         let NodeServices { health, context, .. } = &mut self.services;
-        health.tick(&self.raft_peers, context);
+        let needs_peers = summaries.iter().any(|summary| !summary.is_sole_voter);
+        health.tick(&self.raft_peers, needs_peers, context);
         context.has_fault = health.get_fault().is_some();
         context.is_avoided = health.is_avoided(context.get_time());
         self.send_health(summaries);
