@@ -124,7 +124,7 @@ impl TransferInput {
         })?;
         let Some(legs) = &self.legs else {
             let details =
-                TransferDetails { reference, refund_of: self.refund_of, legs: Vec::new() };
+                TransferDetails { reference, refund_of: self.refund_of, ..Default::default() };
             return Ok(DetailedTransfer { transfer: self.validate_plain(index)?, details });
         };
         Ok(self.validate_split(index, &legs.0)?.with_reference(reference))

@@ -192,7 +192,10 @@ impl Call {
             let index = attempt.get_index(request_index)?;
             match (self.stages[index as usize], result) {
                 (Stage::Done, _) => return Err(self.create_contradiction(index, result)),
-                (_, TransferResult::Unknown { reason }) => {
+                // `Incomplete` lasts until the payer has funds, so a resend within this call is futile.
+                (stage, TransferResult::Unknown { reason })
+                    if reason != UnknownReason::Incomplete || stage == Stage::Saved =>
+                {
                     attempt.indexes[request_index as usize] = DETACHED;
                     if reason == UnknownReason::Overloaded {
                         shed.push(index);

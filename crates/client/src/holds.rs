@@ -1,9 +1,9 @@
 //! Creating, ending and reading holds. Each call is batched and resent like [`Client::transfer`].
 
 use bursa_protocol::{
-    AccountId, Capture, Hold, HoldAction, HoldResult, HoldStatus, LedgerOperation, ShardId,
-    Transfer, TransferId, TransferResult, TransferUpdates, Wait, create_void_row, ops,
-    validate_hold_rows,
+    AccountId, Capture, ClusterVersion, DetailedHold, HOLD_PAGE_LENGTH_MAX, Hold, HoldAction,
+    HoldResult, HoldStatus, LedgerOperation, Memo, RequestError, ShardId, Transfer, TransferId,
+    TransferResult, TransferUpdates, Wait, create_void_row, ops, validate_hold_rows,
 };
 
 use crate::call_driver::run_call;
@@ -81,5 +81,52 @@ impl Client {
         id: TransferId,
     ) -> Result<Option<HoldStatus>, ClientError> {
         self.call(self.get_shard(from), ops::holds::GetHold { from, id }).await
+    }
+
+    /// Like [`Self::get_hold`], with the hold's memo. A token for the hold's payee may read it too.
+    pub async fn get_detailed_hold(
+        &self,
+        from: AccountId,
+        id: TransferId,
+    ) -> Result<Option<DetailedHold>, ClientError> {
+        if self.fetch_cluster_version().await? > ClusterVersion::FIRST {
+            match self.call(self.get_shard(from), ops::holds::GetDetailedHold { from, id }).await {
+                Err(ClientError::Request(RequestError::VersionInactive { .. })) => {}
+                result => return result,
+            }
+        }
+        // The shard's holds have no memo before version 8.
+        let status = self.get_hold(from, id).await?;
+        Ok(status.map(|status| DetailedHold { id, from, status, memo: Memo::default() }))
+    }
+
+    /// Returns up to `limit` open holds of the payer `from`, by ascending id from `first_id` on, and
+    /// the `first_id` of the next page unless this is the last.
+    pub async fn list_holds(
+        &self,
+        from: AccountId,
+        first_id: TransferId,
+        limit: u32,
+    ) -> Result<(Vec<DetailedHold>, Option<TransferId>), ClientError> {
+        if !(1..=HOLD_PAGE_LENGTH_MAX).contains(&limit) {
+            return Err(ClientError::from_invalid_argument(format!(
+                "limit is {limit}, but must be from 1 to {HOLD_PAGE_LENGTH_MAX}"
+            )));
+        }
+        let query = ops::holds::ListHolds { from, first_id, limit: limit + 1 };
+        // An older node could not decode the other reads of the batch either.
+        ClusterVersion(8).require_active(self.fetch_cluster_version().await?)?;
+        let mut holds = self.call(self.get_shard(from), query).await?;
+        let next = (holds.len() > limit as usize).then(|| holds.pop()).flatten();
+        Ok((holds, next.map(|hold| hold.id)))
+    }
+
+    /// A gateway's map follows its node's. Any other client's may be from before an upgrade.
+    async fn fetch_cluster_version(&self) -> Result<ClusterVersion, ClientError> {
+        let cached = self.get_map().cluster_version;
+        match cached == ClusterVersion::LATEST || self.caller.is_some() {
+            true => Ok(cached),
+            false => Ok(self.fetch_map().await?.cluster_version),
+        }
     }
 }

@@ -201,6 +201,7 @@ fn get_link_index(request: &Request) -> u32 {
         Operation::Ledger(
             LedgerOperation::Transfer { transfers, .. }
             | LedgerOperation::DetailedTransfer { transfers, .. }
+            | LedgerOperation::Movements { transfers, .. }
             | LedgerOperation::Hold { rows: transfers, .. },
         ) if transfers.len() >= LARGE_BATCH_LENGTH_MIN => 1 + shard % LARGE_BATCH_LINK_COUNT,
         _ => 0,

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    AccountId, Event, HoldStatus, Record, RecordKind, ShardId, TransferResult, TransferStatus,
+    AccountId, DetailedHold, Event, Record, RecordKind, ShardId, TransferResult, TransferStatus,
     get_shard,
 };
 
@@ -122,8 +122,8 @@ impl<'a> ResultReader<'a> {
         events: &[Event],
     ) -> Result<Option<TransferStatus>, UncertainCredit> {
         let Some(status) = self.ledger.get_transfer_status(events) else { return Ok(None) };
-        let is_split = status.event.details.leg.is_some();
-        let is_part = |event: &&Event| match is_split {
+        let has_legs = status.event.details.leg.is_some();
+        let is_part = |event: &&Event| match has_legs {
             true => event.details.leg.is_some(),
             false => event.index == status.event.index,
         };
@@ -144,12 +144,15 @@ impl<'a> ResultReader<'a> {
     }
 
     /// See [`Ledger::get_ended_hold`].
-    pub fn get_ended_hold(&self, events: &[Event]) -> Result<Option<HoldStatus>, UncertainCredit> {
-        let mut status = self.ledger.get_ended_hold(events);
-        if let Some((_, result)) = status.as_mut().and_then(|status| status.capture.as_mut()) {
+    pub fn get_ended_hold(
+        &self,
+        events: &[Event],
+    ) -> Result<Option<DetailedHold>, UncertainCredit> {
+        let mut hold = self.ledger.get_ended_hold(events);
+        if let Some((_, result)) = hold.as_mut().and_then(|hold| hold.status.capture.as_mut()) {
             *result = self.revise_result(*result, events.iter().map(|event| &event.record))?;
         }
-        Ok(status)
+        Ok(hold)
     }
 
     /// Takes the `result` that the applied state gives to the payment of `records`.

@@ -23,6 +23,8 @@ pub enum InjectedBug {
     RefundsNotSummed,
     /// A split is reported as saved without its last leg.
     PartialSplit,
+    /// A transaction is reported as saved without the last posting, which has another payer.
+    HalfAppliedTransaction,
     /// A source confirms the closure of an account, and keeps paying it.
     ClosureIgnoredBySource,
     /// A freeze or an unfreeze takes effect whatever its version, so a delayed copy does too.

@@ -32,8 +32,8 @@ mod reads;
 mod receipt;
 mod receipt_details;
 mod refunds;
-mod splits;
 mod stream;
+mod transactions;
 mod transfers;
 
 pub use builder::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};

@@ -157,6 +157,27 @@ impl TokenInfo {
         }
     }
 
+    /// A hold is visible to the readers of its payer and of its payee. Only the former learn that
+    /// there is no `hold`.
+    pub fn authorize_hold(
+        &self,
+        from: AccountId,
+        hold: Option<&DetailedHold>,
+    ) -> Result<(), RequestError> {
+        let is_payee = hold.is_some_and(|hold| self.require_accounts([hold.status.to]).is_ok());
+        if is_payee { Ok(()) } else { self.require_accounts([from]) }
+    }
+
+    /// The records of a transaction are visible only to a reader of all their payers.
+    pub fn authorize_records<'a>(
+        &self,
+        statuses: impl IntoIterator<Item = &'a TransferStatus>,
+    ) -> Result<(), RequestError> {
+        let events = statuses.into_iter().map(|status| &status.event);
+        let payers = events.filter_map(|it| it.details.first_payer.and(Some(it.record.from)));
+        self.require_accounts(payers).or(Err(RequestError::AccountForbidden(None)))
+    }
+
     /// Removes what a limited token may not see from a response for which
     /// [`Response::needs_filter`] holds.
     pub fn filter_response(&self, response: &mut Response) {
@@ -172,6 +193,24 @@ impl TokenInfo {
                 if self.scope != Scope::Transfer && !ids.iter().all(is_own) =>
             {
                 *response = Response::Failed(RequestError::AccountForbidden(None));
+            }
+            Response::DetailedHold { from, hold } => {
+                if let Err(error) = self.authorize_hold(*from, hold.as_deref()) {
+                    *response = Response::Failed(error);
+                }
+            }
+            // The first payer's reader gets the result, but not what another source has paid.
+            Response::TransferStatus(Some(status))
+                if self.authorize_records([&*status]).is_err() =>
+            {
+                let Event { record, details, .. } = &mut status.event;
+                (record.from, record.amount, record.fee) =
+                    (details.get_id_owner(record.from), 0, 0);
+            }
+            Response::TransferStatuses(statuses) => {
+                if let Err(error) = self.authorize_records(statuses.iter().flatten()) {
+                    *response = Response::Failed(error);
+                }
             }
             _ => {}
         }
@@ -199,7 +238,14 @@ impl TokenInfo {
 impl Response {
     /// Whether its request does not show if a limited token may see all of it.
     pub const fn needs_filter(&self) -> bool {
-        matches!(self, Self::ShardStatus(_) | Self::ResolvedExternalIds(_))
+        match self {
+            Self::TransferStatus(Some(status)) => status.event.details.first_payer.is_some(),
+            Self::ShardStatus(_)
+            | Self::ResolvedExternalIds(_)
+            | Self::DetailedHold { .. }
+            | Self::TransferStatuses(_) => true,
+            _ => false,
+        }
     }
 }
 

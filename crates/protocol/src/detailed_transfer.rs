@@ -1,11 +1,16 @@
-//! Transfers with a reference, refunds and splits, as clients submit them.
+//! Transfers with a memo, refunds, splits and transactions, as clients submit them.
+
+pub(crate) mod extended_encoding;
 
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::decode_list;
-use crate::{AccountId, Amount, Details, LegPosition, Reference, Transfer, TransferId};
+use crate::{AccountId, Amount, Details, LegPosition, Memo, Reference, Transfer, TransferId};
 
 pub const LEG_COUNT_MAX: usize = 16;
+
+/// The most sources of all postings of a transaction, and so the most records.
+pub const SOURCE_COUNT_MAX: usize = 64;
 
 /// A resend must repeat all of these, or it is rejected with `IdConflict`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -13,9 +18,32 @@ pub struct TransferDetails {
     pub reference: Option<Reference>,
     /// The id of a transfer that the payee has paid to the payer.
     pub refund_of: Option<TransferId>,
-    /// Empty unless the transfer is a split.
+    /// The postings of a transaction, a split or a capture. Empty for any other transfer.
     #[serde(deserialize_with = "decode_list::<_, _, LEG_COUNT_MAX>")]
     pub legs: Vec<Leg>,
+    /// Only the operation `Movements` encodes this and `sources`.
+    #[serde(skip)]
+    pub code: Option<u16>,
+    /// The payers of all legs in order, each after the index of its leg. Empty if the transfer's
+    /// payer pays every leg.
+    #[serde(skip)]
+    pub sources: Vec<(u8, PostingSource)>,
+}
+
+/// An account that a posting draws on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PostingSource {
+    pub account: AccountId,
+    /// The most that it pays of the posting.
+    pub max: Option<Amount>,
+}
+
+/// Pays `amount` to `to`. Each source pays what it can before the next one is drawn on.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransactionPosting {
+    pub sources: Vec<PostingSource>,
+    pub to: AccountId,
+    pub amount: Amount,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -26,7 +54,8 @@ pub struct Leg {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct DetailedTransfer {
-    /// For a split, `to` is the first leg's payee, and `amount` and `max_fee` cover all legs.
+    /// With legs, `from` is the first payer, `to` the first payee, and `amount` and `max_fee` cover
+    /// all legs.
     pub transfer: Transfer,
     pub details: TransferDetails,
 }
@@ -36,16 +65,37 @@ impl TransferDetails {
         self.get_record_details(0).is_empty()
     }
 
-    /// Returns how many records a payment has.
-    pub fn get_record_count(&self) -> usize {
-        self.legs.len().max(1)
+    /// Whether they need cluster version 8.
+    pub const fn is_extended(&self) -> bool {
+        self.code.is_some() || !self.sources.is_empty()
     }
 
-    /// Returns the details of the record at `leg_index`. A rejection has those of the first.
+    pub const fn get_memo(&self) -> Memo {
+        Memo { reference: self.reference, code: self.code }
+    }
+
+    /// Returns the most records that a payment can have.
+    pub fn get_record_count(&self) -> usize {
+        self.legs.len().max(self.sources.len()).max(1)
+    }
+
+    /// Returns the details of the first payer's record at `leg_index`. A rejection has those of the
+    /// first leg.
     pub fn get_record_details(&self, leg_index: usize) -> Details {
         let position = LegPosition { index: leg_index as u8, count: self.legs.len() as u8 };
         let leg = (!self.legs.is_empty()).then_some(position);
-        Details { reference: self.reference, refund_of: self.refund_of, leg, ..Details::NONE }
+        Details { refund_of: self.refund_of, leg, ..Details::NONE }.with_memo(self.get_memo())
+    }
+
+    /// Returns each source of each leg in order, after the index of its leg.
+    pub fn list_sources(
+        &self,
+        first_payer: AccountId,
+    ) -> impl Iterator<Item = (u8, PostingSource)> {
+        let implied_count = if self.sources.is_empty() { self.legs.len() as u8 } else { 0 };
+        let implied =
+            (0..implied_count).map(move |index| (index, PostingSource::from(first_payer)));
+        implied.chain(self.sources.iter().copied())
     }
 
     /// Checks that these can be the details of `transfer`.
@@ -56,6 +106,7 @@ impl TransferDetails {
                 "the reference of transfer {id} is empty, expected at least 1 byte"
             ));
         }
+        self.validate_sources(transfer).map_err(|error| format!("transaction {id} {error}"))?;
         match summarize_legs(&self.legs) {
             None => Ok(()),
             Some(_) if leg_count > LEG_COUNT_MAX => {
@@ -70,6 +121,42 @@ impl TransferDetails {
             Some(_) => Ok(()),
         }
     }
+
+    fn validate_sources(&self, transfer: &Transfer) -> Result<(), String> {
+        let (Some((_, first)), count) = (self.sources.first(), self.sources.len()) else {
+            return Ok(());
+        };
+        if count > SOURCE_COUNT_MAX {
+            return Err(format!("has {count} sources, expected at most {SOURCE_COUNT_MAX}"));
+        }
+        let legs = self.sources.chunk_by(|left, right| left.0 == right.0);
+        if !legs.clone().map(|sources| usize::from(sources[0].0)).eq(0..self.legs.len()) {
+            return Err("needs at least one source for each posting, in order".into());
+        }
+        if first.account != transfer.from {
+            return Err(format!("requires from = {}, its first source", first.account));
+        }
+        for sources in legs {
+            for (position, (index, PostingSource { account, .. })) in sources.iter().enumerate() {
+                if sources[..position].iter().any(|(_, earlier)| earlier.account == *account) {
+                    return Err(format!("repeats source {account} in posting {index}"));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl From<AccountId> for PostingSource {
+    fn from(account: AccountId) -> Self {
+        Self { account, max: None }
+    }
+}
+
+impl TransactionPosting {
+    pub fn new(from: AccountId, to: AccountId, amount: Amount) -> Self {
+        Self { sources: vec![from.into()], to, amount }
+    }
 }
 
 impl DetailedTransfer {
@@ -83,6 +170,33 @@ impl DetailedTransfer {
         let Leg { to, amount } = summarize_legs(&legs)?;
         let details = TransferDetails { legs, ..TransferDetails::default() };
         Some(Self { transfer: Transfer { id, from, to, amount, max_fee }, details })
+    }
+
+    /// Returns a transaction, whose id is scoped to the first source of its first posting. Returns
+    /// `None` if there is no posting, or if one has no source.
+    pub fn from_postings(
+        id: TransferId,
+        postings: &[TransactionPosting],
+        max_fee: Amount,
+    ) -> Option<Self> {
+        let from = postings.first()?.sources.first()?.account;
+        let create_leg = |&TransactionPosting { ref sources, to, amount }| {
+            (!sources.is_empty()).then_some(Leg { to, amount })
+        };
+        let legs = postings.iter().map(create_leg).collect::<Option<_>>()?;
+        let mut transaction = Self::from_legs(id, from, legs, max_fee)?;
+        if postings.iter().any(|posting| posting.sources != [from.into()]) {
+            for (index, posting) in (0..=u8::MAX).zip(postings) {
+                let sources = posting.sources.iter().map(|&source| (index, source));
+                transaction.details.sources.extend(sources);
+            }
+        }
+        Some(transaction)
+    }
+
+    pub fn with_memo(mut self, Memo { reference, code }: Memo) -> Self {
+        (self.details.reference, self.details.code) = (reference, code);
+        self
     }
 
     pub fn with_reference(mut self, reference: Option<Reference>) -> Self {
@@ -102,13 +216,15 @@ impl From<Transfer> for DetailedTransfer {
     }
 }
 
-/// Returns each of `transfers`, but for a split one transfer per leg.
+/// Returns each of `transfers`, but for one with legs a transfer per source, of its leg's amount.
 pub fn expand_legs<'a>(
     transfers: impl IntoIterator<Item = (&'a Transfer, &'a TransferDetails)>,
 ) -> impl Iterator<Item = Transfer> {
     transfers.into_iter().flat_map(|(&transfer, details)| {
-        let legs =
-            details.legs.iter().map(move |&Leg { to, amount }| Transfer { to, amount, ..transfer });
+        let legs = details.list_sources(transfer.from).filter_map(move |(index, source)| {
+            let &Leg { to, amount } = details.legs.get(usize::from(index))?;
+            Some(Transfer { from: source.account, to, amount, ..transfer })
+        });
         legs.chain(details.legs.is_empty().then_some(transfer))
     })
 }

@@ -1,4 +1,4 @@
-//! What few transfers have: a reference, the transfer that they refund, or a position in a split.
+//! What few transfers have: a memo, the transfer that they refund, or a position in a transaction.
 //!
 //! Details are kept in sparse lists beside the records, so a plain transfer stores and sends none.
 
@@ -9,7 +9,7 @@ use std::str::FromStr;
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{Event, Record, TransferId, is_payroll_id};
+use crate::{AccountId, Event, Record, TransferId, is_payroll_id};
 
 pub const REFERENCE_BYTES_MAX: usize = 64;
 
@@ -24,6 +24,26 @@ pub struct Details {
     /// Set by the payer's shard on a payment that no payroll request has made, if it would otherwise
     /// [count as a row](DetailedRecord::is_payroll_debit). Formats before 6 never set it.
     pub is_non_payroll: bool,
+    /// The client's category. This and the later fields are encoded in `EncodedRole::Extended`.
+    #[serde(skip)]
+    pub code: Option<u16>,
+    /// The account that the record's id is scoped to, if that is not its payer.
+    #[serde(skip)]
+    pub first_payer: Option<AccountId>,
+    /// The record pays only a part of its leg, and a later source pays the rest.
+    #[serde(skip)]
+    pub is_partial: bool,
+    /// Set by the payer's shard on the payment of a capture that has other details, since a recovery
+    /// may restore the payment without its hold.
+    #[serde(skip)]
+    pub is_capture: bool,
+}
+
+/// What a client attaches to a movement of money.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Memo {
+    pub reference: Option<Reference>,
+    pub code: Option<u16>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -35,9 +55,19 @@ enum EncodedRole {
     None,
     Leg(LegPosition),
     NonPayroll,
+    /// From cluster version 8 on, and only if no other variant can encode the details.
+    Extended {
+        leg: Option<LegPosition>,
+        is_non_payroll: bool,
+        code: Option<u16>,
+        first_payer: Option<AccountId>,
+        is_partial: bool,
+        is_capture: bool,
+    },
 }
 
-/// The legs of a split are records with the same payer and id.
+/// A leg is one posting of a transaction, a split or a capture. It has a record for each source that
+/// pays it, and all have the same id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LegPosition {
     /// From 0.
@@ -64,8 +94,16 @@ pub struct ReferenceLengthError(usize);
 pub struct DetailList(Vec<(usize, Details)>);
 
 impl Details {
-    pub const NONE: Self =
-        Self { reference: None, refund_of: None, leg: None, is_non_payroll: false };
+    pub const NONE: Self = Self {
+        reference: None,
+        refund_of: None,
+        leg: None,
+        is_non_payroll: false,
+        code: None,
+        first_payer: None,
+        is_partial: false,
+        is_capture: false,
+    };
 
     #[inline]
     pub const fn is_empty(&self) -> bool {
@@ -73,26 +111,96 @@ impl Details {
             && self.refund_of.is_none()
             && self.leg.is_none()
             && !self.is_non_payroll
+            && !self.is_extended()
+    }
+
+    #[inline]
+    const fn is_extended(&self) -> bool {
+        self.code.is_some() || self.first_payer.is_some() || self.is_partial || self.is_capture
+    }
+
+    /// Returns the account that scopes the id of a record whose payer is `from`.
+    #[inline]
+    pub fn get_id_owner(&self, from: AccountId) -> AccountId {
+        self.first_payer.unwrap_or(from)
+    }
+
+    pub const fn get_memo(&self) -> Memo {
+        Memo { reference: self.reference, code: self.code }
+    }
+
+    pub const fn with_memo(self, Memo { reference, code }: Memo) -> Self {
+        Self { reference, code, ..self }
     }
 
     /// Returns the details that the client has sent.
     #[inline]
     pub const fn get_client_fields(&self) -> Self {
-        Self { is_non_payroll: false, ..*self }
+        Self { is_non_payroll: false, is_capture: false, ..*self }
+    }
+}
+
+impl Memo {
+    pub const fn is_empty(&self) -> bool {
+        self.reference.is_none() && self.code.is_none()
+    }
+
+    /// Takes each absent field from `defaults`.
+    pub fn with_defaults(self, defaults: Self) -> Self {
+        Self { reference: self.reference.or(defaults.reference), code: self.code.or(defaults.code) }
+    }
+
+    /// Whether `other` has each field that is present here.
+    pub fn is_subset_of(&self, other: Self) -> bool {
+        self.with_defaults(other) == other
     }
 }
 
 impl From<Details> for EncodedDetails {
-    fn from(Details { reference, refund_of, leg, is_non_payroll }: Details) -> Self {
-        let role = if is_non_payroll { EncodedRole::NonPayroll } else { EncodedRole::None };
-        Self(reference, refund_of, leg.map_or(role, EncodedRole::Leg))
+    fn from(details: Details) -> Self {
+        let Details {
+            reference,
+            refund_of,
+            leg,
+            is_non_payroll,
+            code,
+            first_payer,
+            is_partial,
+            is_capture,
+        } = details;
+        let role = match leg {
+            _ if details.is_extended() => EncodedRole::Extended {
+                leg,
+                is_non_payroll,
+                code,
+                first_payer,
+                is_partial,
+                is_capture,
+            },
+            Some(leg) => EncodedRole::Leg(leg),
+            None if is_non_payroll => EncodedRole::NonPayroll,
+            None => EncodedRole::None,
+        };
+        Self(reference, refund_of, role)
     }
 }
 
 impl From<EncodedDetails> for Details {
     fn from(EncodedDetails(reference, refund_of, role): EncodedDetails) -> Self {
-        let leg = if let EncodedRole::Leg(leg) = role { Some(leg) } else { None };
-        Self { reference, refund_of, leg, is_non_payroll: matches!(role, EncodedRole::NonPayroll) }
+        let details = Self { reference, refund_of, ..Self::NONE };
+        match role {
+            EncodedRole::None => details,
+            EncodedRole::Leg(leg) => Self { leg: Some(leg), ..details },
+            EncodedRole::NonPayroll => Self { is_non_payroll: true, ..details },
+            EncodedRole::Extended {
+                leg,
+                is_non_payroll,
+                code,
+                first_payer,
+                is_partial,
+                is_capture,
+            } => Self { leg, is_non_payroll, code, first_payer, is_partial, is_capture, ..details },
+        }
     }
 }
 
@@ -229,7 +337,7 @@ mod tests {
             reference: "ab".parse().ok(),
             refund_of: Some(TransferId::from_u128(7)),
             leg: Some(LegPosition { index: 2, count: 3 }),
-            is_non_payroll: false,
+            ..Details::NONE
         };
         let mut encoded = Vec::new();
         encode_value(&DetailList::from_iter([&Details::NONE, &details]), &mut encoded);
@@ -243,5 +351,12 @@ mod tests {
             assert_eq!(encoded, expected);
             assert_eq!(decode_value::<Details>(&encoded).unwrap(), details);
         }
+
+        let extended =
+            Details { code: Some(9), first_payer: Some(5), is_partial: true, ..non_payroll };
+        let mut encoded = Vec::new();
+        encode_value(&extended, &mut encoded);
+        assert_eq!(encoded, [0, 0, 3, 0, 1, 1, 9, 1, 5, 1, 0]);
+        assert_eq!(decode_value::<Details>(&encoded).unwrap(), extended);
     }
 }

@@ -6,8 +6,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Event, Posting, PostingKind, Record, RecordKind, RejectReason, SUPPLY_MAX,
-    Transfer, TransferId, TransferResult, get_account_name,
+    AccountId, Amount, DetailedTransfer, Event, Leg, Memo, Posting, PostingKind, Record,
+    RecordKind, RejectReason, SUPPLY_MAX, Transfer, TransferDetails, TransferId, TransferResult,
+    get_account_name,
 };
 
 /// 30 days.
@@ -22,6 +23,9 @@ pub const ACCOUNT_HOLD_COUNT_MAX: usize = SHARD_HOLD_COUNT_MAX / 8;
 pub const RESERVED_ACCOUNT_HOLD_COUNT: usize = 16;
 pub const RESERVED_SHARD_HOLD_COUNT: usize =
     RESERVED_ACCOUNT_HOLD_COUNT * crate::TOKEN_ACCOUNT_COUNT_MAX;
+
+/// A page is read on the core thread. A client asks for one more, which starts the next page.
+pub const HOLD_PAGE_LENGTH_MAX: u32 = 1000;
 
 /// The `amount` of a capture's row that pays the whole hold.
 const WHOLE_AMOUNT: Amount = Amount::MAX;
@@ -88,6 +92,15 @@ pub struct HoldStatus {
     pub capture: Option<(Amount, TransferResult)>,
 }
 
+/// A hold with its memo, which its capture inherits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DetailedHold {
+    pub id: TransferId,
+    pub from: AccountId,
+    pub status: HoldStatus,
+    pub memo: Memo,
+}
+
 impl Hold {
     pub const fn to_row(self) -> Transfer {
         let Self { id, from, to, amount, expires_in_ms } = self;
@@ -105,6 +118,13 @@ impl Capture {
         // Every amount above `SUPPLY_MAX` exceeds its hold alike.
         let amount = amount.map_or(WHOLE_AMOUNT, |amount| amount.min(SUPPLY_MAX + 1));
         Transfer { id, from, to: 0, amount, max_fee }
+    }
+
+    /// Returns the row of a capture that pays `legs`, all or none, in place of the hold's payee and
+    /// of `amount`.
+    pub fn to_detailed_row(self, legs: Vec<Leg>) -> DetailedTransfer {
+        DetailedTransfer::from_legs(self.id, self.from, legs, self.max_fee)
+            .unwrap_or_else(|| self.to_row().into())
     }
 
     pub fn from_row(Transfer { id, from, amount, max_fee, .. }: Transfer) -> Self {
@@ -201,6 +221,29 @@ impl Record {
 pub fn get_outcome_events(events: &[Event]) -> &[Event] {
     let start = events.iter().position(|event| !event.record.kind.is_hold());
     &events[start.unwrap_or(events.len().saturating_sub(1))..]
+}
+
+/// Checks that `details` can be those of a transfer, or with an `action` of the row of a hold.
+pub fn validate_details(
+    action: Option<HoldAction>,
+    row: &Transfer,
+    details: &TransferDetails,
+) -> Result<(), String> {
+    let Some(action) = action else { return details.validate(row) };
+    validate_hold_rows(action, &[*row])?;
+    let is_allowed = match action {
+        _ if details.refund_of.is_some() || !details.sources.is_empty() => false,
+        HoldAction::Create => details.legs.is_empty(),
+        HoldAction::Capture => true,
+        HoldAction::Void => details.is_empty(),
+    };
+    if !is_allowed {
+        return Err(format!("hold {} has details that {action:?} does not take", row.id));
+    }
+    match details.legs.iter().find_map(|leg| get_account_name(leg.to)) {
+        Some(name) => Err(format!("hold {} names the system account {name}", row.id)),
+        None => details.validate(row),
+    }
 }
 
 /// Checks what makes a whole request invalid.

@@ -45,9 +45,10 @@ impl Operation {
     /// Whether the replicated state alone answers it, so that it needs no log entry.
     pub const fn is_replica_read(&self) -> bool {
         use LedgerOperation::*;
-        // Only the leader checks the version, and an older node could not decode the whole batch.
+        // An older node could not decode the whole batch. Only replicas read the history, so a
+        // client sends a later query of it only once its map has the version.
         if self.get_required_version().0 > crate::ClusterVersion::FIRST.0 {
-            return false;
+            return matches!(self, Self::History(_));
         }
         matches!(
             self,

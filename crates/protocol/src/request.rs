@@ -115,6 +115,11 @@ pub enum Response {
     BurnFound(bool),
     ShardFenced,
     Reads(ReadResults),
+    DetailedHold {
+        from: AccountId,
+        hold: Option<Box<DetailedHold>>,
+    },
+    Holds(Vec<DetailedHold>),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination
@@ -180,12 +185,47 @@ pub enum RequestError {
 }
 
 impl LedgerOperation {
+    /// Returns the operation of the lowest cluster version that carries these transfers, or with an
+    /// `action` these rows of holds. `details` is empty, or has one element for each.
+    pub fn from_rows(
+        action: Option<HoldAction>,
+        transfers: Vec<Transfer>,
+        details: Vec<TransferDetails>,
+        wait: Wait,
+    ) -> Self {
+        match (action, details.iter().all(TransferDetails::is_empty)) {
+            (None, true) => Self::Transfer { transfers, wait },
+            (Some(action), true) => Self::Hold { action, rows: transfers, wait },
+            (None, false) if !details.iter().any(TransferDetails::is_extended) => {
+                Self::DetailedTransfer { transfers, details, wait }
+            }
+            _ => Self::Movements { action, transfers, details, wait },
+        }
+    }
+
+    /// Returns what the operation does to holds, if [`Self::get_transfers`] are their rows.
+    pub const fn get_hold_action(&self) -> Option<HoldAction> {
+        match *self {
+            Self::Hold { action, .. } => Some(action),
+            Self::Movements { action, .. } => action,
+            _ => None,
+        }
+    }
+
+    /// Returns the details of [`Self::get_transfers`], or none if the operation has no such list.
+    pub fn get_details(&self) -> &[TransferDetails] {
+        match self {
+            Self::DetailedTransfer { details, .. } | Self::Movements { details, .. } => details,
+            _ => &[],
+        }
+    }
+
     /// Returns the transfers that the operation submits, or its rows of payroll or of holds.
     pub fn get_transfers(&self) -> Option<&[Transfer]> {
         match self {
-            Self::Transfer { transfers, .. } | Self::DetailedTransfer { transfers, .. } => {
-                Some(transfers)
-            }
+            Self::Transfer { transfers, .. }
+            | Self::DetailedTransfer { transfers, .. }
+            | Self::Movements { transfers, .. } => Some(transfers),
             Self::Hold { rows, .. } => Some(rows),
             Self::Payroll(request) => match &request.action {
                 PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. } => {
@@ -199,16 +239,19 @@ impl LedgerOperation {
 
     /// Keeps the details at the ascending `indexes`, after the other transfers were removed.
     pub fn retain_details(&mut self, indexes: &[u32]) {
-        let Self::DetailedTransfer { details, .. } = self else { return };
+        let (Self::DetailedTransfer { details, .. } | Self::Movements { details, .. }) = self
+        else {
+            return;
+        };
         let take_details = |&index: &u32| details.get_mut(index as usize).map(std::mem::take);
         *details = indexes.iter().filter_map(take_details).collect();
     }
 
     pub fn get_transfers_mut(&mut self) -> Option<&mut Vec<Transfer>> {
         match self {
-            Self::Transfer { transfers, .. } | Self::DetailedTransfer { transfers, .. } => {
-                Some(transfers)
-            }
+            Self::Transfer { transfers, .. }
+            | Self::DetailedTransfer { transfers, .. }
+            | Self::Movements { transfers, .. } => Some(transfers),
             Self::Hold { rows, .. } => Some(rows),
             Self::Payroll(request) => match &mut request.action {
                 PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. } => {

@@ -185,6 +185,8 @@ pub enum UnknownReason {
     Overloaded,
     /// Only in a lookup: the id is that of a hold, which may yet be captured.
     HoldOpen,
+    /// A recovery has restored only some legs. A resend pays the others, once it can.
+    Incomplete,
 }
 
 impl UnknownReason {
@@ -194,6 +196,7 @@ impl UnknownReason {
             Self::NoLeader => "no_leader",
             Self::Overloaded => "overloaded",
             Self::HoldOpen => "hold_open",
+            Self::Incomplete => "incomplete",
         }
     }
 }

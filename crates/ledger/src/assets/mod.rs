@@ -1,6 +1,6 @@
 //! The assets that a shard knows, and the rules that concern several accounts' assets or groups.
 
-use bursa_protocol::{AccountGroup, AccountId, FeeScale, is_system_account};
+use bursa_protocol::{AccountGroup, AccountId, FeeScale};
 
 use crate::ledger::Ledger;
 
@@ -13,12 +13,11 @@ impl Ledger {
     }
 
     /// Whether the `payers`, which exist on this shard, may pay in one transaction: all but the house
-    /// and system accounts are of one group. An account without an external id is its own group.
+    /// accounts are of one group. An account without an external id counts as a house account.
     pub fn are_payers_colocated(&self, payers: impl IntoIterator<Item = AccountId>) -> bool {
-        let mut owners = payers.into_iter().filter_map(|id| match self.accounts.get_group(id) {
-            Some(AccountGroup::Named(name)) => Some(Ok(name)),
-            Some(AccountGroup::House(_)) => None,
-            None => (!is_system_account(id)).then_some(Err(id)),
+        let mut owners = payers.into_iter().filter_map(|id| match self.accounts.get_group(id)? {
+            AccountGroup::Named(name) => Some(name),
+            AccountGroup::House(_) => None,
         });
         owners.next().is_none_or(|first| owners.all(|owner| owner == first))
     }

@@ -31,9 +31,12 @@ pub enum Role<'a> {
     /// Also a refund, which has `refund_of` in its details.
     Payment,
     PayrollRow(&'a PendingClaim),
-    /// `paid_legs` is empty unless a recovery has restored only those.
-    Split {
-        paid_legs: &'a [DetailedRecord],
+    /// Has legs. So do splits and some captures.
+    Transaction {
+        /// Empty unless a recovery has restored only these.
+        paid_records: &'a [DetailedRecord],
+        /// For a capture, the record that ends its hold. If any leg is paid, the hold has ended.
+        hold_ending: Option<&'a DetailedRecord>,
     },
     /// Creates a hold.
     Reservation,
@@ -63,10 +66,10 @@ impl TransferContext<'_> {
         self.attempt.transfer.amount.saturating_sub(self.get_captured_funds())
     }
 
-    /// Returns the legs of a split that are paid already.
-    pub fn get_paid_legs(&self) -> &[DetailedRecord] {
+    /// Returns the records of a transaction that a recovery has restored in part.
+    pub fn get_paid_records(&self) -> &[DetailedRecord] {
         match self.role {
-            Role::Split { paid_legs } => paid_legs,
+            Role::Transaction { paid_records, .. } => paid_records,
             _ => &[],
         }
     }

@@ -10,7 +10,7 @@ use crate::accounts::PRELOAD_LENGTH;
 use crate::holds::decide::deduplicate_holds;
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::requests::Slot;
-use crate::splits::decide::{SplitState, match_split};
+use crate::transactions::replay::{ResendState, match_transaction};
 
 /// Waiting attempts are copied this many at a time, which stays in the CPU cache.
 const CHUNK_LENGTH: usize = 1024;
@@ -24,16 +24,31 @@ impl EntryBuilder<'_> {
         &mut self,
         waiting: &[T],
         get_attempt: impl Fn(&T) -> &Attempt,
+        decide: impl FnMut(&mut Self, &T, &TransferContext),
+    ) {
+        self.deduplicate_with_records(waiting, get_attempt, |_| &[], decide)
+    }
+
+    /// Like [`Self::deduplicate_waiting`]. Each attempt brings the records that its id had when it
+    /// arrived, since the id index may not reach back to them.
+    pub fn deduplicate_with_records<T>(
+        &mut self,
+        waiting: &[T],
+        get_attempt: impl Fn(&T) -> &Attempt,
+        get_records: impl Fn(&T) -> &[DetailedRecord],
         mut decide: impl FnMut(&mut Self, &T, &TransferContext),
     ) {
         for mut chunk in waiting.chunks(CHUNK_LENGTH) {
             let get_slot = |item| get_attempt(item).slot;
             let first_event = self.requests.get_first_event(chunk.iter().map(get_slot));
-            let prefetched = PrefetchedIds { first_event, found: Vec::new() };
             while !chunk.is_empty() {
                 let (action, length) = self.requests.get_action_run(chunk.iter().map(get_slot));
                 let run = chunk.split_off(..length).expect("the run is part of the chunk");
                 let transfers = Vec::from_iter(run.iter().map(|item| get_attempt(item).transfer));
+                let found = run.iter().enumerate().flat_map(|(index, item)| {
+                    get_records(item).iter().map(move |&it| (index, PrefetchedId::Settled(it)))
+                });
+                let prefetched = PrefetchedIds { first_event, found: found.collect() };
                 let get_slot = |index: usize| get_slot(&run[index]);
                 let mut decide = |builder: &mut Self, index: usize, context: &TransferContext| {
                     decide(builder, &run[index], context)
@@ -89,14 +104,14 @@ impl EntryBuilder<'_> {
             if index % PRELOAD_LENGTH == 0 {
                 self.prefetch_state(&transfers[index..], &mut keys);
             }
-            let (details, paid_legs, claim);
+            let (details, paid_records, claim);
             let attempt = Attempt { transfer, slot: get_slot(index) };
             let mut context = TransferContext::new(attempt, keys[index % PRELOAD_LENGTH]);
             if HAS_ROLES && self.requests.has_details() {
                 details = self.load_details(attempt.slot);
                 context.details = details.as_ref();
                 if context.details.is_some_and(|details| details.leg.is_some()) {
-                    context.role = Role::Split { paid_legs: &[] };
+                    context.role = Role::Transaction { paid_records: &[], hold_ending: None };
                 }
             }
             let is_applied = found.first().is_some_and(|(found_index, _)| *found_index == index);
@@ -104,11 +119,11 @@ impl EntryBuilder<'_> {
                 let count =
                     found.iter().take_while(|(found_index, _)| *found_index == index).count();
                 let applied = found.split_off(..count).expect("they were counted");
-                let legs = self.replay(&context, applied);
-                // Only a split has legs, so the filter only tells the compiler.
-                let Some(legs) = legs.filter(|_| HAS_ROLES) else { continue };
-                paid_legs = legs;
-                context.role = Role::Split { paid_legs: &paid_legs };
+                let records = self.replay(&context, applied);
+                // Only a transaction has them, so the filter only tells the compiler.
+                let Some(records) = records.filter(|_| HAS_ROLES) else { continue };
+                paid_records = records;
+                context.role = Role::Transaction { paid_records: &paid_records, hold_ending: None };
             }
             if self.is_full() {
                 self.refuse(&context.attempt, RetryReason::Congested, 0);
@@ -133,7 +148,7 @@ impl EntryBuilder<'_> {
     }
 
     #[inline(never)]
-    fn load_details(&self, slot: Slot) -> Option<Details> {
+    pub fn load_details(&self, slot: Slot) -> Option<Details> {
         let details = self.requests.get_details(slot).map(|details| details.get_record_details(0));
         details.filter(|details| !details.is_empty())
     }
@@ -194,8 +209,8 @@ impl EntryBuilder<'_> {
         applied.iter().map(|(_, found)| *found).chain(decided.map(PrefetchedId::Settled))
     }
 
-    /// Answers an attempt whose id has records. If it is a split with legs left to pay, returns the
-    /// paid ones instead.
+    /// Answers an attempt whose id has records. If it is a transaction with legs left to pay, returns
+    /// the paid records instead.
     #[inline(never)]
     fn replay(
         &mut self,
@@ -203,12 +218,13 @@ impl EntryBuilder<'_> {
         applied: &AppliedIds,
     ) -> Option<Vec<DetailedRecord>> {
         let TransferContext { attempt, key, .. } = context;
-        let is_split = matches!(context.role, Role::Split { .. });
-        if is_split {
-            match match_split(self, attempt, &Vec::from_iter(self.chain_decided(key, applied))) {
-                SplitState::Answered => return None,
-                SplitState::Incomplete { paid_legs } => return Some(paid_legs),
-                SplitState::Unmatched => {}
+        let has_legs = matches!(context.role, Role::Transaction { .. });
+        if has_legs {
+            let found = Vec::from_iter(self.chain_decided(key, applied));
+            match match_transaction(self, attempt, &found, false) {
+                ResendState::Answered => return None,
+                ResendState::Incomplete { paid_records } => return Some(paid_records),
+                ResendState::Unmatched => {}
             }
         }
         let (transfer, details) = (&attempt.transfer, context.details.unwrap_or(&Details::NONE));
@@ -222,9 +238,9 @@ impl EntryBuilder<'_> {
             self.report_unknown(attempt);
             return None;
         };
-        // A paid leg can have the fields of another split, whose total is that leg's amount.
+        // A paid leg can have the fields of another transaction, whose total is that leg's amount.
         let is_same =
-            has_same_fields(&first, transfer, details) && (record.is_rejection() || !is_split);
+            has_same_fields(&first, transfer, details) && (record.is_rejection() || !has_legs);
         if is_same || record.kind == RecordKind::Rejected(RejectReason::Cancelled) {
             self.report_replay(attempt, &record);
         } else {

@@ -68,7 +68,7 @@ impl IndexedRecords {
         self.find_index(key).is_some()
     }
 
-    /// Returns the records that settle `key`, oldest first. A split and a hold have several.
+    /// Returns the records that settle `key`, oldest first. A transaction and a hold have several.
     pub fn find_records(&self, key: &IdKey) -> impl Iterator<Item = DetailedRecord> {
         let (home, fingerprint) = self.locate(key);
         let slots = (home..).map(|position| self.slots[position & (self.slots.len() - 1)]);
@@ -114,10 +114,10 @@ impl IndexedRecords {
         None
     }
 
-    /// `key` must be that of `record`.
+    /// `key` must be that of `record`, with the details that [`Self::set_last_details`] gives it.
     #[inline(always)]
     pub fn push(&mut self, record: Record, key: &IdKey) {
-        debug_assert_eq!((key.from, key.id), (record.from, record.id.as_u64_pair()));
+        debug_assert_eq!(key.id, record.id.as_u64_pair());
         let index = self.records.get_length();
         if (index + 1) * SLOTS_PER_RECORD_MIN > self.slots.len() {
             self.grow_slots();
@@ -158,8 +158,8 @@ impl IndexedRecords {
     }
 
     fn get_id(&self, index: usize) -> (AccountId, (u64, u64)) {
-        let RecordBatch { from, id_high, id_low, .. } = &self.records;
-        (from[index], (id_high[index], id_low[index]))
+        let RecordBatch { from, id_high, id_low, details, .. } = &self.records;
+        (details.get(index).get_id_owner(from[index]), (id_high[index], id_low[index]))
     }
 }
 

@@ -37,7 +37,7 @@ const DECIDED_BYTES_MAX: usize = 56 << 20;
 
 /// Upper bounds on the encoding of a record, and of its details.
 const RECORD_BYTES_MAX: usize = 49;
-const DETAILS_BYTES_MAX: usize = REFERENCE_BYTES_MAX + 28;
+const DETAILS_BYTES_MAX: usize = REFERENCE_BYTES_MAX + 48;
 
 /// An overlay on the applied ledger and the entries in flight. Each decision sees exactly the
 /// records before it, so the history justifies every rejection. No result depends on the order of a
@@ -156,6 +156,11 @@ impl<'a> EntryBuilder<'a> {
         }
     }
 
+    /// Gives the last record `details`. It must have none yet.
+    pub fn set_last_details(&mut self, details: &Details) {
+        self.records.set_last_details(details);
+    }
+
     /// Appends the record of `context` with its details, and changes no balance.
     #[inline(always)]
     fn push_transfer(
@@ -186,19 +191,23 @@ impl<'a> EntryBuilder<'a> {
     pub fn reject(&mut self, context: &TransferContext, reason: RejectReason) {
         let attempt = &context.attempt;
         match context.role {
+            // A transaction that has moved money must not be rejected.
+            Role::Transaction { paid_records: [_, ..], .. } => {
+                return self.report_unsaved(attempt, self.ledger.get_incomplete_result());
+            }
             // The hold stays open, so the same capture succeeds once the freeze is lifted.
-            Role::Capture { .. } if reason == RejectReason::AccountFrozen => {
+            Role::Capture { .. } | Role::Transaction { hold_ending: Some(_), .. }
+                if reason == RejectReason::AccountFrozen =>
+            {
                 return self.refuse(attempt, RetryReason::AccountFrozen, 0);
             }
-            Role::Capture { .. } => {}
+            Role::Capture { .. } | Role::Transaction { hold_ending: Some(_), .. } => {}
             // So does a reserved row.
             Role::PayrollRow(claim)
                 if claim.is_reserved() && reason == RejectReason::AccountFrozen =>
             {
                 return self.refuse(attempt, RetryReason::AccountFrozen, 0);
             }
-            // A split that has moved money must not be rejected.
-            Role::Split { paid_legs: [_, ..] } => return self.report_unknown(attempt),
             _ => _ = self.push_transfer(context, RecordKind::Rejected(reason), 0, 0),
         }
         self.report_rejection(attempt, reason);

@@ -29,6 +29,17 @@ impl Ledger {
         self.apply_posting(record.get_hold_posting(), record)
     }
 
+    /// Follows [`Self::apply_hold`] for a record with details. An ending repeats its hold's memo.
+    pub(crate) fn apply_hold_memo(&mut self, record: &Record, memo: Memo) -> Result {
+        if record.kind == RecordKind::Hold(HoldState::Held) {
+            self.holds.insert_memo(record.from, record.id, memo);
+        } else {
+            let stored = self.holds.remove_memo(record.from, record.id);
+            ensure!(stored == memo, "{record:?} has {memo:?}, but its hold has {stored:?}");
+        }
+        Ok(())
+    }
+
     /// Ends a hold for a recovery, and returns whether it was open.
     pub(crate) fn end_open_hold(
         &mut self,
@@ -40,7 +51,8 @@ impl Ledger {
         let Some(hold) = self.holds.find_hold(from, id) else { return Ok(false) };
         let mut record = hold.to_record(state, from, id);
         self.apply_hold(&mut record)?;
-        records.push(record);
+        records
+            .push_with_details(record, &Details::NONE.with_memo(self.holds.remove_memo(from, id)));
         Ok(true)
     }
 
@@ -49,7 +61,8 @@ impl Ledger {
     pub fn skip_open_holds(&self, operation: &LedgerOperation, indexes: &mut Vec<usize>) {
         let is_open = |from, id| self.holds.find_hold(from, id).is_some();
         match *operation {
-            LedgerOperation::Hold { ref rows, .. } => {
+            LedgerOperation::Hold { ref rows, .. }
+            | LedgerOperation::Movements { action: Some(_), transfers: ref rows, .. } => {
                 indexes.retain(|&index| !is_open(rows[index].from, rows[index].id));
             }
             LedgerOperation::Cancel { from, id } if is_open(from, id) => indexes.clear(),
@@ -69,20 +82,38 @@ impl Ledger {
         self.holds.has_history()
     }
 
-    /// Returns the status of a hold that has not ended, which needs no history.
-    pub fn get_open_hold(&self, from: AccountId, id: TransferId) -> Option<HoldStatus> {
+    /// Returns a hold that has not ended, which needs no history.
+    pub fn get_open_hold(&self, from: AccountId, id: TransferId) -> Option<DetailedHold> {
         let OpenHold { to, amount, expires_at_ms, .. } = self.holds.find_hold(from, id)?;
         let (state, expires_at_ms) = (HoldState::Held, Some(expires_at_ms));
-        Some(HoldStatus { to, amount, state, expires_at_ms, capture: None })
+        let status = HoldStatus { to, amount, state, expires_at_ms, capture: None };
+        Some(DetailedHold { id, from, status, memo: self.holds.get_memo(from, id) })
     }
 
-    /// Returns the status of a hold that has ended, from all `events` of its id.
-    pub fn get_ended_hold(&self, events: &[Event]) -> Option<HoldStatus> {
+    /// Returns up to `limit` open holds of the payer `from`, by ascending id from `first_id` on.
+    pub fn list_holds(
+        &self,
+        from: AccountId,
+        first_id: TransferId,
+        limit: u32,
+    ) -> std::result::Result<Vec<DetailedHold>, RequestError> {
+        self.accounts.get_balance(from).ok_or(RequestError::UnknownAccount(from))?;
+        let ids = self.holds.list_ids(from, first_id).take(limit as usize);
+        Ok(ids.filter_map(|id| self.get_open_hold(from, id)).collect())
+    }
+
+    /// Returns a hold that has ended, from all `events` of its id.
+    pub fn get_ended_hold(&self, events: &[Event]) -> Option<DetailedHold> {
         let mut records = HoldRecords::default();
         events.iter().for_each(|event| records.add_record(event.record));
-        let (Record { to, amount, .. }, state) = (records.latest?, records.get_state()?);
-        let capture =
-            records.payment.map(|record| (record.amount, self.get_result(&record, false)));
-        Some(HoldStatus { to, amount, state, expires_at_ms: None, capture })
+        let (Record { id, from, to, amount, .. }, state) = (records.latest?, records.get_state()?);
+        let capture = records.payment.and_then(|payment| {
+            let legs = self.get_leg_statuses(events).into_iter().flatten();
+            let amount = legs.map(|leg| leg.event.record.amount).reduce(Amount::saturating_add);
+            Some((amount.unwrap_or(payment.amount), self.get_transfer_status(events)?.result))
+        });
+        let memo = events.iter().find(|event| event.record.kind.is_hold())?.details.get_memo();
+        let status = HoldStatus { to, amount, state, expires_at_ms: None, capture };
+        Some(DetailedHold { id, from, status, memo })
     }
 }

@@ -14,7 +14,8 @@ use crate::builder::{
 };
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::requests::Slot;
-use crate::transfers::decide::{CancelResult, create_cancel_record, decide_local};
+use crate::transactions::replay::{ResendState, match_transaction};
+use crate::transfers::decide::{CancelResult, collect_records, create_cancel_record, decide_local};
 
 /// Keeps a seal short when many holds are due at once.
 const ENTRY_EXPIRIES_MAX: usize = 1 << 17;
@@ -43,25 +44,42 @@ struct IdState {
     records: HoldRecords,
     /// Present if the hold was open in the applied state, or is not applied yet.
     open: Option<OpenHold>,
+    /// The hold's, if it has one.
+    memo: Memo,
     /// The payment of `records`, with its details.
     transfer: Option<DetailedRecord>,
     rejection: Option<DetailedRecord>,
     is_unreadable: bool,
 }
 
+/// One id, as a row finds it.
+struct HoldId<'a> {
+    key: &'a IdKey,
+    id_use: IdUse,
+    /// The hold's, if it has one.
+    memo: Memo,
+    applied: &'a AppliedIds,
+}
+
+#[derive(Clone, Copy)]
 enum IdUse {
     Unknown,
     Unused,
     Rejected(DetailedRecord),
     Transfer(DetailedRecord),
     OpenHold(OpenHold),
-    EndedHold { hold: Record, state: HoldState, payment: Option<Record> },
+    EndedHold { hold: Record, state: HoldState, payment: Option<DetailedRecord> },
 }
 
 impl EntryHolds {
     pub fn new(entry_unix_ms: u64, now: Time, spare_record_count: usize) -> Self {
         let is_time_stalled = now.unix_ms < entry_unix_ms;
         Self { unix_ms: entry_unix_ms, is_time_stalled, spare_record_count, ..Self::default() }
+    }
+
+    /// Takes the room for the record that ends a captured hold.
+    pub fn count_capture(&mut self) {
+        self.spare_record_count -= 1;
     }
 
     /// Entry times never decrease, so one clock that jumped ahead stalls them until the others have
@@ -80,12 +98,14 @@ impl IdState {
             self.rejection.get_or_insert(settled);
         } else if settled.record.kind.debits_payer() {
             self.transfer.get_or_insert(settled);
+        } else {
+            self.memo = settled.details.get_memo();
         }
     }
 
     #[inline]
     fn get_use(&self) -> IdUse {
-        let HoldRecords { latest, payment } = self.records;
+        let (latest, payment) = (self.records.latest, self.transfer);
         match (latest.zip(self.records.get_state()), self.open) {
             (Some((hold, state @ HoldState::Captured)), _) if payment.is_some() => {
                 IdUse::EndedHold { hold, state, payment }
@@ -111,16 +131,73 @@ pub fn deduplicate_holds<'a>(
     get_slot: &dyn Fn(usize) -> Slot,
     decide: &mut dyn FnMut(&mut EntryBuilder<'a>, usize, &TransferContext),
 ) {
-    visit_ids(builder, rows, prefetched, |builder, index, key, id_use| {
+    visit_ids(builder, rows, prefetched, |builder, index, id| {
         let attempt = Attempt { transfer: rows[index], slot: get_slot(index) };
-        if let Some((role, transfer)) = check_row(builder, action, &attempt, key, id_use) {
-            if builder.is_full() {
-                return builder.refuse(&attempt, RetryReason::Congested, 0);
+        let details = builder.requests.has_details().then(|| builder.load_details(attempt.slot));
+        let mut details = details.flatten().unwrap_or_default();
+        let mut decide =
+            |builder: &mut EntryBuilder<'a>, transfer, details: &Details, role: Role| {
+                if builder.is_full() {
+                    return builder.refuse(&attempt, RetryReason::Congested, 0);
+                }
+                let is_capture = action == HoldAction::Capture;
+                let details = (!details.is_empty()).then_some(Details { is_capture, ..*details });
+                let (attempt, details) = (Attempt { transfer, ..attempt }, details.as_ref());
+                decide(builder, index, &TransferContext { attempt, key: *id.key, details, role });
+            };
+        let has_legs = details.leg.is_some();
+        if has_legs
+            && let Some(hold_ending) = find_captured_hold(builder, &attempt.transfer, &details, id)
+        {
+            let found = Vec::from_iter(builder.chain_decided(id.key, id.applied));
+            match match_transaction(builder, &attempt, &found, true) {
+                ResendState::Answered => return,
+                ResendState::Incomplete { ref paid_records } => {
+                    let details = details.with_memo(paid_records[0].details.get_memo());
+                    let role = Role::Transaction { paid_records, hold_ending: Some(&hold_ending) };
+                    return decide(builder, attempt.transfer, &details, role);
+                }
+                ResendState::Unmatched => {}
             }
-            let attempt = Attempt { transfer, ..attempt };
-            decide(builder, index, &TransferContext { attempt, key: *key, details: None, role });
+        }
+        let Some((role, transfer)) = check_row(builder, action, &attempt, &details, id) else {
+            return;
+        };
+        details = details.with_memo(details.get_memo().with_defaults(id.memo));
+        match id.id_use {
+            IdUse::OpenHold(hold) if has_legs => {
+                let ending = create_ending(&transfer, hold, id.memo, HoldState::Captured);
+                let role = Role::Transaction { paid_records: &[], hold_ending: Some(&ending) };
+                decide(builder, attempt.transfer, &details, role)
+            }
+            _ => decide(builder, transfer, &details, role),
         }
     });
+}
+
+/// Returns the ending of the hold that the payments of `id` have captured, if they may have.
+fn find_captured_hold(
+    builder: &EntryBuilder,
+    row: &Transfer,
+    details: &Details,
+    id: &HoldId,
+) -> Option<DetailedRecord> {
+    match id.id_use {
+        IdUse::EndedHold { hold, payment: Some(_), .. } => Some(hold.into()),
+        IdUse::Transfer(payment) if may_be_restored_capture(builder, &payment.details, details) => {
+            Some(Record::new(RecordKind::Hold(HoldState::Captured), row.from, row.to).into())
+        }
+        _ => None,
+    }
+}
+
+/// The shard may have lost a hold. Its capture may then have been restored from the payee's receipt, or
+/// paid by `resend` as a transfer with the `requested` details.
+fn may_be_restored_capture(builder: &EntryBuilder, paid: &Details, requested: &Details) -> bool {
+    let has_same_fields = Details { leg: requested.leg, ..paid.get_client_fields() } == *requested
+        && paid.leg.is_some() == requested.leg.is_some();
+    builder.ledger.has_recovered()
+        && (paid.is_capture || paid.get_client_fields().is_empty() || has_same_fields)
 }
 
 /// Voids the hold `(from, id)` if it is open. Returns `None` if the id is known not to be a hold's.
@@ -130,15 +207,21 @@ pub fn cancel_hold(
     prefetched: &PrefetchedIds,
 ) -> Option<CancelResult> {
     let mut result = None;
-    visit_ids(builder, &[row], prefetched, |builder, _, key, id_use| {
-        result = match id_use {
+    visit_ids(builder, &[row], prefetched, |builder, _, id| {
+        result = match id.id_use {
             IdUse::OpenHold(_) if builder.is_disk_full => Some(Err(RequestError::DiskFull)),
-            IdUse::OpenHold(hold) => Some(Ok((
-                vec![end_hold(builder, &row, key, hold, HoldState::Voided).into()],
-                false,
-            ))),
-            IdUse::EndedHold { hold, payment, .. } => {
-                Some(Ok((vec![payment.unwrap_or(hold).into()], true)))
+            IdUse::OpenHold(hold) => {
+                let ending = create_ending(&row, hold, id.memo, HoldState::Voided);
+                post_ending(builder, &ending, id.key);
+                Some(Ok((vec![ending], false)))
+            }
+            IdUse::EndedHold { hold, payment: None, .. } => Some(Ok((vec![hold.into()], true))),
+            IdUse::EndedHold { payment: Some(payment), .. } if payment.details.leg.is_none() => {
+                Some(Ok((vec![payment], true)))
+            }
+            IdUse::EndedHold { .. } => {
+                let legs = builder.chain_decided(id.key, id.applied).filter(|it| !it.is_hold());
+                Some(collect_records(row.id, legs).map(|records| (records, true)))
             }
             _ => None,
         }
@@ -157,7 +240,8 @@ pub fn expire_holds(builder: &mut EntryBuilder) {
         if count < count_max && builder.holds.is_due(&hold, ledger.get_height()) {
             let key = &builder.create_key(from, id);
             if !builder.is_decided(key) {
-                end_hold(builder, &create_void_row(from, id), key, hold, HoldState::Expired);
+                let (row, memo) = (create_void_row(from, id), ledger.holds.get_memo(from, id));
+                post_ending(builder, &create_ending(&row, hold, memo, HoldState::Expired), key);
                 count += 1;
             }
         }
@@ -165,14 +249,14 @@ pub fn expire_holds(builder: &mut EntryBuilder) {
     builder.holds.spare_record_count -= count;
 }
 
-/// Calls `visit` for each row in turn, with its key. A hold that is due has expired by then, so no
+/// Calls `visit` for each row in turn. A hold that is due has expired by then, so no
 /// row can end it otherwise.
 #[inline(always)]
 fn visit_ids<'a>(
     builder: &mut EntryBuilder<'a>,
     rows: &[Transfer],
     prefetched: &PrefetchedIds,
-    mut visit: impl FnMut(&mut EntryBuilder<'a>, usize, &IdKey, IdUse),
+    mut visit: impl FnMut(&mut EntryBuilder<'a>, usize, &HoldId),
 ) {
     let ledger = builder.ledger;
     let open = ledger.holds.find_holds(rows);
@@ -188,28 +272,24 @@ fn visit_ids<'a>(
         let key = &keys[index % PRELOAD_LENGTH];
         let count = found.iter().take_while(|found| found.0 == index).count();
         let applied = found.split_off(..count).expect("they were counted");
-        let id_use = match open {
+        let mut memo = open.map_or_else(Memo::default, |_| ledger.holds.get_memo(row.from, row.id));
+        let mut id_use = match open {
             _ if count > 0 || builder.is_decided(key) => {
-                combine_records(builder, key, open, applied)
+                combine_records(builder, key, open, applied, &mut memo)
             }
             Some(hold) => IdUse::OpenHold(hold),
             None => IdUse::Unused,
         };
-        let id_use = match id_use {
-            IdUse::OpenHold(hold)
-                if builder.holds.is_due(&hold, ledger.get_height())
-                    && !is_injected(InjectedBug::ExpiryIgnored) =>
-            {
-                let state = HoldState::Expired;
-                IdUse::EndedHold {
-                    hold: end_hold(builder, row, key, hold, state),
-                    state,
-                    payment: None,
-                }
-            }
-            id_use => id_use,
-        };
-        visit(builder, index, key, id_use);
+        if let IdUse::OpenHold(hold) = id_use
+            && builder.holds.is_due(&hold, ledger.get_height())
+            && !is_injected(InjectedBug::ExpiryIgnored)
+        {
+            let ending = create_ending(row, hold, memo, HoldState::Expired);
+            post_ending(builder, &ending, key);
+            id_use =
+                IdUse::EndedHold { hold: ending.record, state: HoldState::Expired, payment: None };
+        }
+        visit(builder, index, &HoldId { key, id_use, memo, applied });
     }
 }
 
@@ -230,15 +310,17 @@ fn find_history(
     found
 }
 
-/// Returns the use of `key`, from its `applied` records and those that follow them.
+/// Returns the use of `key`, from its `applied` records and those that follow them. They may have
+/// the hold's `memo`.
 #[inline(never)]
 fn combine_records(
     builder: &EntryBuilder,
     key: &IdKey,
     open: Option<OpenHold>,
     applied: &AppliedIds,
+    memo: &mut Memo,
 ) -> IdUse {
-    let mut state = IdState { open, ..IdState::default() };
+    let mut state = IdState { open, memo: *memo, ..IdState::default() };
     for (position, found) in builder.chain_decided(key, applied).enumerate() {
         let PrefetchedId::Settled(settled @ DetailedRecord { record, .. }) = found else {
             state.is_unreadable = true;
@@ -250,6 +332,7 @@ fn combine_records(
         }
         state.add_record(settled);
     }
+    *memo = state.memo;
     state.get_use()
 }
 
@@ -259,31 +342,42 @@ fn check_row(
     builder: &mut EntryBuilder,
     action: HoldAction,
     attempt: &Attempt,
-    key: &IdKey,
-    id_use: IdUse,
+    details: &Details,
+    &HoldId { key, ref id_use, memo, .. }: &HoldId,
 ) -> Option<(Role<'static>, Transfer)> {
     use HoldAction::{Capture, Create, Void};
     let row = &attempt.transfer;
     let create_rejection = |reason| TransferResult::Rejected { reason, replayed: false };
-    let result = match (action, id_use) {
+    let has_same_memo = || details.get_memo() == memo;
+    // A capture with legs that is paid has been answered.
+    let is_replay = |payment: &DetailedRecord, held_amount| {
+        get_capture_amount(row, held_amount) == payment.record.amount
+            && details.leg.or(payment.details.leg).is_none()
+            && details.get_memo().is_subset_of(payment.details.get_memo())
+    };
+    let result = match (action, *id_use) {
         (_, IdUse::Unknown) => TransferResult::Unknown { reason: UnknownReason::Timeout },
         (Create, IdUse::Unused) => return Some((Role::Reservation, *row)),
         (Create, IdUse::Rejected(first)) => {
             let is_cancelled = first.record.kind == RecordKind::Rejected(RejectReason::Cancelled);
-            match is_cancelled || has_same_fields(&first, row, &Details::NONE) {
+            match is_cancelled || has_same_fields(&first, row, details) {
                 true => builder.ledger.get_result(&first.record, true),
                 false => create_rejection(RejectReason::IdConflict),
             }
+        }
+        (Create, IdUse::OpenHold(_) | IdUse::EndedHold { .. }) if !has_same_memo() => {
+            create_rejection(RejectReason::IdConflict)
         }
         (Create, IdUse::OpenHold(hold)) => {
             let record = hold.to_record(HoldState::Held, row.from, row.id);
             replay_creation(row, &record, HoldState::Held, Some(hold.expires_at_ms))
         }
         (Create, IdUse::EndedHold { hold, state, .. }) => replay_creation(row, &hold, state, None),
-        (Capture, IdUse::OpenHold(hold)) => return check_capture(builder, attempt, hold),
+        (Capture, IdUse::OpenHold(hold)) => return check_capture(builder, attempt, details, hold),
         (Capture, IdUse::EndedHold { hold, payment: Some(payment), .. })
-            if get_capture_amount(row, hold.amount) == payment.amount =>
+            if is_replay(&payment, hold.amount) =>
         {
+            let payment = payment.record;
             if is_injected(InjectedBug::CaptureRepeated) && payment.kind == RecordKind::Local {
                 let transfer = Transfer { to: hold.to, amount: payment.amount, ..*row };
                 decide_local(
@@ -295,19 +389,13 @@ fn check_row(
             }
             return None;
         }
-        // The payment of a capture has no details.
-        (_, IdUse::Transfer(payment)) if !payment.details.get_client_fields().is_empty() => {
-            create_rejection(RejectReason::IdConflict)
-        }
-        // The shard may have lost the hold, and restored its capture from the payee's receipt.
-        (Capture, IdUse::Transfer(DetailedRecord { record: payment, .. }))
-            if builder.ledger.has_recovered()
-                && get_capture_amount(row, payment.amount) == payment.amount =>
+        (Capture | Void, IdUse::Transfer(payment))
+            if may_be_restored_capture(builder, &payment.details, details) =>
         {
-            builder.report_replay(attempt, &payment);
-            return None;
-        }
-        (Capture | Void, IdUse::Transfer(_)) if builder.ledger.has_recovered() => {
+            if action == Capture && is_replay(&payment, payment.record.amount) {
+                builder.report_replay(attempt, &payment.record);
+                return None;
+            }
             create_rejection(RejectReason::HoldCaptured)
         }
         (_, IdUse::Transfer(_)) => create_rejection(RejectReason::IdConflict),
@@ -323,7 +411,7 @@ fn check_row(
             return None;
         }
         (Void, IdUse::OpenHold(hold)) => {
-            end_hold(builder, row, key, hold, HoldState::Voided);
+            post_ending(builder, &create_ending(row, hold, memo, HoldState::Voided), key);
             HoldResult::Voided { replayed: false }.to_row_result()
         }
         // The rejection is final only if a delayed creation cannot follow it.
@@ -340,9 +428,14 @@ fn check_row(
 fn check_capture(
     builder: &mut EntryBuilder,
     attempt: &Attempt,
+    details: &Details,
     hold: OpenHold,
 ) -> Option<(Role<'static>, Transfer)> {
-    let amount = get_capture_amount(&attempt.transfer, hold.amount);
+    // A total of legs that has saturated does not stand for the whole hold.
+    let amount = match details.leg {
+        Some(_) => attempt.transfer.amount,
+        None => get_capture_amount(&attempt.transfer, hold.amount),
+    };
     if amount > hold.amount {
         builder.report_rejection(attempt, RejectReason::AmountExceedsHold);
     } else if builder.holds.spare_record_count == 0 {
@@ -369,6 +462,7 @@ pub fn reserve_funds(builder: &mut EntryBuilder, context: &TransferContext, fund
     let state = HoldState::Held;
     let record = context.create_record(RecordKind::Hold(state), expires_in_ms, expires_at_ms);
     builder.post_hold(record, &context.key, funds);
+    context.details.inspect(|details| builder.set_last_details(details));
     let result = HoldResult::Held { state, expires_at_ms: Some(expires_at_ms), replayed: false };
     builder.report_unsaved(attempt, result.to_row_result());
 }
@@ -393,25 +487,34 @@ fn can_create_hold(builder: &EntryBuilder, payer: AccountId) -> bool {
 #[inline(never)]
 pub fn release_captured_hold(builder: &mut EntryBuilder, context: &TransferContext, funds: Funds) {
     let record = context.create_record(RecordKind::Hold(HoldState::Captured), 0, 0);
+    // The capture has inherited the hold's memo, so without details neither has one.
+    let memo = context.details.map(|_| find_open_memo(builder, &record, &context.key));
     builder.post_hold(
         Record { amount: context.get_captured_funds(), ..record },
         &context.key,
         funds,
     );
-    builder.holds.spare_record_count -= 1;
+    memo.inspect(|&memo| builder.set_last_details(&Details::NONE.with_memo(memo)));
+    builder.holds.count_capture();
+}
+
+/// Returns the memo of the open hold of `record`, whose creation may not be applied yet.
+fn find_open_memo(builder: &EntryBuilder, record: &Record, key: &IdKey) -> Memo {
+    let mut memo = builder.ledger.holds.get_memo(record.from, record.id);
+    combine_records(builder, key, None, &[], &mut memo);
+    memo
+}
+
+/// An ending repeats the payee, the amount and the memo, so it alone answers for its hold.
+fn create_ending(row: &Transfer, hold: OpenHold, memo: Memo, state: HoldState) -> DetailedRecord {
+    let record = hold.to_record(state, row.from, row.id);
+    DetailedRecord { record, details: Details::NONE.with_memo(memo) }
 }
 
 /// Releases a hold without a payment.
-fn end_hold(
-    builder: &mut EntryBuilder,
-    row: &Transfer,
-    key: &IdKey,
-    hold: OpenHold,
-    state: HoldState,
-) -> Record {
-    let record = hold.to_record(state, row.from, row.id);
-    builder.post_record(record, key);
-    record
+fn post_ending(builder: &mut EntryBuilder, ending: &DetailedRecord, key: &IdKey) {
+    builder.post_record(ending.record, key);
+    builder.set_last_details(&ending.details);
 }
 
 #[inline]

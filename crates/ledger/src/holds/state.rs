@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::{
-    AccountId, Amount, HoldState, Record, RecordBatch, RecordKind, Transfer, TransferId,
+    AccountId, Amount, HoldState, Memo, Record, RecordBatch, RecordKind, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,10 @@ pub struct Holds {
     totals: DenseMap<AccountId, HoldTotal>,
     /// Derived from `open`: the id, the payee and the payer. Time-ordered ids append to it.
     payees: BTreeSet<(TransferId, AccountId, AccountId)>,
+    /// Derived from `open`: the payer and the id.
+    payers: BTreeSet<(AccountId, TransferId)>,
+    /// Of those in `open` that have one.
+    memos: DenseMap<HoldKey, Memo>,
     created_count: u64,
 }
 
@@ -100,6 +104,31 @@ impl Holds {
         self.open.get((from, id.as_u64_pair())).copied()
     }
 
+    #[inline]
+    pub fn get_memo(&self, from: AccountId, id: TransferId) -> Memo {
+        match self.memos.as_slice() {
+            [] => Memo::default(),
+            _ => self.memos.get((from, id.as_u64_pair())).copied().unwrap_or_default(),
+        }
+    }
+
+    pub fn insert_memo(&mut self, from: AccountId, id: TransferId, memo: Memo) {
+        self.memos.get_or_insert((from, id.as_u64_pair()), memo);
+    }
+
+    pub fn remove_memo(&mut self, from: AccountId, id: TransferId) -> Memo {
+        self.memos.remove((from, id.as_u64_pair())).unwrap_or_default()
+    }
+
+    /// Returns the ids of the open holds of `from`, ascending from `first_id`.
+    pub fn list_ids(
+        &self,
+        from: AccountId,
+        first_id: TransferId,
+    ) -> impl Iterator<Item = TransferId> {
+        self.payers.range((from, first_id)..=(from, TransferId::max())).map(|&(_, id)| id)
+    }
+
     /// Returns the creation of an open hold that has `id` and would pay `payee`.
     pub fn find_by_payee(&self, payee: AccountId, id: TransferId) -> Option<Record> {
         let &(_, _, from) =
@@ -149,6 +178,7 @@ impl Holds {
         (total.amount, total.count) = (total.amount.wrapping_add(hold.amount), total.count + 1);
         self.created_count += 1;
         self.payees.insert((id, hold.to, from));
+        self.payers.insert((from, id));
         self.open.get_or_insert((from, id.as_u64_pair()), hold);
         self.get_count() > count
     }
@@ -156,6 +186,7 @@ impl Holds {
     pub fn remove_hold(&mut self, from: AccountId, id: TransferId) -> Option<OpenHold> {
         let hold = self.open.remove((from, id.as_u64_pair()))?;
         self.payees.remove(&(id, hold.to, from));
+        self.payers.remove(&(from, id));
         let total = self.totals.get_or_insert(from, HoldTotal::default());
         (total.amount, total.count) = (total.amount.wrapping_sub(hold.amount), total.count - 1);
         if total.count == 0 {
@@ -168,6 +199,7 @@ impl Holds {
     pub fn trim_capacity(&mut self) {
         self.open.trim_capacity(TRIMMED_LENGTH_MIN);
         self.totals.trim_capacity(TRIMMED_LENGTH_MIN);
+        self.memos.trim_capacity(TRIMMED_LENGTH_MIN);
     }
 
     pub fn encode(&self, output: &mut Vec<u8>) {
@@ -187,11 +219,26 @@ impl Holds {
         }
         Ok(Self { created_count, ..holds })
     }
+
+    pub fn encode_memos(&self, output: &mut Vec<u8>) {
+        encode_value(&self.memos.as_slice(), output);
+    }
+
+    pub fn decode_memos(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        for (key, memo) in take_value::<Vec<(HoldKey, Memo)>>(input)? {
+            self.memos.get_or_insert(key, memo);
+        }
+        Ok(())
+    }
+
+    fn get_replicated_parts(&self) -> impl Eq + Hash {
+        (self.open.as_slice(), self.memos.as_slice(), self.created_count)
+    }
 }
 
 impl PartialEq for Holds {
     fn eq(&self, other: &Self) -> bool {
-        (self.open.as_slice(), self.created_count) == (other.open.as_slice(), other.created_count)
+        self.get_replicated_parts() == other.get_replicated_parts()
     }
 }
 
@@ -199,6 +246,6 @@ impl Eq for Holds {}
 
 impl Hash for Holds {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        (self.open.as_slice(), self.created_count).hash(state);
+        self.get_replicated_parts().hash(state);
     }
 }

@@ -85,10 +85,12 @@ pub fn validate(
             transfers.iter().try_for_each(|transfer| check_account("from", &transfer.from))?;
             check_batch(transfers.len())
         }
-        DetailedTransfer { transfers, details, .. } => {
+        DetailedTransfer { transfers, details, .. } | Movements { transfers, details, .. } => {
+            let action = operation.get_hold_action();
             check_range("the length of details", details.len(), transfers.len()..=transfers.len())?;
             for (transfer, details) in transfers.iter().zip(details) {
-                check_account("from", &transfer.from).and(details.validate(transfer))?;
+                check_account("from", &transfer.from)?;
+                validate_details(action, transfer, details)?;
             }
             check_batch(details.iter().map(TransferDetails::get_record_count).sum())
         }
@@ -174,6 +176,7 @@ impl Planner<'_, '_> {
         match operation {
             LedgerOperation::Transfer { .. }
             | LedgerOperation::DetailedTransfer { .. }
+            | LedgerOperation::Movements { .. }
             | LedgerOperation::Hold { .. } => {
                 unreachable!("transfers have their own request_queue")
             }
@@ -333,7 +336,7 @@ fn get_cancel_result(
     replayed: bool,
 ) -> Result<TransferResult, UncertainCredit> {
     let result = ledger.get_combined_result(records, replayed);
-    let is_split = records[0].details.leg.is_some();
-    let parts = records.iter().take(if is_split { records.len() } else { 1 });
+    let has_legs = records[0].details.leg.is_some();
+    let parts = records.iter().take(if has_legs { records.len() } else { 1 });
     ResultReader::for_leader(ledger, credits).revise_result(result, parts.map(|it| &it.record))
 }

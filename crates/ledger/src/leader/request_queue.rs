@@ -26,7 +26,7 @@ pub struct TransferRequest {
     pub transfers: Vec<Transfer>,
     /// Empty, or one per transfer.
     pub details: Vec<TransferDetails>,
-    /// Its part of `RequestQueue::transfer_count`, in which each leg of a split counts.
+    /// Its part of `RequestQueue::transfer_count`, in which each source of a leg counts.
     weight: usize,
     pub wait: Wait,
     pub prefetched: PrefetchedIds,
@@ -68,6 +68,10 @@ impl RequestQueue {
             LedgerOperation::Hold { action, rows, wait } => {
                 hold_action = Some(action);
                 (rows, wait, None)
+            }
+            LedgerOperation::Movements { action, transfers, details: own_details, wait } => {
+                (hold_action, details) = (action, own_details);
+                (transfers, wait, None)
             }
             LedgerOperation::Transfer { transfers, wait } => (transfers, wait, None),
             LedgerOperation::DetailedTransfer { transfers, details: own_details, wait } => {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bursa_protocol::{
-    BATCH_LENGTH_MAX, HoldAction, Leg, Response, ShardId, TransferDetails, TransferResult,
+    BATCH_LENGTH_MAX, HoldAction, Response, ShardId, TransferDetails, TransferResult,
     TransferUpdates, UnknownReason, Wait,
 };
 
@@ -13,7 +13,7 @@ use crate::early_credits::{CreditState, EarlyCredits};
 use crate::ledger::Ledger;
 use crate::pair::{push_with_prefetch, trim_capacity};
 use crate::payroll::claims::BatchTag;
-use crate::splits::SplitWatchers;
+use crate::transactions::TransactionWatchers;
 
 /// Beyond this many transfers that await their credit, further ones are left at `Saved`.
 const WATCHER_COUNT_MAX: usize = 1 << 22;
@@ -37,7 +37,7 @@ pub struct OpenRequests {
     batch_tags: BTreeMap<u64, Arc<BatchTag>>,
     /// Of the requests with details and with undecided transfers, by serial.
     details: BTreeMap<u64, Vec<TransferDetails>>,
-    split_watchers: SplitWatchers,
+    transaction_watchers: TransactionWatchers,
     /// The open requests whose rows are of holds, by serial.
     hold_actions: BTreeMap<u64, HoldAction>,
     pub early_credits: EarlyCredits,
@@ -109,7 +109,7 @@ impl OpenRequests {
             batch_tags: BTreeMap::new(),
             hold_actions: BTreeMap::new(),
             details: BTreeMap::new(),
-            split_watchers: SplitWatchers::default(),
+            transaction_watchers: TransactionWatchers::default(),
         }
     }
 
@@ -177,10 +177,6 @@ impl OpenRequests {
         Some(&self.details.get(&slot.get_serial())?[slot.get_index() as usize])
     }
 
-    pub fn get_legs(&self, slot: Slot) -> &[Leg] {
-        self.get_details(slot).map_or(&[], |details| &details.legs)
-    }
-
     pub fn set_batch_tag(&mut self, serial: u64, tag: Arc<BatchTag>) {
         self.batch_tags.insert(serial, tag);
     }
@@ -233,7 +229,7 @@ impl OpenRequests {
         if let TransferResult::Saved { sequence, replayed: true, .. } = result
             && self.early_credits.get_state(destination, sequence) != CreditState::Pending
         {
-            return self.report_split_result(slot, result, &[(destination, sequence)]);
+            return self.report_transaction_result(slot, result, &[(destination, sequence)]);
         }
         let can_watch = self.watcher_count < WATCHER_COUNT_MAX;
         let request = self.get_for_update(slot.get_serial());
@@ -255,7 +251,7 @@ impl OpenRequests {
     }
 
     /// `receipts` has the destination and the sequence of each leg that is not acknowledged yet.
-    pub fn report_split_result(
+    pub fn report_transaction_result(
         &mut self,
         slot: Slot,
         result: TransferResult,
@@ -266,7 +262,7 @@ impl OpenRequests {
         let state = receipts.iter().map(get_state).max();
         let uncredited = receipts.iter().filter(|it| get_state(it) != CreditState::Credited);
         let uncredited = Vec::from_iter(uncredited.copied());
-        let can_watch = self.split_watchers.get_length() < WATCHER_COUNT_MAX;
+        let can_watch = self.transaction_watchers.get_length() < WATCHER_COUNT_MAX;
         let is_uncertain = state == Some(CreditState::Uncertain);
         let result = match state {
             Some(CreditState::Credited) => Some(result.into_credited()),
@@ -282,7 +278,7 @@ impl OpenRequests {
         request.undecided_count -= 1;
         if !uncredited.is_empty() && (request.wait == Wait::Credited || is_uncertain) && can_watch {
             request.uncredited_count += 1;
-            self.split_watchers.add_split(slot, &uncredited);
+            self.transaction_watchers.add_transaction(slot, &uncredited);
         }
     }
 
@@ -301,7 +297,7 @@ impl OpenRequests {
         }
         trim_capacity(&mut queue);
         self.watchers[destination as usize] = Watchers { queue, replayed };
-        for slot in self.split_watchers.take_credited(destination, acknowledged) {
+        for slot in self.transaction_watchers.take_credited(destination, acknowledged) {
             let withheld = self.withheld_results.remove(&slot);
             let request = self.get_for_update(slot.get_serial());
             match withheld {
@@ -343,7 +339,7 @@ impl OpenRequests {
             let request = self.get_for_update(slot.get_serial());
             request.updates.results.push((slot.get_index(), UNCERTAIN_RESULT));
         }
-        self.split_watchers.expire_requests(live_serial);
+        self.transaction_watchers.expire_requests(live_serial);
         self.watcher_count = 0;
         for Watchers { queue, replayed } in &mut self.watchers {
             queue.retain(|(_, slot)| slot.get_serial() >= live_serial);

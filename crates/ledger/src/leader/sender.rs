@@ -1,13 +1,13 @@
 //! The source side of all of a shard's pairs.
 
-mod splits;
+mod transactions;
 
 use std::collections::BTreeMap;
 
 use bursa_protocol::{AccountId, Quote, ShardId, split_account};
 
-pub use self::splits::WAITING_LEGS_MAX;
-use self::splits::WaitingSplit;
+pub use self::transactions::WAITING_LEGS_MAX;
+use self::transactions::WaitingTransaction;
 use super::load::RecentFees;
 use super::send_state::{SendState, is_contradiction};
 use super::shard_set::ShardSet;
@@ -40,12 +40,12 @@ pub struct Sender {
     /// Links that send once the next entry is applied.
     due: ShardSet,
     waiting_count: usize,
-    splits: Vec<WaitingSplit>,
-    /// The legs of `splits`, by destination and payer.
+    transactions: Vec<WaitingTransaction>,
+    /// The legs of `transactions`, by destination and payer.
     payer_leg_counts: BTreeMap<(ShardId, AccountId), u64>,
-    /// The sum of `unpaid_leg_count` over `splits`.
+    /// The sum of `unpaid_leg_count` over `transactions`.
     unpaid_leg_count: usize,
-    split_demand: WaitingDemand,
+    transaction_demand: WaitingDemand,
     pub recent_fees: RecentFees,
 }
 
@@ -64,10 +64,10 @@ impl Sender {
             changed: ShardSet::default(),
             due: ShardSet::default(),
             waiting_count: 0,
-            splits: Vec::new(),
+            transactions: Vec::new(),
             payer_leg_counts: BTreeMap::new(),
             unpaid_leg_count: 0,
-            split_demand: WaitingDemand::default(),
+            transaction_demand: WaitingDemand::default(),
             recent_fees: RecentFees::default(),
         };
         // Any pair may show that this shard was rewound, even one that looks idle or new.
@@ -271,13 +271,13 @@ impl Sender {
         let (ledger, is_seal) = (builder.ledger, header.seal.is_some());
         if is_seal {
             self.changed.extend(self.active.take());
-            self.split_demand.trim_capacity();
+            self.transaction_demand.trim_capacity();
         }
-        if !self.splits.is_empty() {
+        if !self.transactions.is_empty() {
             if is_seal && !builder.is_disk_full {
                 self.update_bids(builder);
             }
-            self.serve_splits(builder, is_seal);
+            self.serve_transactions(builder, is_seal);
         }
         for peer in self.changed.iter() {
             let link = &mut self.links[peer as usize];

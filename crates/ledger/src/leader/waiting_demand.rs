@@ -8,7 +8,6 @@ use hashbrown::hash_map::Entry;
 use hashbrown::{HashMap, HashSet};
 
 use super::auction::BidStatus;
-use crate::builder::Funds;
 
 #[derive(Clone, Default)]
 pub struct WaitingDemand {
@@ -17,14 +16,14 @@ pub struct WaitingDemand {
 }
 
 impl WaitingDemand {
-    /// `transfer` is new demand if this returns `Funded`.
+    /// `transfer` is new demand if this returns `Funded`. It leaves its payer `remaining_balance`.
     #[inline]
-    pub fn get_status(&self, transfer: &Transfer, funds: Funds) -> BidStatus {
+    pub fn get_status(&self, transfer: &Transfer, remaining_balance: Amount) -> BidStatus {
         if self.ids.is_empty() {
             BidStatus::Funded
         } else if self.ids.contains(&(transfer.from, transfer.id)) {
             BidStatus::Duplicate
-        } else if self.amounts.get(&transfer.from) > Some(&funds.remaining_balance) {
+        } else if self.amounts.get(&transfer.from) > Some(&remaining_balance) {
             BidStatus::Underfunded
         } else {
             BidStatus::Funded

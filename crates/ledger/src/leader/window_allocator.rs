@@ -97,7 +97,7 @@ impl<'a> WindowAllocator<'a> {
         if matches!(context.role, Role::Reservation) {
             return reserve_funds(builder, context, funds);
         }
-        let status = self.link.queue.demand.get_status(&attempt.transfer, funds);
+        let status = self.link.queue.demand.get_status(&attempt.transfer, funds.remaining_balance);
         if status == BidStatus::Funded {
             self.link
                 .demand

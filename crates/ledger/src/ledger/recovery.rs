@@ -496,10 +496,12 @@ impl Ledger {
         self.prepare_receipt(receipt, [self.shard, destination], records)?;
         let sequence = self.outgoing[destination as usize].get_next_send();
         let debit = receipt.to_record(RecordKind::Debit, sequence);
-        let is_capture = self.end_open_hold(debit.from, debit.id, HoldState::Captured, records)?;
+        // The id of a later payer's record says nothing of that payer's holds.
+        let is_capture = details.first_payer.is_none()
+            && self.end_open_hold(debit.from, debit.id, HoldState::Captured, records)?;
         let sweep_to = self.closures.get_account(debit.from).map(|account| account.sweep_to);
         // A closing account pays only captures and sweeps.
-        if !is_capture && sweep_to == Some(debit.to) {
+        if !is_capture && details.first_payer.is_none() && sweep_to == Some(debit.to) {
             self.closures.add_sweep(debit.from, debit.amount, Some((destination, sequence)));
         }
         let balance = self.accounts.get_balance_mut(receipt.from).expect("it was prepared");

@@ -30,6 +30,7 @@ enum SnapshotSection {
     Debts,
     UncertainCredits,
     PayrollRuns,
+    HoldMemos,
 }
 
 impl SnapshotSection {
@@ -43,6 +44,7 @@ impl SnapshotSection {
         Self::Debts,
         Self::UncertainCredits,
         Self::PayrollRuns,
+        Self::HoldMemos,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -56,6 +58,7 @@ impl SnapshotSection {
             | Self::Heights
             | Self::Debts
             | Self::UncertainCredits => ClusterVersion::FIRST,
+            Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
         }
     }
@@ -144,6 +147,7 @@ impl Ledger {
             SnapshotSection::Payroll => self.payroll.encode(output),
             SnapshotSection::PayrollRuns => encode_value(&self.payroll.runs, output),
             SnapshotSection::Holds => self.holds.encode(output),
+            SnapshotSection::HoldMemos => self.holds.encode_memos(output),
             SnapshotSection::ReceiptDetails => {
                 for (outgoing, incoming) in self.outgoing.iter().zip(&self.incoming) {
                     encode_value(&(&outgoing.details, &incoming.details), output);
@@ -173,6 +177,7 @@ impl Ledger {
                 Arc::make_mut(&mut self.payroll).runs = take_value(input)?
             }
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,
+            SnapshotSection::HoldMemos => self.holds.decode_memos(input)?,
             SnapshotSection::ReceiptDetails => {
                 for (outgoing, incoming) in self.outgoing.iter_mut().zip(&mut self.incoming) {
                     (outgoing.details, incoming.details) = take_value(input)?;

@@ -24,6 +24,8 @@ impl Ledger {
             if records.kind[*index] == RecordKind::Debit {
                 let destination = get_shard(records.to[*index], self.config.shard_count);
                 self.outgoing[destination as usize].details.push(records.sequence[*index], details);
+            } else if records.kind[*index].is_hold() {
+                self.apply_hold_memo(&records.get_record(*index), details.get_memo())?;
             }
         }
         Ok(())

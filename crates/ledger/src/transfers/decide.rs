@@ -40,8 +40,8 @@ pub fn decide_request(
 fn decide_transfer(builder: &mut EntryBuilder, sender: &mut Sender, context: &TransferContext) {
     if builder.is_disk_full {
         builder.refuse(&context.attempt, RetryReason::DiskFull, 0);
-    } else if matches!(context.role, Role::Split { .. }) {
-        sender.offer_split(builder, context);
+    } else if matches!(context.role, Role::Transaction { .. }) {
+        sender.offer_transaction(builder, context);
     } else if let Err(reason) = builder.rules.validate(&context.attempt.transfer) {
         builder.reject(context, reason);
     } else if context.details.is_none() || admit_refund(builder, context) {
@@ -113,7 +113,7 @@ fn pay_transfer(
     match context.role {
         Role::Capture { .. } => release_captured_hold(builder, context, funds),
         Role::PayrollRow(claim) => builder.add_payroll_debit(claim, transfer),
-        Role::Payment | Role::Split { .. } | Role::Reservation => {}
+        Role::Payment | Role::Transaction { .. } | Role::Reservation => {}
     }
     if let Some(original) = context.get_original() {
         builder.refunds.add_refund(&original, transfer.amount);
@@ -137,13 +137,7 @@ pub fn cancel_transfer(
     let applied = builder.find_applied(&[transfer], prefetched);
     let mut found = Vec::from_iter(builder.chain_decided(&key, &applied));
     found.sort_by_key(|found| found.get_rank(&transfer, &Details::NONE));
-    let get_record = |found| match found {
-        PrefetchedId::Settled(settled) => Ok(settled),
-        PrefetchedId::Unreadable => Err(RequestError::Unavailable(format!(
-            "the history that may hold transfer {id} is unreadable"
-        ))),
-    };
-    let records: Vec<_> = found.into_iter().map(get_record).collect::<Result<_, _>>()?;
+    let records = collect_records(id, found)?;
     if !records.is_empty() {
         Ok((records, true))
     } else if builder.ledger.accounts.get_balance(from).is_none() {
@@ -155,6 +149,20 @@ pub fn cancel_transfer(
         builder.post_record(record, &key);
         Ok((vec![record.into()], false))
     }
+}
+
+/// Fails if a part of what was `found` for `id` is unreadable.
+pub fn collect_records(
+    id: TransferId,
+    found: impl IntoIterator<Item = PrefetchedId>,
+) -> Result<Vec<DetailedRecord>, RequestError> {
+    let get_record = |found| match found {
+        PrefetchedId::Settled(settled) => Ok(settled),
+        PrefetchedId::Unreadable => Err(RequestError::Unavailable(format!(
+            "the history that may hold transfer {id} is unreadable"
+        ))),
+    };
+    found.into_iter().map(get_record).collect()
 }
 
 pub fn create_cancel_record(from: AccountId, id: TransferId) -> Record {

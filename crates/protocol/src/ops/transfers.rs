@@ -29,15 +29,28 @@ define_operations! {
         } = 1 {
             is_write: true,
             response: TransferUpdates = Response::Transfers(updates) => updates,
+            authorize: |token| authorize_details(token, transfers, details),
+            cost: estimate_details_cost(transfers, details),
+        }
+
+        /// Like `DetailedTransfer`, or with an `action` like `Hold`, with any details. Each source
+        /// of a transaction counts as a transfer against `BATCH_LENGTH_MAX`.
+        Movements {
+            action: Option<HoldAction>,
+            #[serde(with = "column_list")]
+            transfers: Vec<crate::Transfer>,
+            #[serde(with = "detailed_transfer::extended_encoding")]
+            details: Vec<TransferDetails>,
+            wait: Wait,
+        } = 64 {
+            since: 8,
+            is_write: true,
+            response: TransferUpdates = Response::Transfers(updates) => updates,
             authorize: |token| {
-                token.authorize_transfers(transfers)?;
-                token.authorize_transfers(&Vec::from_iter(expand_legs(transfers.iter().zip(details))))
+                action.map_or(Ok(()), |_| token.require_scope(Scope::Transfer))?;
+                authorize_details(token, transfers, details)
             },
-            // Only the shard checks that every transfer has its details.
-            cost: RequestCost::for_transfers(
-                transfers.len().max(details.iter().map(TransferDetails::get_record_count).sum()),
-                size_of::<TransferDetails>(),
-            ),
+            cost: estimate_details_cost(transfers, details),
         }
 
         /// Fails, and settles nothing, if the id is unused and either the payer does not exist or
@@ -100,15 +113,34 @@ define_operations! {
             cost: RequestCost::for_list(ids.len(), 16, TRANSFER_STATUS_BYTES),
         }
 
-        /// Answered with one status per leg of a paid split, and otherwise none. A leg is absent if
-        /// a recovery has lost it.
+        /// Answered with the status of each record of a paid transaction, and otherwise none. One is
+        /// absent for each leg that a recovery has lost in whole or in part.
         GetLegs { from: AccountId, id: TransferId } = 23 {
             is_write: false,
             response: Vec<Option<TransferStatus>> = Response::TransferStatuses(legs) => legs,
             authorize: |token| token.require_account(Scope::Read, *from),
-            cost: RequestCost::for_page(LEG_COUNT_MAX as u32, TRANSFER_STATUS_BYTES),
+            cost: RequestCost::for_page(SOURCE_COUNT_MAX as u32, TRANSFER_STATUS_BYTES),
         }
     }
+}
+
+/// The token must be allowed to debit every source, also one that will pay nothing.
+fn authorize_details(
+    token: &TokenInfo,
+    transfers: &[crate::Transfer],
+    details: &[TransferDetails],
+) -> Result<(), RequestError> {
+    token.authorize_transfers(transfers)?;
+    token.authorize_transfers(&Vec::from_iter(expand_legs(transfers.iter().zip(details))))
+}
+
+/// Only the shard checks that every transfer has its details.
+fn estimate_details_cost(
+    transfers: &[crate::Transfer],
+    details: &[TransferDetails],
+) -> RequestCost {
+    let record_count = details.iter().map(TransferDetails::get_record_count).sum();
+    RequestCost::for_transfers(transfers.len().max(record_count), size_of::<TransferDetails>())
 }
 
 fn authorize_lookup(token: &TokenInfo, payer: AccountId) -> Result<(), RequestError> {

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bursa_ledger::{Leader, ResultReader, UncertainCredit};
 use bursa_protocol::{
-    ACCOUNT_PAGE_LENGTH_MAX, AccountId, BATCH_LENGTH_MAX, Caller, Event, FEED_HEAD_WAIT_MS_MAX,
-    FeedHead, HistoryQuery, LedgerConfig, Operation, PAGE_LENGTH_MAX, RequestError, Response,
-    ShardId, TokenInfo, TransferId, get_shard,
+    ACCOUNT_PAGE_LENGTH_MAX, AccountId, BATCH_LENGTH_MAX, Caller, DetailedHold, Event,
+    FEED_HEAD_WAIT_MS_MAX, FeedHead, HOLD_PAGE_LENGTH_MAX, HistoryQuery, LedgerConfig, Operation,
+    PAGE_LENGTH_MAX, RequestError, Response, ShardId, TokenInfo, TransferId, get_shard,
 };
 use bursa_storage::{HistoryView, IdLookup, StorageError};
 
@@ -134,10 +134,16 @@ impl<'a> ReadEvaluator<'a> {
         let unknown_statement = Evaluation::Answer(Response::Statement(None));
         match *query {
             GetTransfer { from, id } | GetLegs { from, id } => self.look_up_id(query, from, id),
-            GetHold { from, id } => match ledger.get_open_hold(from, id) {
-                Some(status) => Evaluation::Answer(Response::HoldStatus(Some(status))),
-                None => self.look_up_id(query, from, id),
-            },
+            GetHold { from, id } | GetDetailedHold { from, id } => {
+                match ledger.get_open_hold(from, id) {
+                    Some(hold) => Evaluation::Answer(create_hold_response(query, Some(hold))),
+                    None => self.look_up_id(query, from, id),
+                }
+            }
+            ListHolds { from, first_id, limit } => {
+                let holds = ledger.list_holds(from, first_id, limit);
+                Evaluation::Answer(holds.map_or_else(Response::Failed, Response::Holds))
+            }
             GetTransfers { from, ref ids } => self.plan_lookup(query, from, ids.clone()),
             GetAccountPage { skipped_count, limit } => {
                 let page = ledger.get_account_page(skipped_count, limit, history.get_event_count());
@@ -208,7 +214,8 @@ impl<'a> ReadEvaluator<'a> {
         let kind = if ids.len() > 1 { JobKind::Scan } else { JobKind::Lookup };
         // An old id costs about as much as a page.
         let line_count = 32 * ids.len() as u32;
-        let is_hold = matches!(query, HistoryQuery::GetHold { .. });
+        let is_hold =
+            matches!(query, HistoryQuery::GetHold { .. } | HistoryQuery::GetDetailedHold { .. });
         let lookup = (history.plan_lookup(from, ids))
             .with_reused_ids(ledger.may_have_reused_ids())
             .with_captures(is_hold && ledger.may_have_captures());
@@ -234,8 +241,8 @@ impl<'a> ReadEvaluator<'a> {
             HistoryQuery::GetLegs { .. } => {
                 reader.get_leg_statuses(&events[0]).map(Response::TransferStatuses)
             }
-            HistoryQuery::GetHold { .. } => {
-                reader.get_ended_hold(&events[0]).map(Response::HoldStatus)
+            HistoryQuery::GetHold { .. } | HistoryQuery::GetDetailedHold { .. } => {
+                reader.get_ended_hold(&events[0]).map(|hold| create_hold_response(query, hold))
             }
             _ => (events.iter().map(|events| reader.get_transfer_status(events)))
                 .collect::<Result<_, _>>()
@@ -277,6 +284,15 @@ impl<'a> ReadEvaluator<'a> {
     }
 }
 
+fn create_hold_response(query: &HistoryQuery, hold: Option<DetailedHold>) -> Response {
+    match *query {
+        HistoryQuery::GetDetailedHold { from, .. } => {
+            Response::DetailedHold { from, hold: hold.map(Box::new) }
+        }
+        _ => Response::HoldStatus(hold.map(|hold| hold.status)),
+    }
+}
+
 fn validate_query(
     query: &HistoryQuery,
     shard: ShardId,
@@ -288,6 +304,8 @@ fn validate_query(
         | GetTransfers { from: account, .. }
         | GetLegs { from: account, .. }
         | GetHold { from: account, .. }
+        | GetDetailedHold { from: account, .. }
+        | ListHolds { from: account, .. }
         | GetStatement { account, .. }
         | GetAnchoredStatement { account, .. }
         | GetEventStamp { account, .. }
@@ -307,6 +325,9 @@ fn validate_query(
         }
         GetTransfers { ref ids, .. } if ids.len() > BATCH_LENGTH_MAX => {
             Err(format!("there are {} ids, but at most {BATCH_LENGTH_MAX} are allowed", ids.len()))
+        }
+        ListHolds { limit, .. } if !(1..=HOLD_PAGE_LENGTH_MAX + 1).contains(&limit) => {
+            Err(format!("limit is {limit}, but must be from 1 to {}", HOLD_PAGE_LENGTH_MAX + 1))
         }
         GetAccountPage { limit, .. } if limit > ACCOUNT_PAGE_LENGTH_MAX => {
             Err(format!("limit is {limit}, but must be at most {ACCOUNT_PAGE_LENGTH_MAX}"))

@@ -72,7 +72,7 @@ fn start_refund_read(
         ReadSource::Archive => (JobClass::Archive, &limits.refund_archive_reads, archive),
     };
     let Some(permit) = permits.try_acquire() else { return };
-    let role = if read.is_for_refunds() { IdRole::Refunded } else { IdRole::Settled };
+    let role = if read.is_for_refunds() { IdRole::Refunded } else { IdRole::Paid };
     let lookup = context.machine.history.plan_role_lookup(role, &read.get_ids());
     let mut lookup = lookup.with_reused_ids(context.machine.ledger.may_have_reused_ids());
     if let Some(archive) = archive {

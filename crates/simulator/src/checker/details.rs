@@ -334,7 +334,7 @@ fn get_fields(&Event { record, details, .. }: &Event) -> (Leg, Details) {
 
 /// Returns the fields of each record that pays `sent`.
 fn list_payments(DetailedTransfer { transfer, details }: &DetailedTransfer) -> Vec<(Leg, Details)> {
-    let &TransferDetails { reference, refund_of, ref legs } = details;
+    let &TransferDetails { reference, refund_of, ref legs, .. } = details;
     let create_details = |leg| Details { reference, refund_of, leg, ..Details::NONE };
     if legs.is_empty() {
         return vec![(Leg { to: transfer.to, amount: transfer.amount }, create_details(None))];

@@ -110,6 +110,24 @@ pub fn get_refunded_ids(
     ids
 }
 
+/// Returns the pair `(first_payer, id)` of each record at `indexes` that a later payer of a
+/// transaction has paid. The id indexes list it under that pair too, so one lookup finds all records.
+pub fn get_transaction_ids(
+    records: &RecordBatch,
+    indexes: Range<usize>,
+) -> Vec<(AccountId, TransferId)> {
+    let get_id = |&(index, ref details): &(usize, Details)| {
+        let first_payer = details.first_payer.filter(|_| records.kind[index].settles_id())?;
+        Some((
+            first_payer,
+            TransferId::from_u64_pair(records.id_high[index], records.id_low[index]),
+        ))
+    };
+    let mut ids = Vec::from_iter(records.details.get_range(indexes).iter().filter_map(get_id));
+    ids.dedup();
+    ids
+}
+
 /// An id to look up, with its index in the batch.
 #[derive(Clone, Copy, Debug)]
 pub struct Probe {

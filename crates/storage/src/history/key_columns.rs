@@ -8,7 +8,7 @@ use std::ops::Range;
 use bursa_protocol::{AccountId, RecordBatch, TransferId};
 use multiversion::multiversion;
 
-use super::key::{IdKey, IdRange, get_refunded_ids};
+use super::key::{IdKey, IdRange, get_refunded_ids, get_transaction_ids};
 use super::memory_key::MemoryKeyHasher;
 use super::selector::IdRole;
 
@@ -23,7 +23,7 @@ impl KeyColumns {
     /// Replaces the keys with those that the records at `indexes` settle or refund, and returns
     /// their range.
     pub fn load_keys(&mut self, records: &RecordBatch, indexes: Range<usize>) -> IdRange {
-        self.load_keys_with(records, indexes, compute_keys, IdKey::new)
+        self.load_keys_with(records, indexes, compute_keys, |_, from, id| IdKey::new(from, id))
     }
 
     /// Like [`Self::load_keys`], with the hash of the memory index.
@@ -41,8 +41,9 @@ impl KeyColumns {
                         hasher.create_key(IdRole::Settled, from[index], id);
                 }
             };
-        let create_refund_key = |from, id| hasher.create_key(IdRole::Refunded, from, id);
-        self.load_keys_with(records, indexes, compute, create_refund_key)
+        self.load_keys_with(records, indexes, compute, |role, from, id| {
+            hasher.create_key(role, from, id)
+        })
     }
 
     fn load_keys_with(
@@ -50,7 +51,7 @@ impl KeyColumns {
         records: &RecordBatch,
         indexes: Range<usize>,
         compute_keys: impl Fn([&[u64]; 3], &mut [u64], &mut [u64]),
-        create_refund_key: impl Fn(AccountId, TransferId) -> IdKey,
+        create_key: impl Fn(IdRole, AccountId, TransferId) -> IdKey,
     ) -> IdRange {
         let kinds = &records.kind[indexes.clone()];
         let key_count = kinds.iter().filter(|kind| kind.settles_id()).count();
@@ -71,10 +72,13 @@ impl KeyColumns {
         }
         self.hashes.truncate(key_count);
         self.times.truncate(key_count);
-        for (from, id) in get_refunded_ids(records, indexes) {
-            let key = create_refund_key(from, id);
-            self.hashes.push(key.hash);
-            self.times.push(key.unix_ms);
+        let refunded = (IdRole::Refunded, get_refunded_ids(records, indexes.clone()));
+        for (role, ids) in [refunded, (IdRole::Settled, get_transaction_ids(records, indexes))] {
+            for (from, id) in ids {
+                let key = create_key(role, from, id);
+                self.hashes.push(key.hash);
+                self.times.push(key.unix_ms);
+            }
         }
         compute_range(&self.times)
     }

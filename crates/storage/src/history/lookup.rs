@@ -211,7 +211,7 @@ impl IdSearcher {
     fn find_only_debit(&self) -> Option<Event> {
         let &[(from, id)] = &self.ids[..] else { return None };
         // The records of a hold are in no statement.
-        let is_useful = self.role == IdRole::Settled
+        let is_useful = self.role != IdRole::Refunded
             && !self.may_have_reused_ids
             && !self.may_have_captures
             && self.estimate_page_reads() > 0;
@@ -228,7 +228,7 @@ impl IdSearcher {
             && (block_offset > 0 || !self.may_have_captures)
             && !self.may_have_reused_ids
             && event.details.leg.is_none()
-            && self.role == IdRole::Settled
+            && self.role != IdRole::Refunded
     }
 }
 
@@ -290,7 +290,7 @@ impl IdLookup {
         self,
         mut visit_event: impl FnMut(&Event),
     ) -> (BTreeSet<(AccountId, TransferId)>, Vec<StorageError>) {
-        if self.searcher.role == IdRole::Settled {
+        if self.searcher.role != IdRole::Refunded {
             let ids = self.searcher.ids.clone();
             let (found, errors) = self.find_each();
             let events_by_id = BTreeMap::from_iter(ids.into_iter().zip(found));

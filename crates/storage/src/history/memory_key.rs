@@ -23,7 +23,11 @@ impl MemoryKeyHasher {
     /// Includes `role`, so that a resend does not match each refund of its transfer.
     #[inline]
     pub fn create_key(&self, role: IdRole, from: AccountId, id: TransferId) -> IdKey {
-        let hash = self.hasher.hash_one((id.as_u128() ^ self.id_mask, from, role as u64));
+        let hash = self.hasher.hash_one((
+            id.as_u128() ^ self.id_mask,
+            from,
+            u64::from(role == IdRole::Refunded),
+        ));
         IdKey { hash: hash >> (u64::BITS - ID_HASH_BITS), ..IdKey::from_time(id) }
     }
 }

@@ -7,7 +7,10 @@ use super::key::get_changed_accounts;
 /// How the records that an id lookup returns relate to the pair `(from, id)`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IdRole {
+    /// The id is scoped to `from`, which for a transaction is its first payer.
     Settled,
+    /// Like `Settled`, but `from` is the payer of the record itself.
+    Paid,
     Refunded,
 }
 

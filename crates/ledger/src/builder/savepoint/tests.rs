@@ -6,7 +6,7 @@ use bursa_protocol::*;
 use proptest::prelude::*;
 
 use super::*;
-use crate::builder::{IdIndex, SpeculativeState};
+use crate::builder::{Attempt, IdIndex, SpeculativeState};
 use crate::leader::requests::OpenRequests;
 use crate::ledger::Ledger;
 use crate::refunds::Refunds;
@@ -51,13 +51,16 @@ proptest! {
         for (id, (payments, is_committed)) in (1..).map(TransferId::from_u128).zip(transactions) {
             let (mut balances, mut records) =
                 (committed_balances.clone(), committed_records.clone());
+            let key = builder.create_key(0, id);
             let mut savepoint = builder.create_savepoint();
             for (index, (payer_index, to, amount, fee)) in (0..).zip(payments) {
                 let from = 2 * payer_index;
                 let transfer = Transfer { id, from, to, amount, max_fee: fee };
-                let details = Details { leg: Some(LegPosition { index, count: 16 }), ..Details::NONE };
+                let (leg, first_payer) = (Some(LegPosition { index, count: 16 }), (from > 0).then_some(0));
+                let details = Details { leg, first_payer, ..Details::NONE };
                 let attempt = Attempt { transfer, slot: Default::default() };
-                let result = savepoint.post_payment(attempt, &details);
+                let context = TransferContext { details: Some(&details), ..TransferContext::new(attempt, key) };
+                let result = savepoint.post_payment(&context);
                 let remaining_balance = balances[&from].checked_sub(amount);
                 prop_assert_eq!(
                     result.map(|funds| funds.remaining_balance),
@@ -90,7 +93,7 @@ proptest! {
                 prop_assert_eq!(builder.get_spendable_balance(account), balance);
             }
             for Record { from, id, .. } in records.iter() {
-                let expected = committed_records.iter().filter(|it| (it.from, it.id) == (from, id));
+                let expected = committed_records.iter().filter(|it| (0, it.id) == (from, id));
                 let key = builder.create_key(from, id);
                 let found = builder.records.find_records(&key).map(|found| found.record);
                 prop_assert_eq!(Vec::from_iter(found), Vec::from_iter(expected));

@@ -147,6 +147,10 @@ mod tests {
                 refund_of: Some(id),
                 leg: Some(LegPosition { index: 254, count: 255 }),
                 is_non_payroll: false,
+                code: Some(u16::MAX),
+                first_payer: Some(u64::MAX),
+                is_partial: true,
+                is_capture: true,
             };
             let event = Event {
                 index,

@@ -1,0 +1,28 @@
+//! Encodes a list of [`TransferDetails`] with the fields of cluster version 8. For `#[serde(with)]`.
+
+use serde::{Deserialize, Deserializer, Serializer};
+
+use super::{PostingSource, SOURCE_COUNT_MAX, TransferDetails};
+use crate::bounded::{decode_batch, decode_list};
+
+#[derive(Deserialize)]
+struct ExtendedDetails(
+    TransferDetails,
+    Option<u16>,
+    #[serde(deserialize_with = "decode_list::<_, _, SOURCE_COUNT_MAX>")] Vec<(u8, PostingSource)>,
+);
+
+pub fn serialize<S: Serializer>(
+    list: &[TransferDetails],
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(list.iter().map(|details| (details, details.code, &details.sources)))
+}
+
+pub fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<TransferDetails>, D::Error> {
+    let merge =
+        |ExtendedDetails(details, code, sources)| TransferDetails { code, sources, ..details };
+    Ok(decode_batch(deserializer)?.into_iter().map(merge).collect())
+}
