@@ -85,9 +85,11 @@ tests:
       - { series: 'bursa_shard_queueing_delay_seconds{instance="a",shard="1"}', values: 1.5x20 }
       - { series: 'bursa_shard_shed_transfers_total{instance="a",shard="2"}', values: 0x17 5000x2 }
       - { series: 'bursa_shard_queueing_delay_seconds{instance="a",shard="2"}', values: 0.5x17 3x2 }
+      - { series: 'bursa_gateway_shed_transfers_total{instance="b",shard="3"}', values: 0+100x20 }
     promql_expr_test:
       - expr: count by (shard) (ALERTS{alertname="BursaShardOverloaded",alertstate="firing"})
         eval_time: 5m
         exp_samples:
           - { labels: '{shard="0"}', value: 1 }
           - { labels: '{shard="1"}', value: 1 }
+          - { labels: '{shard="3"}', value: 1 }

@@ -53,6 +53,7 @@ groups:
       - alert: BursaShardOverloaded
         expr: >
           sum by (shard) (rate(bursa_shard_shed_transfers_total[1m])) > 0
+          or sum by (shard) (rate(bursa_gateway_shed_transfers_total[1m])) > 0
           or max by (shard) (bursa_shard_queueing_delay_seconds) > 1
         for: 2m
         labels: { severity: warning }

@@ -12,4 +12,5 @@ mod window_max;
 pub use controller::{AdmissionController, AdmittedRequest};
 pub use payer_counts::{PayerCounts, PayerKey};
 pub use recent_samples::RecentSamples;
+pub use statistics::Statistics;
 pub use ticket::{IndexMap, Ticket};

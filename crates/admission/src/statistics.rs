@@ -8,6 +8,7 @@ use crate::window_max::WindowMax;
 
 const PEAK_DURATION: Duration = Duration::from_millis(ShardLoad::PEAK_WINDOW_MS as u64);
 
+#[derive(Debug)]
 pub struct Statistics {
     delays_us: WindowMax,
     shed_count: u64,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bursa_admission::Statistics;
 use bursa_protocol::{RequestError, Response, Transfer};
 
 use crate::admission::{Admission, Reservation};
@@ -34,6 +35,8 @@ pub struct ClientCore {
     overloaded_until: Duration,
     /// The transfers of all open calls, whatever their stage.
     open_transfer_count: usize,
+    /// Of the transfers that the client itself has reported as shed.
+    pub statistics: Statistics,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,6 +83,7 @@ impl ClientCore {
             next_ticket: TicketId(0),
             overloaded_until: Duration::ZERO,
             open_transfer_count: 0,
+            statistics: Statistics::default(),
         }
     }
 

@@ -193,7 +193,12 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
     fn update_call<T>(&self, update: impl FnOnce(&mut Call) -> T) -> T {
         let (call, on_updates) = &mut *self.state.lock();
         let output = update(call);
-        std::iter::from_fn(|| call.poll_updates()).for_each(on_updates);
+        while let Some(updates) = call.poll_updates() {
+            if updates.is_shed_by_client {
+                self.flow.record_shed(updates.updates.results.len());
+            }
+            on_updates(updates);
+        }
         output
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bursa_client_core::{Admission, FlowPolicy};
 use bursa_gateway::is_batchable;
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, LedgerOperation, NodeId, Operation, Request,
-    Response, ShardId, ops,
+    AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, GatewayShedding, LedgerOperation, NodeId,
+    Operation, Request, Response, ShardId, ops,
 };
 use futures::future::BoxFuture;
 use tokio::time::Instant;
@@ -108,6 +108,12 @@ impl Client {
     /// caller that tests payers against it need not create the transfers that would be shed.
     pub fn copy_admission(&self, shard: ShardId) -> Option<Admission> {
         self.flows.get(shard as usize)?.copy_admission()
+    }
+
+    /// Returns the transfers that this client and its clones have reported as shed without sending them.
+    pub fn get_shedding(&self) -> GatewayShedding {
+        let statuses = (0..).zip(self.flows.iter().map(Flow::get_status));
+        GatewayShedding(statuses.filter(|(_, status)| status.shed_count > 0).collect())
     }
 
     /// Returns a clone whose requests each shard checks against the token of `caller`. For the

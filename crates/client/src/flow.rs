@@ -5,7 +5,7 @@ use std::time::Duration;
 use bursa_client_core::{
     Admission, Attempt, Call, CallOptions, ClientCore, FlowPolicy, QUEUE_TIMEOUT, TicketId, Verdict,
 };
-use bursa_protocol::{Response, Transfer};
+use bursa_protocol::{AdmissionStatus, Response, Transfer};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -55,6 +55,14 @@ impl Flow {
 
     pub fn copy_admission(&self) -> Option<Admission> {
         self.state.lock().core.copy_admission()
+    }
+
+    pub fn record_shed(&self, transfer_count: usize) {
+        self.state.lock().core.statistics.record_shed(transfer_count, self.get_time());
+    }
+
+    pub fn get_status(&self) -> AdmissionStatus {
+        self.state.lock().core.statistics.get_status(self.get_time())
     }
 
     pub fn open_call(

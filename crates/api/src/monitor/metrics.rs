@@ -121,7 +121,7 @@ const SHARD_METRICS: &[Metric<ShardSummary>] = &[
 #[rustfmt::skip]
 const ADMISSION_METRICS: &[Metric<AdmissionStatus>] = &[
     ("shard_queueing_delay_seconds", Gauge, "The longest wait of a request for its first answer, in the last 5 s.", |admission| admission.queueing_delay_us as f64 / 1e6),
-    ("shard_shed_transfers", Counter, "Attempts that this node answered with overloaded.", |admission| admission.shed_count as f64),
+    ("shard_shed_transfers", Counter, "Attempts that this node answered with overloaded as the leader.", |admission| admission.shed_count as f64),
 ];
 
 #[rustfmt::skip]
@@ -185,6 +185,7 @@ impl Collector for Scrape {
         encode_by_shard(encoder, ADMISSION_METRICS, &status.replicas, |replica| {
             replica.load.as_ref().map(|load| &load.admission)
         })?;
+        encode_gateway_shedding(encoder, status)?;
         if let Some(overview) = &self.overview {
             encode_unlabelled(encoder, CLUSTER_METRICS, overview)?;
         }
@@ -227,6 +228,15 @@ fn encode_by_shard<T>(
                 encode_value(family.encode_family(&labels)?, kind, get_value(source))?;
             }
         }
+    }
+    Ok(())
+}
+
+fn encode_gateway_shedding(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::Result {
+    let help = "Transfers over HTTP that this node answered with overloaded, and did not forward.";
+    let mut family = encoder.encode_descriptor("gateway_shed_transfers", help, None, Counter)?;
+    for (shard, shed) in status.get_gateway_shedding().0 {
+        encode_value(family.encode_family(&[("shard", shard)])?, Counter, shed.shed_count as f64)?;
     }
     Ok(())
 }

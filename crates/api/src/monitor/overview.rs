@@ -163,7 +163,7 @@ pub(crate) struct ShardOverview {
     halted_pair_count: u32,
     /// The longest wait of a request for its first answer, in the last 5 s.
     queueing_delay_ms: f64,
-    /// The leader answered transfers with `overloaded` in the last 5 s.
+    /// The leader or a gateway answered transfers with `overloaded` in the last 5 s.
     shedding: bool,
     shed_per_second: Option<f64>,
     credited_per_second: Option<f64>,

@@ -205,6 +205,9 @@ impl Sessions {
         {
             status.process = self.usage.get_usage();
             self.shard_queues.complete_status(status);
+            if let Some(gateway) = self.gateway.get() {
+                status.extensions.insert(&gateway.get_shedding());
+            }
         }
     }
 }
