@@ -8,7 +8,7 @@ use bursa_protocol::ops::admin::AuditReply;
 use bursa_protocol::{
     AccountId, Audit, CLUSTER_MAP_SHARD, ClusterMap, NodeFault, NodeId, NodeStatus, Operation,
     Query, Quote, RecoveryId, RequestError, Response, Scope, ShardId, ShardStatus, UnknownReason,
-    ops,
+    merge_gateway_shedding, ops,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -59,6 +59,8 @@ impl Client {
         };
         let mut statuses = join_all(nodes.into_iter().map(get_status)).await;
         clear_isolation_of_survivors(&self.get_map(), &mut statuses);
+        let answered = statuses.iter_mut().filter_map(|(_, status)| status.as_mut().ok());
+        merge_gateway_shedding(answered.collect());
         statuses
     }
 
