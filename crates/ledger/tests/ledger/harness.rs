@@ -263,6 +263,7 @@ impl Cluster {
         }
         let now = self.get_time();
         for index in 0..self.config.shard_count {
+            self.poll_payroll(index);
             let shard = &mut self.shards[index as usize];
             let mut output = Output::default();
             let is_due = |(tick, _): &(u64, _)| tick + self.commit_ticks <= self.tick;
@@ -298,7 +299,22 @@ impl Cluster {
         self.route_output(to, output);
     }
 
-    fn route_output(&mut self, shard: ShardId, output: Output) {
+    /// Submits the rows of the shard's payroll runs that are due.
+    pub fn poll_payroll(&mut self, shard: ShardId) {
+        let Shard { ledger, leader: Some(leader), .. } = &mut self.shards[shard as usize] else {
+            return;
+        };
+        let mut output = Output::default();
+        for (request, operation) in leader.payroll_scheduler.take_requests(ledger) {
+            leader.submit(request, operation, &mut output);
+        }
+        self.route_output(shard, output);
+    }
+
+    fn route_output(&mut self, shard: ShardId, mut output: Output) {
+        if let Shard { ledger, leader: Some(leader), .. } = &mut self.shards[shard as usize] {
+            leader.payroll_scheduler.take_responses(ledger, &mut output.responses);
+        }
         for (request, response) in output.responses {
             assert!(!self.is_finished(request), "{response:?} follows the last response");
             self.responses[request as usize].push(response);

@@ -1,5 +1,7 @@
 //! Payroll batches: their guards, and their claims under concurrency, failover and expiry.
 
+mod runs;
+
 use std::collections::BTreeSet;
 
 use bursa_ledger::Ledger;

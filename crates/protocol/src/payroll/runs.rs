@@ -154,6 +154,8 @@ pub struct RunSummary {
     pub has_reservation: bool,
     pub pending: RowTotal,
     pub paid: RowTotal,
+    /// How many of the `paid` rows another request had paid under their ids.
+    pub replayed_count: u64,
     pub rejected: RowTotal,
     pub fees: u128,
     /// Why a row last had to wait.

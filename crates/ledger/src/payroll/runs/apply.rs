@@ -48,6 +48,7 @@ pub struct RunProgress {
     pub run_id: RunId,
     pub rows: RowSet,
     pub paid: RowTotal,
+    pub replayed_count: u64,
     pub rejected: RowTotal,
     pub fees: u128,
     pub last_sequences: BTreeMap<ShardId, u64>,
@@ -202,6 +203,7 @@ impl Payout {
             has_reservation,
             pending: upload.get_total(),
             paid: RowTotal::default(),
+            replayed_count: 0,
             rejected: RowTotal::default(),
             fees: 0,
             retry_reason: None,
@@ -253,6 +255,7 @@ impl Run {
         let amount = amount.ok_or("settles more than its pending amount")?;
         summary.pending = RowTotal { row_count: self.pending.0.len(), amount };
         summary.paid += progress.paid;
+        summary.replayed_count += progress.replayed_count;
         summary.rejected += progress.rejected;
         summary.fees = summary.fees.saturating_add(progress.fees);
         summary.retry_reason = progress.retry_reason.or(summary.retry_reason);

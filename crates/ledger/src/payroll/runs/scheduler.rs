@@ -210,8 +210,10 @@ impl RowRequest {
         for &(index, result) in results {
             let (row, amount) = self.rows[index as usize];
             match result {
-                TransferResult::Saved { fee, .. } | TransferResult::Credited { fee, .. } => {
+                TransferResult::Saved { fee, replayed, .. }
+                | TransferResult::Credited { fee, replayed, .. } => {
                     progress.paid.add_row(amount);
+                    progress.replayed_count += u64::from(replayed);
                     progress.fees += u128::from(fee);
                 }
                 TransferResult::RetryLater { reason, retry_after_ms, .. } => {
