@@ -224,7 +224,7 @@ class SlowFeed:
         self.elapsed_seconds = 0.0
         monkeypatch.setattr("bursa._transport.time", self)
         monkeypatch.setattr("bursa._transport.asyncio", self)
-        monkeypatch.setattr("bursa._calls.feed.time", self)
+        monkeypatch.setattr("bursa._calls.base.time", self)
 
     def monotonic(self) -> float:
         return self.elapsed_seconds

@@ -8,6 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_client::ShardSelection;
 use bursa_protocol::ShardId;
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,6 +32,7 @@ pub(crate) struct FeedCache(Mutex<VecDeque<Arc<PageRead>>>);
 
 #[derive(Clone, Copy)]
 pub(crate) struct PageRequest<'a> {
+    pub shards: &'a ShardSelection,
     pub cursor: &'a str,
     pub limit: u32,
     pub token: TokenDigest,
@@ -44,6 +46,7 @@ pub(crate) struct EncodedPage {
 }
 
 struct PageRead {
+    shards: ShardSelection,
     cursor: String,
     limit: u32,
     /// The read itself has checked it.
@@ -86,11 +89,14 @@ impl FeedCache {
     /// Without a matching read, returns the sender for the page of a new one.
     fn find_or_add_read(
         &self,
-        PageRequest { cursor, limit, token, received_at }: PageRequest,
+        PageRequest { shards, cursor, limit, token, received_at }: PageRequest,
     ) -> Result<Arc<PageRead>, oneshot::Sender<(Bytes, ShardId)>> {
         let mut reads = self.0.lock();
         let mut later_reads = reads.iter().rev().take_while(|read| read.started_at >= received_at);
-        if let Some(read) = later_reads.find(|read| read.limit == limit && read.cursor == cursor) {
+        let is_equal = |read: &PageRead| {
+            read.limit == limit && read.cursor == cursor && read.shards == *shards
+        };
+        if let Some(read) = later_reads.find(|read| is_equal(read)) {
             return Ok(Arc::clone(read));
         }
         if reads.len() == PAGE_COUNT_MAX {
@@ -98,6 +104,7 @@ impl FeedCache {
         }
         let (sender, page) = oneshot::channel();
         reads.push_back(Arc::new(PageRead {
+            shards: shards.clone(),
             cursor: cursor.into(),
             limit,
             token,
@@ -145,9 +152,17 @@ mod tests {
     }
 
     impl Fixture {
+        /// `cursor` may end with `@` and a selection of shards.
         async fn request_page(&self, cursor: &str, limit: u32, token: u8) -> Result<u8, ()> {
-            let request =
-                PageRequest { cursor, limit, token: [token; 32], received_at: Instant::now() };
+            let (cursor, shards) = cursor.split_once('@').unwrap_or((cursor, "0-9"));
+            let shards = &shards.parse().unwrap();
+            let request = PageRequest {
+                shards,
+                cursor,
+                limit,
+                token: [token; 32],
+                received_at: Instant::now(),
+            };
             let read_page = async || {
                 let number = self.read_count.replace(self.read_count.get() + 1);
                 sleep(if cursor == "slow" && number == 0 { 1000 * LATENCY } else { LATENCY }).await;
@@ -180,6 +195,7 @@ mod tests {
             (("a", 10, 0), ("a", 10, REVOKED_TOKEN), [Ok(0), Err(())]),
             (("a", 10, REVOKED_TOKEN), ("a", 10, 0), [Err(()), Ok(1)]),
             (("a", 10, 0), ("b", 10, 0), [Ok(0), Ok(1)]),
+            (("a@1", 10, 0), ("a@2", 10, 0), [Ok(0), Ok(1)]),
             (("a", 10, 0), ("a", 9, 0), [Ok(0), Ok(1)]),
             (("empty", 10, 0), ("empty", 10, 0), [Ok(0), Ok(1)]),
             (("slow", 10, 0), ("slow", 10, 0), [Ok(0), Ok(1)]),

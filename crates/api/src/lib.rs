@@ -45,7 +45,7 @@ use crate::merger::Merger;
 use crate::monitor::Monitor;
 pub use crate::problem::Problem;
 use crate::routes::DirectRoute;
-pub use crate::routes::{FeedEvent, FeedView, create_feed_events};
+pub use crate::routes::{EventId, EventKind, FeedEvent, FeedView, create_feed_events};
 use crate::shedding::ThreadShedder;
 use crate::undeclared::{Declarations, refuse_undeclared_input};
 

@@ -1,7 +1,9 @@
 //! Limits the requests that wait for events, so that one token cannot take all of a node's.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
+use bursa_client::FEED_WAIT_MAX;
 use parking_lot::Mutex;
 
 use crate::Problem;
@@ -23,6 +25,15 @@ struct PollCounts {
 pub(crate) struct LongPollPermit<'a> {
     polls: &'a LongPolls,
     token: TokenDigest,
+}
+
+pub(crate) fn validate_wait(wait_ms: u32) -> Result<Duration, Problem> {
+    let wait = Duration::from_millis(wait_ms.into());
+    if wait > FEED_WAIT_MAX {
+        let detail = format!("{wait_ms} is not from 0 to {}", FEED_WAIT_MAX.as_millis());
+        return Err(Problem::invalid("wait_ms", detail));
+    }
+    Ok(wait)
 }
 
 impl LongPolls {

@@ -3,10 +3,12 @@
 //! The cursor holds the reader's position in every shard, so the feed keeps no state per reader,
 //! and a failover changes nothing. A page reads only the shards whose heads are past the cursor.
 
+mod account_watches;
 mod cursor;
 mod failed_reads;
 mod heads;
 mod rounds;
+mod selection;
 mod shared_reads;
 mod shares;
 mod survey;
@@ -17,13 +19,15 @@ use bursa_protocol::{Event, FeedHead, PAGE_LENGTH_MAX, RequestError, ShardId, Un
 use futures::future::try_join_all;
 use tokio::time::Instant;
 
+pub use self::account_watches::AccountWatch;
 use self::cursor::FeedCursor;
 pub(crate) use self::heads::FeedHeads;
 use self::heads::{RETRY_DELAY, is_denial, observe_head};
 use self::rounds::Registration;
+pub use self::selection::ShardSelection;
 use self::shared_reads::{EventRead, SHARED_READ_LENGTH_MAX};
 use self::survey::Surveyor;
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, require_final};
 
 /// The cursor that skips every event from before the call.
 pub const LATEST_FEED_CURSOR: &str = "latest";
@@ -43,6 +47,7 @@ pub struct FeedPage {
 #[derive(Clone)]
 pub struct FeedPlan {
     cursor: FeedCursor,
+    selected_shard_count: usize,
     shares: Vec<(ShardId, u32)>,
     /// Whether the shares leave unread events for the next page.
     is_partial: bool,
@@ -76,12 +81,15 @@ impl Client {
         limit: u32,
         wait: Duration,
     ) -> Result<FeedPage, ClientError> {
-        self.read_feed_page(self.plan_feed_page(cursor, limit, wait).await?).await
+        let shards = ShardSelection::default();
+        self.read_feed_page(self.plan_feed_page(&shards, cursor, limit, wait).await?).await
     }
 
-    /// The part of [`Self::get_feed_page`] that waits, and that holds no events in memory.
+    /// The part of [`Self::get_feed_page`] that waits, and that holds no events in memory. The
+    /// cursor keeps its positions in the shards outside of `shards`.
     pub async fn plan_feed_page(
         &self,
+        shards: &ShardSelection,
         cursor: &str,
         limit: u32,
         wait: Duration,
@@ -93,9 +101,10 @@ impl Client {
             )));
         }
         let (called_at, shard_count) = (Instant::now(), self.get_shard_count());
+        shards.validate(shard_count).map_err(ClientError::from_invalid_argument)?;
         let cursor = match cursor {
             "" => FeedCursor::at_start(shard_count),
-            LATEST_FEED_CURSOR => self.get_latest_cursor().await?,
+            LATEST_FEED_CURSOR => self.get_latest_cursor(shards).await?,
             text => FeedCursor::decode(text, shard_count).ok_or_else(|| {
                 let message = "the cursor is not a next_cursor of this cluster's event feed";
                 ClientError::from_invalid_argument(message.into())
@@ -103,7 +112,7 @@ impl Client {
         };
         let rounds = &self.feed_heads.rounds;
         let _registration = (!wait.is_zero()).then(|| rounds.register_reader(called_at));
-        let surveyor = Surveyor { client: self, cursor: &cursor, called_at, limit };
+        let surveyor = Surveyor { client: self, shards, cursor: &cursor, called_at, limit };
         let survey = surveyor.wait_for_backlog(wait).await?;
         // Each read has room for the event before the position, too.
         let shares = shares::divide_page(&survey.backlogs, limit.min(PAGE_LENGTH_MAX - 1));
@@ -111,6 +120,7 @@ impl Client {
         let is_partial = !lengths.eq(survey.backlogs);
         Ok(FeedPlan {
             cursor,
+            selected_shard_count: (0..shard_count).filter(|&it| shards.contains(it)).count(),
             shares,
             is_partial,
             unavailable_shards: survey.unavailable_shards,
@@ -136,8 +146,8 @@ impl Client {
         }
         unavailable_shards.sort_unstable();
         unavailable_shards.dedup();
-        if unavailable_shards.len() == self.get_shard_count() as usize {
-            return Err(create_unavailable_error(0));
+        if unavailable_shards.len() == plan.selected_shard_count {
+            return Err(create_unavailable_error(unavailable_shards[0]));
         }
         Ok(FeedPage { events, next_cursor: cursor.encode(), unavailable_shards })
     }
@@ -232,23 +242,42 @@ impl Client {
             tokio::time::sleep(RETRY_DELAY).await;
         };
         let heads = try_join_all((0..self.get_shard_count()).map(&wait_for_head)).await?;
-        let mut cursor = FeedCursor::at_start(self.get_shard_count());
-        (0..).zip(heads).for_each(|(shard, head)| cursor.move_to(shard, head));
-        Ok(cursor.encode())
+        Ok(encode_heads(heads))
     }
 
-    async fn get_latest_cursor(&self) -> Result<FeedCursor, ClientError> {
+    /// Returns the cursor before the first event at or after `unix_ms`, which must have passed.
+    pub async fn find_feed_cursor_at(&self, unix_ms: u64) -> Result<String, ClientError> {
+        let find_head = async |shard| {
+            let count = self.count_events_before(shard, unix_ms).await?;
+            let Some(index) = require_final(shard, unix_ms, count)?.checked_sub(1) else {
+                return Ok(FeedHead::default());
+            };
+            let events = self.get_events(shard, index, 1).await?;
+            events.first().map(FeedHead::after_event).ok_or_else(|| create_mismatch_error(shard))
+        };
+        let heads = try_join_all((0..self.get_shard_count()).map(&find_head)).await?;
+        Ok(encode_heads(heads))
+    }
+
+    async fn get_latest_cursor(&self, shards: &ShardSelection) -> Result<FeedCursor, ClientError> {
         let (mut cursor, called_at) =
             (FeedCursor::at_start(self.get_shard_count()), Instant::now());
-        Surveyor { client: self, cursor: &cursor, called_at, limit: 0 }
+        Surveyor { client: self, shards, cursor: &cursor, called_at, limit: 0 }
             .confirm_heads(|_| false)
             .await?;
-        for (shard, entry) in (0..).zip(&self.feed_heads.lock_table().shards) {
+        let table = self.feed_heads.lock_table();
+        for (shard, entry) in (0..).zip(&table.shards).filter(|&(it, _)| shards.contains(it)) {
             let observation = entry.observation.filter(|it| it.sent_at >= called_at);
             cursor.move_to(shard, observation.ok_or_else(|| create_unavailable_error(shard))?.head);
         }
         Ok(cursor)
     }
+}
+
+fn encode_heads(heads: Vec<FeedHead>) -> String {
+    let mut cursor = FeedCursor::at_start(heads.len() as u32);
+    (0..).zip(heads).for_each(|(shard, head)| cursor.move_to(shard, head));
+    cursor.encode()
 }
 
 fn create_unavailable_error(shard: ShardId) -> ClientError {

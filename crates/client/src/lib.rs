@@ -52,6 +52,7 @@ mod transfers;
 mod write_log;
 mod write_queue;
 
+pub use backoff::Backoff;
 pub use bursa_client_core::{Admission, CallUpdates, FlowPolicy, QueueOrder};
 pub use bursa_protocol as protocol;
 pub use client::{Client, DEFAULT_TIMEOUT};
@@ -62,7 +63,9 @@ pub use csv_cell::{format_csv_cell, strip_leading_escape, unescape_cell};
 pub use currency::{AmountError, Currency};
 pub use cursor::Page;
 pub use error::ClientError;
-pub use feed::{FEED_WAIT_MAX, FeedPage, FeedPlan, LATEST_FEED_CURSOR};
+pub use feed::{
+    AccountWatch, FEED_WAIT_MAX, FeedPage, FeedPlan, LATEST_FEED_CURSOR, ShardSelection,
+};
 pub use pacer::Pacer;
 pub use past::require_final;
 pub use payroll::PayrollClient;

@@ -194,6 +194,8 @@ class _Movement(_Details, frozen=True, gc=False):
 class StatementLine(_Movement, frozen=True, gc=False):
     kind: Literal["debit", "credit", "fee"] | str
     balance: int
+    # That of the line's event in the feed. Nodes before 0.4.0 send none.
+    event_id: str | None = None
     payer_name: str | None = field(name="from_name", default=None)
     payee_name: str | None = field(name="to_name", default=None)
 

@@ -29,7 +29,7 @@ FEED_ATTEMPT_TIMEOUT_SECONDS = 32.0
 AUDIT_ATTEMPT_TIMEOUT_SECONDS = 62.0
 PROBE_TIMEOUT_SECONDS = 0.5
 PROBE_INTERVAL_SECONDS = 5.0
-# A longer wait takes several requests, which a load balancer would not take for idle.
+# A longer wait takes several requests, so that a silent node is noticed.
 LONG_POLL_SECONDS_MAX = 5.0
 READINESS_TIMEOUT_SECONDS = 0.75
 FIRST_DELAY_SECONDS = 0.01
@@ -258,12 +258,15 @@ class Transport:
         return Readiness.READY if response.is_success else Readiness.UNREADY
 
     async def _send_watched(
-        self, index: int, http_request: httpx.Request, is_idempotent: bool
+        self, index: int, request: Request, http_request: httpx.Request
     ) -> httpx.Response:
         """Abandon an idempotent request once another node is in a better state than its own."""
-        if not is_idempotent:
+        if not request.is_idempotent:
             return await self._http.send(http_request)
-        outcome = await self._watchdog.watch_request(index, self._http.send(http_request))
+        hold_seconds = int(request.query.get("wait_ms", 0)) / 1000
+        outcome = await self._watchdog.watch_request(
+            index, self._http.send(http_request), hold_seconds
+        )
         if isinstance(outcome, httpx.Response):
             return outcome
         self._leave_node(index, outcome)
@@ -279,9 +282,7 @@ class Transport:
             timeout=httpx.Timeout(timeout, connect=min(timeout, CONNECT_TIMEOUT_SECONDS)),
         )
         try:
-            response = await self.run_on_loop(
-                self._send_watched(index, http_request, request.is_idempotent)
-            )
+            response = await self.run_on_loop(self._send_watched(index, request, http_request))
         except httpx.TransportError as error:
             was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
             # A timeout below `attempt_timeout` does not show that the node has become silent.

@@ -32,14 +32,17 @@ class Watchdog:
         self._checks: dict[int, asyncio.Task[int | None]] = {}
 
     async def watch_request(
-        self, index: int, request: Coroutine[Any, Any, httpx.Response]
+        self, index: int, request: Coroutine[Any, Any, httpx.Response], hold_seconds: float
     ) -> httpx.Response | int:
-        """Return the response of node `index`, or cancel `request` and return a better node."""
+        """Return the response of node `index`, or cancel `request` and return a better node.
+
+        A healthy node may hold the request for `hold_seconds`.
+        """
         if self._node_count == 1:
             return await request
         response = asyncio.create_task(request)
         try:
-            await asyncio.wait([response], timeout=CHECK_INTERVAL_SECONDS)
+            await asyncio.wait([response], timeout=hold_seconds + CHECK_INTERVAL_SECONDS)
             delay = 0.0
             while not response.done():
                 check = self._checks.get(index)

@@ -42,7 +42,11 @@ impl DirectRoute {
         let id = AccountParameter(parse_account(segments.next()?)?);
         Some(Self(match (segments.next(), segments.next()) {
             (None, _) => Route::Account(AccountPath { id }, decode_query(query)?),
-            (Some("statement"), None) => Route::Statement(AccountPath { id }, decode_query(query)?),
+            (Some("statement"), None) => {
+                // A long poll has its own limit, and must not count as a slow read.
+                let query = decode_query(query).filter(|it: &StatementQuery| it.wait_ms == 0)?;
+                Route::Statement(AccountPath { id }, query)
+            }
             (Some("transfers"), Some(uuid)) if query.is_empty() => {
                 Route::Status(TransferPath { id, uuid: uuid.parse().ok()? })
             }

@@ -5,8 +5,9 @@ use std::fmt::{self, Display, Formatter};
 use axum::extract::State;
 use axum::response::Response;
 use bursa_client::Page;
-use bursa_protocol::{Event, HoldState, RecordKind, ShardId, get_account_name};
+use bursa_protocol::{Event, HoldState, PostingKind, RecordKind, ShardId, get_account_name};
 use serde::{Deserialize, Serialize, Serializer};
+use strum::{EnumString, IntoStaticStr, VariantNames};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
@@ -74,10 +75,22 @@ pub struct EventView {
 pub struct EventId {
     shard: ShardId,
     index: u64,
-    /// 1 for the credit of a local transfer, which shares the record of its debit.
+    /// 1 for the credit of a local transfer, which shares the record of its debit, and 2 for a fee.
     part: u8,
     /// A recovery or a restore gives the indexes of the removed events to new ones.
     checksum: u64,
+}
+
+impl EventId {
+    /// Returns the id of the event that shows this posting. A fee has no event, but an id of its own.
+    pub fn for_posting(shard: ShardId, event: &Event, kind: PostingKind) -> Self {
+        let part = match kind {
+            PostingKind::Debit => 0,
+            PostingKind::Credit => u8::from(event.record.kind == RecordKind::Local),
+            PostingKind::Fee => 2,
+        };
+        Self { shard, index: event.index, part, checksum: event.get_checksum().value }
+    }
 }
 
 impl Display for EventId {
@@ -93,7 +106,9 @@ impl Serialize for EventId {
     }
 }
 
-#[derive(Clone, Copy, Serialize, ToSchema, strum::IntoStaticStr)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, Serialize, ToSchema, EnumString, IntoStaticStr, VariantNames,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum EventKind {

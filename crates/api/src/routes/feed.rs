@@ -1,11 +1,9 @@
 //! All shards' events as one feed, with long polling.
 
-use std::time::Duration;
-
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use bursa_client::{FEED_WAIT_MAX, FeedPage, LATEST_FEED_CURSOR};
+use bursa_client::{FeedPage, LATEST_FEED_CURSOR, ShardSelection};
 use bursa_protocol::{Event, Scope, ShardId, ops};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -17,6 +15,7 @@ use crate::auth::ReadAccess;
 use crate::budget::{measure_events, read_planned_page};
 use crate::extract::Query;
 use crate::feed_cache::{EncodedPage, PageRequest};
+use crate::long_polls::validate_wait;
 use crate::{Gateway, Problem};
 
 /// A consumer that is further behind is unlikely to be at another one's cursor.
@@ -37,6 +36,10 @@ pub(super) struct FeedQuery {
     #[serde(default)]
     #[param(maximum = 60000)]
     wait_ms: u32,
+    /// Only the events of these shards, as indexes and inclusive ranges: `0-15,32`. The cursor keeps
+    /// its position in the others. Defaults to all.
+    #[param(pattern = "^[0-9]+(-[0-9]+)?(,[0-9]+(-[0-9]+)?)*$")]
+    shards: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -87,17 +90,19 @@ pub(super) async fn get_feed(
     token.require_whole_cluster(Scope::Read)?;
     gateway.token_lease.check_token(token)?;
 
-    let (limit, wait) = (validate_limit(query.limit)?, Duration::from_millis(query.wait_ms.into()));
-    if wait > FEED_WAIT_MAX {
-        let detail = format!("{} is not from 0 to {}", query.wait_ms, FEED_WAIT_MAX.as_millis());
-        return Err(Problem::invalid("wait_ms", detail));
-    }
+    let (limit, wait) = (validate_limit(query.limit)?, validate_wait(query.wait_ms)?);
+    let shards = parse_shards(query.shards.as_deref(), access.client.get_shard_count())
+        .map_err(|detail| Problem::invalid("shards", detail))?;
     let to_problem = |error| Problem::from_client_error("cursor", error);
     let received_at = Instant::now();
     let plan = {
         let permit = (!wait.is_zero()).then(|| gateway.long_polls.acquire_permit(token.digest));
         let _permit = permit.transpose()?;
-        access.client.plan_feed_page(&query.cursor, limit, wait).await.map_err(to_problem)?
+        access
+            .client
+            .plan_feed_page(&shards, &query.cursor, limit, wait)
+            .await
+            .map_err(to_problem)?
     };
     let length = plan.get_length();
     let read = || async { access.client.read_feed_page(plan.clone()).await.map_err(to_problem) };
@@ -118,9 +123,20 @@ pub(super) async fn get_feed(
         let request = ops::history::GetFeedHead { known_event_count: 0, wait_ms: 0 };
         Box::pin(access.client.call(shard, request)).await.is_ok()
     };
-    let request = PageRequest { cursor: &query.cursor, limit, token: token.digest, received_at };
+    let request = PageRequest {
+        shards: &shards,
+        cursor: &query.cursor,
+        limit,
+        token: token.digest,
+        received_at,
+    };
     let body = gateway.feed_cache.get_or_read_page(request, read_encoded_page, check_token).await?;
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+fn parse_shards(text: Option<&str>, shard_count: u32) -> Result<ShardSelection, String> {
+    let shards: ShardSelection = text.map(str::parse).transpose()?.unwrap_or_default();
+    shards.validate(shard_count).map(|()| shards)
 }
 
 fn encode_page(page: FeedPage, output: &mut Vec<u8>) {

@@ -20,6 +20,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub(crate) use self::direct::DirectRoute;
+pub use self::events::{EventId, EventKind};
 pub use self::feed::{FeedEvent, FeedView, create_feed_events};
 pub(crate) use self::transfers::validate_ordinary_account;
 use crate::{Gateway, Problem};

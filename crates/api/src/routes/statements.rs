@@ -10,22 +10,26 @@ use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, Head
 use axum::response::{IntoResponse, Response};
 use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, format_csv_cell};
 use bursa_protocol::{
-    AccountId, Event, Period, RECOVERY_ACCOUNT, StatementOrder, StatementPage, get_account_name,
+    AccountId, Event, Period, RECOVERY_ACCOUNT, Scope, ShardId, StatementOrder, StatementPage,
+    get_account_name,
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
 use super::accounts::{AccountPath, require_account};
+use super::events::EventId;
 use super::validate_limit;
 use crate::account_input::AccountParameter;
 use crate::auth::ReadAccess;
-use crate::budget::{measure_events, read_page};
+use crate::budget::{ReservedPage, measure_events, read_page};
 use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
+use crate::long_polls::validate_wait;
 use crate::{Gateway, Problem};
 
 const EXPORT_PAGE_LENGTH: u32 = 16_384;
@@ -57,6 +61,10 @@ pub(super) struct StatementQuery {
     /// Only the lines before this time.
     #[param(value_type = Option<String>, format = DateTime)]
     to: Option<Timestamp>,
+    /// How long to wait for a line if there is none. Only with `asc`. Defaults to 0.
+    #[serde(default)]
+    #[param(maximum = 60000)]
+    pub wait_ms: u32,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -96,6 +104,9 @@ pub(super) struct Statement {
 #[derive(Serialize, ToSchema)]
 #[schema(as = StatementLine)]
 struct NamedLine {
+    /// That of the event in the feed. Unique in the cluster, and the same on every read. Opaque.
+    #[schema(value_type = String)]
+    event_id: EventId,
     #[serde(flatten)]
     #[schema(inline)]
     line: LineView,
@@ -110,9 +121,12 @@ struct NamedLine {
     details: DetailsView,
 }
 
-impl From<(LineView, DetailsView)> for NamedLine {
-    fn from((line, details): (LineView, DetailsView)) -> Self {
+impl NamedLine {
+    fn new(shard: ShardId, line: &StatementLine) -> Self {
+        let event_id = EventId::for_posting(shard, &line.event, line.kind);
+        let (line, details) = create_view(line);
         Self {
+            event_id,
             from_name: get_account_name(line.from),
             to_name: get_account_name(line.to),
             line,
@@ -138,32 +152,21 @@ struct LineView {
     balance: Decimal,
 }
 
-fn create_views(
-    account: AccountId,
-    order: StatementOrder,
-    page: &Page<StatementPage>,
-) -> impl Iterator<Item = (LineView, DetailsView)> {
-    page.create_lines(account, order).into_iter().map(|line| {
-        let StatementLine {
-            kind,
-            event: Event { stamp, record, details, .. },
-            amount,
-            fee,
-            balance,
-        } = line;
-        let view = LineView {
-            kind,
-            height: stamp.height,
-            unix_ms: stamp.unix_ms,
-            id: record.id,
-            from: record.from,
-            to: record.to,
-            amount: amount.into(),
-            fee: fee.into(),
-            balance: balance.into(),
-        };
-        (view, details.into())
-    })
+fn create_view(line: &StatementLine) -> (LineView, DetailsView) {
+    let StatementLine { kind, event: Event { stamp, record, details, .. }, amount, fee, balance } =
+        *line;
+    let view = LineView {
+        kind,
+        height: stamp.height,
+        unix_ms: stamp.unix_ms,
+        id: record.id,
+        from: record.from,
+        to: record.to,
+        amount: amount.into(),
+        fee: fee.into(),
+        balance: balance.into(),
+    };
+    (view, details.into())
 }
 
 /// Get a page of an account's debits, credits and fees, with the running balance
@@ -185,18 +188,54 @@ pub(super) async fn get_statement(
         let page = client.get_ordered_statement_page(id, period, order, cursor, limit).await;
         require_account(id, page.map_err(|error| Problem::from_client_error("cursor", error))?)
     };
-    let page =
-        read_page(&access.memory, limit, read, |page| measure_events(&page.content.events)).await?;
+    let read_once =
+        || read_page(&access.memory, limit, read, |page| measure_events(&page.content.events));
+    let page = match query.wait_ms {
+        0 => read_once().await?,
+        _ if order == StatementOrder::NewestFirst => {
+            return Err(Problem::invalid("wait_ms", "must be 0 with order=desc"));
+        }
+        wait_ms => Box::pin(wait_for_lines(&access, &gateway, id, wait_ms, read_once)).await?,
+    };
+    let shard = client.get_shard(id);
     let create_view = move |page: Page<StatementPage>| Statement {
         account: id,
         account_name: get_account_name(id),
         opening_balance: page.content.opening_balance.into(),
         closing_balance: page.content.next_cursor.balance.into(),
-        lines: create_views(id, order, &page).map(NamedLine::from).collect(),
+        lines: Vec::from_iter(
+            page.create_lines(id, order).iter().map(|it| NamedLine::new(shard, it)),
+        ),
         next_cursor: page.next_cursor,
         is_final: page.is_final,
     };
     Ok(page.encode_json(&gateway.encoders, create_view).await)
+}
+
+/// Returns the first page that has lines or is final, or else one that was read after `wait_ms`.
+async fn wait_for_lines<
+    Read: Future<Output = Result<ReservedPage<Page<StatementPage>>, Problem>>,
+>(
+    access: &ReadAccess,
+    gateway: &Gateway,
+    account: AccountId,
+    wait_ms: u32,
+    read_page: impl Fn() -> Read,
+) -> Result<ReservedPage<Page<StatementPage>>, Problem> {
+    let deadline = Instant::now() + validate_wait(wait_ms)?;
+    // A forbidden account must start no watch.
+    access.get_token().require_account(Scope::Read, account)?;
+    let _permit = gateway.long_polls.acquire_permit(access.get_token().digest)?;
+    let mut watch = access.client.watch_account(account);
+    loop {
+        let is_last = Instant::now() >= deadline;
+        let page = read_page().await?;
+        if is_last || page.get_content().is_final || !page.get_content().content.events.is_empty() {
+            return Ok(page);
+        }
+        drop(page);
+        let _ = timeout_at(deadline, watch.wait_for_signal()).await;
+    }
 }
 
 /// Export an account's statement as CSV
@@ -307,7 +346,7 @@ fn encode_rows(
         .quote_style(csv::QuoteStyle::Never)
         .from_writer(output);
     for (line, DetailsView { reference, refund_of, leg_index, .. }) in
-        create_views(account, order, page)
+        page.create_lines(account, order).iter().map(create_view)
     {
         let reference = reference.as_ref().map(|reference| format_csv_cell(reference.as_str()));
         writer

@@ -21,6 +21,7 @@ mod payroll;
 mod queues;
 mod quote;
 mod refund;
+mod relay;
 mod resend;
 mod restore;
 mod simulate;
@@ -64,6 +65,8 @@ pub enum Command {
     Statement(statement::Arguments),
     /// Read or follow the events of all shards
     Events(events::Arguments),
+    /// Deliver the events of all shards to a webhook, signed and at least once
+    Relay(relay::Arguments),
     /// Write events and balances to Parquet or CSV files
     Export(export::Arguments),
     /// Create, freeze or unfreeze accounts
@@ -117,6 +120,7 @@ impl Command {
             Self::Balance(arguments) => run_async(balance::run(arguments)),
             Self::Statement(arguments) => run_async(statement::run(arguments)),
             Self::Events(arguments) => run_async(events::run(arguments)),
+            Self::Relay(arguments) => run_async(relay::run(arguments)),
             Self::Export(arguments) => run_async(export::run(arguments)),
             Self::Account(arguments) => run_async(account::run(arguments)),
             Self::Payroll(arguments) => run_on(arguments.start_threads()?, payroll::run(arguments)),

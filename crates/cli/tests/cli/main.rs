@@ -26,6 +26,7 @@ mod payroll_batches;
 mod promises;
 mod reboots;
 mod recovery;
+mod relay;
 mod resend;
 mod restores;
 mod rewinds;

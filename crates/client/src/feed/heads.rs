@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use super::account_watches::AccountWatches;
 use super::failed_reads::FailedReads;
 use super::rounds::Rounds;
 use super::shared_reads::SharedReads;
@@ -39,6 +40,7 @@ pub struct FeedHeads {
     pub confirmations: watch::Sender<()>,
     pub rounds: Rounds,
     pub shared_reads: SharedReads,
+    pub account_watches: AccountWatches,
 }
 
 pub struct HeadTable {
@@ -79,6 +81,7 @@ impl FeedHeads {
             confirmations: watch::Sender::new(()),
             rounds: Rounds::default(),
             shared_reads: SharedReads::default(),
+            account_watches: AccountWatches::default(),
         }
     }
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bursa_protocol::ShardId;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use super::create_mismatch_error;
 use super::cursor::FeedCursor;
+use super::{ShardSelection, create_mismatch_error};
 use crate::{Client, ClientError};
 
 /// How long a page that has events waits for the heads of further shards, and the least that an
@@ -37,6 +37,7 @@ pub struct Survey {
 /// One call of a reader.
 pub struct Surveyor<'a> {
     pub client: &'a Client,
+    pub shards: &'a ShardSelection,
     pub cursor: &'a FeedCursor,
     pub called_at: Instant,
     /// The most events that the page may have.
@@ -124,7 +125,7 @@ impl Surveyor<'_> {
     }
 
     fn survey_shards(&self, action: Action) -> Result<Survey, ClientError> {
-        let Self { client, cursor, called_at, limit } = *self;
+        let Self { client, shards, cursor, called_at, limit } = *self;
         let (mut table, mut survey, now) =
             (client.feed_heads.lock_table(), Survey::default(), Instant::now());
         table.used_at = now;
@@ -133,7 +134,7 @@ impl Surveyor<'_> {
         }
         let timeouts = table.get_timeouts();
         let round_end = client.feed_heads.rounds.get_next_round(now);
-        for shard in cursor.get_turn_order() {
+        for shard in cursor.get_turn_order().filter(|&shard| shards.contains(shard)) {
             let (entry, position) =
                 (&mut table.shards[shard as usize], cursor.get_event_count(shard));
             let head = entry.observation.map(|observation| observation.head);

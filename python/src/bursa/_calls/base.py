@@ -1,6 +1,7 @@
 """What the groups of calls share."""
 
 import re
+import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from dataclasses import replace
 from itertools import islice
@@ -38,6 +39,16 @@ class BaseCalls:
                 if (error.status, error.field) != (409, parameter):
                     raise
         raise UnavailableError(f"{request.method} {request.path}: {parameter} kept changing")
+
+    def _schedule_long_polls(self, wait_seconds: float) -> Iterator[tuple[int, float]]:
+        """Yield each request's `wait_ms` and the seconds left of `wait_seconds`, at least once."""
+        if not wait_seconds >= 0:
+            raise ValueError(f"wait_seconds must not be negative, but is {wait_seconds!r}")
+        deadline = time.monotonic() + wait_seconds
+        while True:
+            yield round(1000 * min(wait_seconds, self._transport.long_poll_seconds)), wait_seconds
+            if (wait_seconds := deadline - time.monotonic()) <= 0:
+                return
 
     async def _find(self, request: Request, response_type: type[T]) -> T | None:
         try:

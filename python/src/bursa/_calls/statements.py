@@ -38,10 +38,12 @@ class StatementCalls(BaseCalls):
         order: Order = "asc",
         start: datetime | None = None,
         end: datetime | None = None,
+        wait_seconds: float = 0.0,
     ) -> Statement:
         """Return one page of the lines at or after `start` and before `end`.
 
-        `cursor` is the `next_cursor` of a page with the same `order`, `start` and `end`.
+        `cursor` is the `next_cursor` of a page with the same `order`, `start` and `end`. If there
+        is no line yet, wait for up to `wait_seconds`, which may be infinite.
         """
         has_ended = end is not None and _has_passed("end", end)
         query: dict[str, str | int] = {"cursor": cursor, "limit": limit, "order": order}
@@ -49,8 +51,12 @@ class StatementCalls(BaseCalls):
             query["from"] = _format_time("start", start)
         if end is not None:
             query["to"] = _format_time("end", end)
-        request = Request("GET", f"{get_account_path(account)}/statement", query=query)
-        page = await self._transport.send(request, Statement)
+        path = f"{get_account_path(account)}/statement"
+        for wait_ms, _ in self._schedule_long_polls(wait_seconds):
+            request = Request("GET", path, query=query | ({"wait_ms": wait_ms} if wait_ms else {}))
+            page = await self._transport.send(request, Statement)
+            if page.lines or page.is_final:
+                break
         # A node whose clock is behind takes the period for an open one. The later pages of "desc"
         # only repeat the `is_final` of the first.
         if has_ended and not page.is_final and (order == "asc" or not cursor):

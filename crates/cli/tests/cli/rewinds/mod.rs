@@ -2,6 +2,7 @@
 //! Account K is on shard K modulo 2.
 
 mod operator_commands;
+mod relay;
 
 use std::fs;
 use std::path::{Path, PathBuf};

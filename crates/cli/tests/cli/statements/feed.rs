@@ -288,3 +288,103 @@ fn a_follower_from_latest_starts_during_an_outage() {
     let page: Value = serde_json::from_str(&line.unwrap()).unwrap();
     assert_eq!(page["events"][0]["from"], 1, "{page}");
 }
+
+#[test]
+fn consumers_divide_the_feed_by_shard() {
+    let cluster = TestCluster::start("--shards 4 --accounts 8 --initial-balance 1000");
+    send_credited_transfers(&cluster, (0..4).map(|shard| (shard, 4 + (shard + 1) % 4, 1)));
+    let read_shards = |reader: &mut FeedReader, shards: &str| {
+        let start = reader.events.len();
+        let query = format!("shards={shards}&limit=1");
+        wait_until("the reader is caught up", || {
+            reader.read_page(0, &query).is_some_and(|page| page["events"] == json!([]))
+        });
+        BTreeSet::from_iter(reader.events[start..].iter().map(|it| it["shard"].as_u64().unwrap()))
+    };
+    // The cursor keeps its position in the shards that a request leaves out.
+    let mut reader = FeedReader::new(&cluster);
+    assert_eq!(read_shards(&mut reader, "3,0-1"), [0, 1, 3].into());
+    assert_eq!(read_shards(&mut reader, "1-2"), [2].into());
+    reader.assert_complete(0, 4);
+
+    reader.cursor = "latest".into();
+    assert_eq!(read_shards(&mut reader, "2"), [].into());
+    send_credited_transfers(&cluster, [(1, 5, 1)]);
+    assert_eq!(reader.read_page(0, "shards=2&wait_ms=50").unwrap()["events"], json!([]));
+    for shards in ["", "4", "2-1", "1,1", "all"] {
+        let problem = reader.get_json(0, &format!("/v1/events?shards={shards}")).unwrap();
+        assert_eq!((&problem["status"], &problem["field"]), (&json!(400), &json!("shards")));
+    }
+}
+
+/// Waits for the lines of `account` until it has `line_count`, and returns their event ids.
+fn follow_statement(reader: &FeedReader, account: u64, line_count: usize) -> Vec<Value> {
+    let (mut event_ids, mut cursor) = (Vec::new(), String::new());
+    wait_until("the payee has every line", || {
+        let path = format!("/v1/accounts/{account}/statement?wait_ms=60000&cursor={cursor}");
+        if let Some(page) = reader.get_json(0, &path) {
+            let lines = page["lines"].as_array().unwrap_or_else(|| panic!("{page}"));
+            assert!(!lines.is_empty(), "account {account} got no signal");
+            event_ids.extend(lines.iter().map(|line| line["event_id"].clone()));
+            cursor = page["next_cursor"].as_str().unwrap().into();
+        }
+        event_ids.len() >= line_count
+    });
+    event_ids
+}
+
+#[test]
+fn payees_wait_for_their_own_lines_beside_other_traffic_and_through_a_failover() {
+    const PAYEES: std::ops::Range<u64> = 4..24;
+    const ROUND_COUNT: usize = 6;
+    let mut cluster = TestCluster::start("--shards 2 --accounts 24 --initial-balance 100000000");
+    let token = cluster.client.create_account_token("payees", Scope::Read, PAYEES.collect());
+    let reader =
+        FeedReader { token: cluster.block_on(token).unwrap(), ..FeedReader::new(&cluster) };
+    let event_ids = std::thread::scope(|scope| {
+        let reader = &reader;
+        let follow = |payee| scope.spawn(move || follow_statement(reader, payee, ROUND_COUNT));
+        let followers = Vec::from_iter(PAYEES.map(follow));
+        for round in 0..ROUND_COUNT {
+            if round == 3 {
+                cluster.nodes.kill_node(1).unwrap();
+            }
+            // With that much other traffic, the node signals every reader instead of scanning.
+            let other_traffic = std::iter::repeat_n((2, 0, 1), round % 2 * 20_000);
+            send_credited_transfers(&cluster, other_traffic.chain(PAYEES.map(|it| (1, it, 5))));
+        }
+        Vec::from_iter(followers.into_iter().map(|follower| follower.join().unwrap()))
+    });
+    let mut feed = FeedReader::new(&cluster);
+    feed.catch_up(0);
+    for (payee, event_ids) in PAYEES.zip(event_ids) {
+        let credits = feed.events.iter().filter(|it| it["kind"] == "credit" && it["to"] == payee);
+        assert_eq!(Vec::from_iter(credits.map(|it| it["event_id"].clone())), event_ids);
+    }
+
+    let get_page = |path: &str| reader.get_json(0, &format!("/v1/accounts/{path}")).unwrap();
+    let cursor = get_page("4/statement")["next_cursor"].take();
+    let page = get_page(&format!("4/statement?wait_ms=50&cursor={}", cursor.as_str().unwrap()));
+    assert_eq!(page["lines"], json!([]));
+    assert_eq!(get_page("4/statement?wait_ms=60000&to=2020-01-01T00:00:00Z")["is_final"], true);
+    assert_eq!(get_page("3/statement?wait_ms=60000")["status"], 403);
+    for query in ["wait_ms=60001", "wait_ms=1&order=desc"] {
+        assert_eq!(get_page(&format!("4/statement?{query}"))["field"], "wait_ms");
+    }
+}
+
+#[test]
+fn a_token_that_is_revoked_during_its_wait_gets_no_later_line() {
+    let cluster = TestCluster::start(FLAGS);
+    let token = cluster.client.create_account_token("payee", Scope::Read, vec![4]);
+    let reader =
+        FeedReader { token: cluster.block_on(token).unwrap(), ..FeedReader::new(&cluster) };
+    let problem = std::thread::scope(|scope| {
+        let poll = scope.spawn(|| reader.get_json(0, "/v1/accounts/4/statement?wait_ms=60000"));
+        reader.get_json(0, "/v1/accounts/4/statement?wait_ms=200").unwrap();
+        cluster.run_command("token revoke payee").assert_code(0);
+        send_credited_transfers(&cluster, [(1, 4, 5)]);
+        poll.join().unwrap().unwrap()
+    });
+    assert_eq!(problem["status"], 401, "{problem}");
+}

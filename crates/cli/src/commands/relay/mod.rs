@@ -1,0 +1,186 @@
+//! `relay`: delivers the event feed to a webhook, at least once.
+//!
+//! The cursor is stored only after the receiver has accepted the whole page, so a crash repeats
+//! at most one page. See journal/webhook-relay.md.
+
+mod signer;
+mod state;
+mod webhook;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context as _, anyhow};
+use bursa_api::{EventKind, FeedEvent, create_feed_events};
+use bursa_client::{
+    Client, ClientError, FEED_WAIT_MAX, FeedPage, LATEST_FEED_CURSOR, ShardSelection, Timestamp,
+};
+use bursa_protocol::{Event, PAGE_LENGTH_MAX, ShardId};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use futures::future::try_join_all;
+use strum::VariantNames;
+
+use self::signer::Signer;
+use self::state::StateDirectory;
+use self::webhook::{Gone, Webhook};
+use crate::context::{ClientOptions, parse_duration};
+use crate::exit::Exit;
+
+/// More would repeat more after a crash, and fewer would leave connections idle between pages.
+const REQUESTS_PER_LANE_AND_PAGE: u32 = 8;
+const FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The http or https URL to POST events to
+    #[arg(long, value_name = "URL")]
+    webhook: String,
+    /// Where the cursor is stored; use one directory per relay
+    #[arg(long, value_name = "DIR", default_value = "bursa-relay")]
+    state_dir: PathBuf,
+    /// The signing secrets (whsec_...), one per line [default: DIR/secret, generated at first]
+    #[arg(long, value_name = "FILE")]
+    secret_file: Option<PathBuf>,
+    /// Without a stored cursor, start at this RFC 3339 time or at "latest" [default: the first event]
+    #[arg(long, value_name = "TIME", value_parser = parse_start)]
+    since: Option<Start>,
+    /// Only the events of these shards, such as 0-15,32
+    #[arg(long, value_name = "LIST")]
+    shards: Option<ShardSelection>,
+    /// Only the events of these kinds
+    #[arg(long, value_name = "LIST", value_delimiter = ',')]
+    #[arg(value_parser = PossibleValuesParser::new(EventKind::VARIANTS).try_map(|it| it.parse::<EventKind>()))]
+    kinds: Vec<EventKind>,
+    /// The most events in a request
+    #[arg(long, value_name = "COUNT", default_value_t = 100)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    batch_size: u32,
+    /// The most open requests; each shard has one at a time
+    #[arg(long, value_name = "COUNT", default_value_t = 8)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=256))]
+    concurrency: u32,
+    /// How long to wait for the receiver's response before a retry
+    #[arg(long, value_name = "DURATION", default_value = "15s", value_parser = parse_duration)]
+    request_timeout: Duration,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(Clone, Copy)]
+enum Start {
+    Latest,
+    Time(Timestamp),
+}
+
+fn parse_start(text: &str) -> anyhow::Result<Start> {
+    Ok(if text == LATEST_FEED_CURSOR { Start::Latest } else { Start::Time(text.parse()?) })
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
+    let url = webhook::parse_url(&arguments.webhook)?;
+    let client = arguments.client.connect().await?.client;
+    let shards = arguments.shards.clone().unwrap_or_default();
+    shards.validate(client.get_shard_count()).map_err(|error| anyhow!("--shards: {error}"))?;
+    let state = StateDirectory::open(&arguments.state_dir)?;
+    let secret_file =
+        arguments.secret_file.clone().map_or_else(|| state.ensure_secret_file(), Ok)?;
+    let webhook = Webhook::new(url, Signer::load(&secret_file)?, arguments.request_timeout)?;
+    let cursor = match state.load_cursor()? {
+        Some(cursor) => cursor,
+        None => find_start_cursor(&client, arguments.since).await?,
+    };
+    state.store_cursor(&cursor)?;
+    eprintln!("relaying events, signed with the secret in {}", secret_file.display());
+
+    let relay = Relay { arguments, client, shards, state, webhook };
+    let Err(error) = relay.deliver_feed(&cursor).await;
+    if !error.is::<Gone>() {
+        return Err(error);
+    }
+    eprintln!("error: {error}");
+    Ok(Exit::Failed)
+}
+
+async fn find_start_cursor(client: &Client, since: Option<Start>) -> anyhow::Result<String> {
+    let print_warning = |shard| eprintln!("warning: shard {shard} is unavailable; retrying");
+    Ok(match since {
+        None => String::new(),
+        Some(Start::Latest) => client.wait_for_latest_feed_cursor(print_warning).await?,
+        Some(Start::Time(time)) => {
+            client.find_feed_cursor_at(time.ceil_to_unix_ms()).await.context("--since")?
+        }
+    })
+}
+
+struct Relay {
+    arguments: Arguments,
+    client: Client,
+    shards: ShardSelection,
+    state: StateDirectory,
+    webhook: Webhook,
+}
+
+impl Relay {
+    async fn deliver_feed(&self, cursor: &str) -> anyhow::Result<std::convert::Infallible> {
+        let mut page = self.read_page(cursor).await?;
+        loop {
+            let FeedPage { events, next_cursor, .. } = page;
+            let deliver_page = async {
+                self.deliver_events(events).await?;
+                tokio::task::block_in_place(|| self.state.store_cursor(&next_cursor))
+            };
+            // A failed read must not interrupt the delivery of the page before it.
+            let read_next_page = async { Ok(self.read_page(&next_cursor).await) };
+            page = tokio::try_join!(deliver_page, read_next_page)?.1?;
+        }
+    }
+
+    /// Returns the next page that has events. Fails only if the token or the cursor is refused.
+    async fn read_page(&self, cursor: &str) -> anyhow::Result<FeedPage> {
+        let Arguments { batch_size, concurrency, ref state_dir, .. } = self.arguments;
+        let limit = (REQUESTS_PER_LANE_AND_PAGE * concurrency * batch_size).min(PAGE_LENGTH_MAX);
+        loop {
+            let read = async {
+                let plan = self.client.plan_feed_page(&self.shards, cursor, limit, FEED_WAIT_MAX);
+                self.client.read_feed_page(plan.await?).await
+            };
+            match read.await {
+                Ok(page) if !page.events.is_empty() => return Ok(page),
+                Ok(FeedPage { unavailable_shards, .. }) if !unavailable_shards.is_empty() => {
+                    eprintln!("warning: shards {unavailable_shards:?} are unavailable; retrying");
+                }
+                Ok(_) => {}
+                Err(error @ ClientError::Timeout { .. }) => {
+                    eprintln!("warning: cannot read the feed; retrying: {error}");
+                    tokio::time::sleep(FEED_RETRY_DELAY).await;
+                }
+                Err(error @ ClientError::Request(bursa_protocol::RequestError::Invalid(_))) => {
+                    return Err(error).context(format!(
+                        "the stored cursor is refused; to deliver again from a time, delete {} \
+                         and pass --since",
+                        state_dir.join(state::CURSOR_FILE).display()
+                    ));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// The events of a shard share one lane of requests, which keeps them in order.
+    async fn deliver_events(&self, events: Vec<(ShardId, Event)>) -> anyhow::Result<()> {
+        let Arguments { ref kinds, batch_size, concurrency, .. } = self.arguments;
+        let mut lanes = Vec::from_iter((0..concurrency).map(|_| Vec::<FeedEvent>::new()));
+        for shard_events in events.chunk_by(|left, right| left.0 == right.0) {
+            let lane = lanes.iter_mut().min_by_key(|lane| lane.len()).expect("concurrency > 0");
+            let views = shard_events.iter().flat_map(|&(shard, it)| create_feed_events(shard, it));
+            lane.extend(views.filter(|it| kinds.is_empty() || kinds.contains(&it.event.kind)));
+        }
+        let deliver_lane = async |lane: &Vec<FeedEvent>| {
+            for batch in lane.chunks(batch_size as usize) {
+                self.webhook.deliver_batch(batch).await?;
+            }
+            anyhow::Ok(())
+        };
+        try_join_all(lanes.iter().map(&deliver_lane)).await.map(drop)
+    }
+}

@@ -1,0 +1,132 @@
+//! `bursa relay`. python/tests/test_relay.py verifies its signatures with the reference library.
+
+pub mod support;
+
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use bursa_server::Tuning;
+use serde_json::{Value, json};
+
+use self::support::{LOG_FILE, Receiver, Relay, Reply, read_feed};
+use crate::load::{start_cluster, start_load};
+use crate::support::{TestCluster, wait_until};
+
+const FLAGS: &str = "--shards 4 --accounts 8 --initial-balance 100000 --block-interval-ms 100";
+
+fn pay_account(cluster: &TestCluster, payee: u64, amount: u64) {
+    cluster.run_json(&format!("transfer --from 4 --to {payee} --amount 0.0{amount}"), 0);
+    wait_until("the transfer is credited", || cluster.run_json("audit", 0)["in_flight"] == "0");
+}
+
+fn get_amounts(receiver: &Receiver) -> Value {
+    receiver.get_unique_events().iter().map(|event| event["amount"].clone()).collect()
+}
+
+#[test]
+fn every_event_arrives_in_order_through_kills_of_the_relay_the_receiver_and_each_node() {
+    let mut cluster = start_cluster(3, &Tuning::default());
+    let (mut receiver, load) = (Receiver::start(), start_load(&cluster));
+    let mut relay = Relay::start(&cluster, &receiver.get_url(), "");
+    let wait_for_delivery = |receiver: &Receiver| {
+        let count = receiver.lock_recording().events.len();
+        receiver.wait_for_events(count + 5000);
+    };
+    for node in 0..3 {
+        cluster.nodes.kill_node(node).unwrap();
+        wait_for_delivery(&receiver);
+        receiver.kill();
+        load.wait_for_progress();
+        receiver.restart();
+        for _ in 0..2 {
+            wait_for_delivery(&receiver);
+            drop(relay);
+            relay = Relay::start(&cluster, &receiver.get_url(), "");
+        }
+        cluster.nodes.start_node(node).unwrap();
+        cluster.wait_until_ready();
+    }
+    load.assert_no_failure(&cluster);
+
+    let expected = read_feed(&cluster);
+    wait_until("every event is delivered", || receiver.get_unique_events().len() >= expected.len());
+    assert!(receiver.get_unique_events() == expected, "the events differ from the feed");
+    // A kill repeats at most one page of 6,400 records, each with up to two events.
+    let repeated_count = receiver.lock_recording().events.len() - expected.len();
+    assert!(repeated_count <= 9 * 12_800, "{repeated_count} events were repeated");
+}
+
+#[test]
+fn a_failed_delivery_is_retried_at_the_same_url_and_delays_no_transfer() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    let failures = [307, 302, 400, 429, 500].map(|it| Reply::Status(it.try_into().unwrap()));
+    receiver.lock_recording().scripted_replies.extend([Reply::Hang; 2].into_iter().chain(failures));
+    pay_account(&cluster, 0, 1);
+    let url = receiver.get_url().replace("//", "//user:password@") + "?key=password";
+    let relay = Relay::start(&cluster, &url, "--request-timeout 1h");
+    wait_until("the request hangs", || receiver.lock_recording().requests.len() == 1);
+    pay_account(&cluster, 0, 2);
+    cluster
+        .run_command(&format!("relay --webhook {url}"))
+        .assert_code(2)
+        .assert_contains("another");
+    drop(relay);
+
+    let relay = Relay::start(&cluster, &url, "--request-timeout 2s");
+    receiver.wait_for_events(4);
+    assert_eq!(get_amounts(&receiver), json!(["1", "1", "2", "2"]));
+    let requests = receiver.lock_recording().requests[1..].to_vec();
+    assert!(requests.len() >= 7 && requests[0].0 == "/hook", "{requests:?}");
+    assert_eq!(BTreeSet::from_iter(requests).len(), 1);
+
+    receiver.lock_recording().scripted_replies.push_back(Reply::Status(StatusCode::GONE));
+    pay_account(&cluster, 0, 3);
+    assert_eq!(relay.wait_for_exit_code(), Some(1));
+    let _relay = Relay::start(&cluster, &url, "");
+    receiver.wait_for_events(6);
+    assert_eq!(get_amounts(&receiver), json!(["1", "1", "2", "2", "3", "3"]));
+
+    let log = cluster.directory.read_file(LOG_FILE);
+    let secret = cluster.directory.read_file("bursa-relay/secret");
+    assert!(log.contains("307") && log.contains("timed out"), "{log}");
+    assert!(!log.contains("password") && !log.contains(&secret.trim()["whsec_".len()..]), "{log}");
+}
+
+#[test]
+fn a_relay_selects_its_start_its_shards_and_its_kinds() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    pay_account(&cluster, 1, 1);
+    let flags = "--since latest --shards 1-2 --kinds credit --batch-size 1";
+    let relay = Relay::start(&cluster, &receiver.get_url(), flags);
+    wait_until("the relay starts", || cluster.directory.read_file(LOG_FILE).contains("relaying"));
+    drop(relay);
+    // The stored cursor takes precedence over `--since`.
+    (0..4).for_each(|payee| pay_account(&cluster, payee, 2 + payee));
+    let _relay = Relay::start(&cluster, &receiver.get_url(), flags);
+    receiver.wait_for_events(2);
+    assert_eq!(get_amounts(&receiver), json!(["3", "4"]));
+}
+
+#[test]
+fn bad_arguments_are_refused_without_quoting_a_secret() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    let url = receiver.get_url();
+    cluster.directory.write_file("short", "whsec_c2hvcnQ=\n");
+    for (flags, expected) in [
+        (String::new(), "--webhook"),
+        ("--webhook /hook".into(), "--webhook"),
+        (format!("--webhook {}", url.replace("http", "ftp")), "--webhook"),
+        (format!("--webhook {url} --shards 4"), "--shards"),
+        (format!("--webhook {url} --kinds payment"), "--kinds"),
+        (format!("--webhook {url} --batch-size 0"), "--batch-size"),
+        (format!("--webhook {url} --since 2999-01-01T00:00:00Z"), "--since"),
+        (format!("--webhook {url} --secret-file short"), "--secret-file"),
+        (format!("--webhook {url} --secret-file whsec_c2hvcnQ="), "--secret-file"),
+    ] {
+        let output = cluster.run_command(&format!("relay {flags}"));
+        assert!(!output.assert_code(2).assert_contains(expected).stderr.contains("c2hvcnQ"));
+    }
+    cluster.directory.write_file("bursa-relay/cursor", "damaged");
+    cluster.run_command(&format!("relay --webhook {url}")).assert_code(2).assert_contains("cursor");
+    assert!(receiver.lock_recording().requests.is_empty());
+}

@@ -1,0 +1,42 @@
+//! What a webhook's receiver sees of a rewind.
+
+use std::collections::BTreeSet;
+
+use bursa_client::format_time;
+
+use super::{restore_copies, settle_new_transfer, start_cluster, take_copies};
+use crate::relay::support::{LOG_FILE, Receiver, Relay, read_feed};
+use crate::support::wait_until;
+
+#[test]
+fn a_relay_stops_at_a_rewind_and_the_events_that_reuse_an_index_have_new_ids() {
+    let ((mut cluster, nodes), receiver) = (start_cluster(3), Receiver::start());
+    settle_new_transfer(&cluster, 1, 3, 1);
+    take_copies(&mut cluster, &nodes);
+    settle_new_transfer(&cluster, 1, 3, 2);
+    let old_events = read_feed(&cluster);
+    let relay = Relay::start(&cluster, &receiver.get_url(), "");
+    let cursor_path = cluster.directory.get_path().join("bursa-relay/cursor");
+    wait_until("the cursor is stored", || cursor_path.metadata().is_ok_and(|it| it.len() > 1));
+    assert_eq!(receiver.get_unique_events(), old_events);
+
+    restore_copies(&mut cluster, &nodes);
+    let command = "cluster resume-shard --all --timeout 60s";
+    wait_until("the shards are resumed", || cluster.run_command(command).code == 0);
+    (0..3).for_each(|_| drop(settle_new_transfer(&cluster, 1, 3, 2)));
+    assert_eq!(relay.wait_for_exit_code(), Some(2));
+    assert!(cluster.directory.read_file(LOG_FILE).contains("--since"));
+
+    std::fs::remove_file(cursor_path).unwrap();
+    let since = format_time(old_events[2]["unix_ms"].as_u64().unwrap());
+    let _relay = Relay::start(&cluster, &receiver.get_url(), &format!("--since {since}"));
+    let new_events = read_feed(&cluster);
+    // The first transfer is in both histories, and precedes `--since`.
+    let expected_count = old_events.len() + new_events.len() - 2;
+    receiver.wait_for_events(expected_count);
+    let events = receiver.get_unique_events();
+    assert_eq!([events.len(), receiver.lock_recording().events.len()], [expected_count; 2]);
+    assert!(new_events.iter().all(|event| events.contains(event)));
+    let at_reused_index = events.iter().filter(|it| it["shard"] == 1 && it["index"] == 1);
+    assert!(BTreeSet::from_iter(at_reused_index.map(|it| it["event_id"].as_str())).len() > 2);
+}

@@ -1,0 +1,266 @@
+"""What every client must do, against real nodes."""
+
+import json
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import httpx
+import pytest
+from client_drivers import DRIVERS, Submit
+from local_cluster import LocalCluster, run_cluster, wait_until
+
+from bursa import ApiError, UnavailableError, create_transfer_id
+
+INITIAL_BALANCE = 1_000_000
+CREDITED = {"wait": "credited"}
+# A client that waits for an attempt's timeout of 12 s cannot complete a call within this.
+SHORT_TIMEOUT_SECONDS = 11
+
+Connect = Callable[..., Submit]
+# Gets a request's path and a function that forwards it. Returns a response, or None to disconnect.
+Intercept = Callable[[str, Callable[[], httpx.Response]], httpx.Response | None]
+
+
+@pytest.fixture(params=DRIVERS)
+def connect(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Connect]:
+    """Opens a client of a cluster. Keyword arguments replace the fields of its configuration."""
+    paths = (tmp_path / f"client-{index}.toml" for index in count())
+    with ExitStack() as stack:
+
+        def open_client(cluster: LocalCluster, timeout: float = 60, **fields: object) -> Submit:
+            fields = {"endpoints": cluster.endpoints, "token": cluster.token} | fields
+            path = next(paths)
+            path.write_text("".join(f"{key} = {json.dumps(it)}\n" for key, it in fields.items()))
+            return stack.enter_context(DRIVERS[request.param](path, timeout))
+
+        yield open_client
+
+
+@contextmanager
+def run_proxy(endpoint: str, intercept: Intercept) -> Iterator[str]:
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            request = httpx.Request(
+                self.command, endpoint + self.path, headers=dict(self.headers), content=body
+            )
+            if (response := intercept(self.path, lambda: session.send(request))) is not None:
+                self.send_response(response.status_code)
+                self.end_headers()
+                self.wfile.write(response.content)
+
+        def do_GET(self) -> None:
+            self.do_POST()
+
+    with (
+        httpx.Client(trust_env=False) as session,
+        ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server,
+    ):
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def create_transfer(payer: int, payee: int, amount: int) -> dict[str, Any]:
+    return {"id": str(create_transfer_id()), "from": payer, "to": payee, "amount": amount}
+
+
+def get_balance(submit: Submit, account: int) -> Any:
+    return submit("getAccount", account).result()["balance"]
+
+
+def test_large_values_stay_exact_over_tls(connect: Connect, data_directory: Path) -> None:
+    with run_cluster(data_directory, "--shards 2 --accounts 2 --tls", node_count=1) as cluster:
+        ca_file = str(data_directory / "ca.pem")
+        submit, amount = connect(cluster, ca_file=ca_file), 2**62 + 1
+        mint = {"id": str(create_transfer_id()), "to": 1, "amount": amount}
+        assert submit("mintMoney", mint, CREDITED).result()["status"] == "credited"
+        submit("sendTransfer", create_transfer(1, 0, amount - 2), CREDITED).result()
+        lines = submit("iterateStatement", 1).result()
+        assert [line["balance"] for line in lines] == [amount, 2]
+        issuer = submit("getAccount", "issuer").result()
+        assert issuer["id"] == lines[0]["from"] == 18446462598732840960
+        assert issuer["balance"] == 2**63 - 1 - amount
+        assert submit("runAudit").result()["supply"] == amount
+
+        with pytest.raises(UnavailableError, match="removed node 0"):
+            connect(cluster, 1, ca_file=ca_file, removed_nodes=[0])("getAccount", 0).result()
+        with pytest.raises(UnavailableError, match="certificate"):
+            connect(cluster, 1)("getAccount", 0).result()
+
+
+def test_holds_freezes_and_the_feed(connect: Connect, cluster: LocalCluster) -> None:
+    submit = connect(cluster)
+    hold = create_transfer(0, 1, 9)
+    assert submit("createHold", hold | {"expires_in_ms": 600_000}).result()["status"] == "held"
+    capture = {"id": hold["id"], "from": 0, "amount": 7}
+    assert submit("captureHold", capture, CREDITED).result()["status"] == "credited"
+    page = submit("getFeed", {"cursor": "", "shards": "1"}).result()
+    assert [(it["shard"], it["kind"], it["amount"]) for it in page["events"]] == [(1, "credit", 7)]
+    assert submit("freezeAccount", 0).result()["frozen"]
+    assert submit("sendTransfer", create_transfer(0, 1, 1)).result()["reason"] == "account_frozen"
+    assert submit("getAccount", 100).result() is None
+
+
+def test_a_limited_token_waits_for_its_credit(connect: Connect, cluster: LocalCluster) -> None:
+    admin = connect(cluster)
+    token = admin("createToken", {"name": "..", "scope": "read", "accounts": [1]}).result()
+    payee = connect(cluster, token=token)
+    statement = payee("getStatement", 1, {"wait_ms": 60_000})
+    assert payee("getStatement", 1, {"wait_ms": 200}).result()["lines"] == []
+    admin("sendTransfer", create_transfer(0, 1, 5)).result()
+    [line] = statement.result()["lines"]
+    [event] = admin("getFeed", {"cursor": "", "shards": "1"}).result()["events"]
+    assert (line["amount"], line["event_id"]) == (5, event["event_id"])
+    admin("revokeToken", "..").result()
+    with pytest.raises(ApiError, match="HTTP 401"):
+        payee("getAccount", 1).result()
+
+
+def test_concurrent_transfers_share_requests_but_no_refusal(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    paths = []
+
+    def record_request(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        paths.append(path)
+        return forward()
+
+    token = {"name": "shop", "scope": "transfer", "accounts": [1]}
+    secret = connect(cluster)("createToken", token).result()
+    with run_proxy(cluster.endpoints[0], record_request) as url:
+        submit = connect(cluster, endpoints=[url], token=secret)
+        transfers = [create_transfer(1, 5, 1) for _ in range(1000)]
+        calls = [submit("sendTransfer", it) for it in transfers for _ in range(2)]
+        malformed = submit("sendTransfer", create_transfer(1, 5, -1))
+        forbidden = submit("sendTransfer", create_transfer(2, 5, 1))
+        results = [call.result() for call in calls]
+        assert [result["id"] for result in results[::2]] == [it["id"] for it in transfers]
+        assert {result["status"] for result in results} == {"credited"}
+        for call, status in [(malformed, 400), (forbidden, 403)]:
+            with pytest.raises(ApiError, match=f"HTTP {status}"):
+                call.result()
+        assert len(paths) < len(calls) / 2
+        assert get_balance(submit, 1) == INITIAL_BALANCE - len(transfers)
+
+
+def test_killed_nodes_pay_nobody_twice(connect: Connect, cluster: LocalCluster) -> None:
+    submit, transfers = connect(cluster), []
+    for node in range(3):
+        batch = [create_transfer(1 + index % 99, 0, 1) for index in range(2000)]
+        calls = [submit("sendTransfer", transfer) for transfer in batch]
+        bulk_call = submit("sendTransfers", batch)
+        calls[0].result()
+        cluster.kill_node(node)
+        results = [call.result() for call in calls] + bulk_call.result()
+        assert {it["status"] for it in results} <= {"saved", "credited", "retry_later"}
+        transfers += batch
+        cluster.start_node(node)
+        assert cluster.run_command("status --wait 60s").returncode == 0
+
+    def resend_transfers() -> bool:
+        results = submit("sendTransfers", transfers, CREDITED).result()
+        return all(result["status"] == "credited" for result in results)
+
+    wait_until(resend_transfers)
+    assert get_balance(submit, 0) == INITIAL_BALANCE + len(transfers)
+    assert submit("runAudit").result()["ok"]
+
+
+def test_a_paused_node_is_left_before_its_request_times_out(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    # The client starts at a random node, and keeps to one until that fails.
+    submit = connect(cluster, SHORT_TIMEOUT_SECONDS)
+    for node in range(3):
+        cluster.pause_node(node)
+        assert submit("sendTransfer", create_transfer(0, 4, 1)).result()["status"] == "credited"
+        cluster.resume_node(node)
+        assert cluster.run_command("status --wait 60s").returncode == 0
+    assert get_balance(submit, 4) == INITIAL_BALANCE + 3
+
+
+def test_a_node_without_a_majority_is_left(
+    connect: Connect, cluster: LocalCluster, data_directory: Path
+) -> None:
+    """The lone survivor of another cluster behaves as a node that is cut off from its peers."""
+    options, paths = "--shards 1 --accounts 8", []
+    with run_cluster(data_directory.with_name("other"), options) as other:
+        other.kill_node(1)
+        other.kill_node(2)
+
+        def reach_isolated_node(path: str, _forward: object) -> httpx.Response:
+            paths.append(path)
+            with httpx.Client(trust_env=False, timeout=60) as session:
+                isolated_path = path if path == "/readyz" else "/v1/accounts/0"
+                headers = {"Authorization": f"Bearer {other.token}"}
+                return session.get(other.endpoints[0] + isolated_path, headers=headers)
+
+        with run_proxy(other.endpoints[0], reach_isolated_node) as url:
+            while not paths:
+                submit = connect(cluster, 9, endpoints=[url, cluster.endpoints[0]])
+                assert get_balance(submit, 0) == INITIAL_BALANCE
+
+
+@pytest.mark.parametrize(
+    ("later_answer", "expected_status"),
+    [
+        (None, "credited"),
+        (httpx.Response(401, json={"detail": "revoked"}), "unknown"),
+        ({"status": "retry_later", "reason": "congested"}, "unknown"),
+        ({"status": "unknown", "reason": "overloaded"}, "unknown"),
+    ],
+    ids=["replay", "refusal", "retry_later", "overloaded"],
+)
+def test_no_later_answer_hides_a_transfer_whose_response_was_lost(
+    connect: Connect, cluster: LocalCluster, later_answer: Any, expected_status: str
+) -> None:
+    transfer, attempt_indexes, is_saved = create_transfer(0, 4, 7), count(), threading.Event()
+    if isinstance(later_answer, dict):
+        later_answer = httpx.Response(
+            200, json={"results": [{"id": transfer["id"], **later_answer}]}
+        )
+
+    def lose_response(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response | None:
+        if not path.startswith("/v1/transfers"):
+            return forward()
+        if next(attempt_indexes) > 0:
+            return later_answer or forward()
+        forward()
+        is_saved.set()
+        return None
+
+    with run_proxy(cluster.endpoints[0], lose_response) as url:
+        submit = connect(cluster, 60 if later_answer is None else 3, endpoints=[url])
+        result = submit("sendTransfer", transfer).result()
+        expected_reason = None if later_answer is None else "timeout"
+        assert (result["status"], result.get("reason")) == (expected_status, expected_reason)
+        assert is_saved.wait(60)
+    submit = connect(cluster)
+    assert submit("cancelTransfer", 0, transfer["id"]).result()["status"] == "credited"
+    assert get_balance(submit, 4) == INITIAL_BALANCE + 7
+
+
+def test_an_outage_gives_unknown_and_a_cancel_settles_it(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    transfer, short_client = create_transfer(0, 4, 7), connect(cluster, 1)
+    for node in (1, 2):
+        cluster.kill_node(node)
+    assert short_client("sendTransfer", transfer).result()["status"] == "unknown"
+    with pytest.raises(UnavailableError):
+        short_client("getAccount", 0).result()
+    for node in (1, 2):
+        cluster.start_node(node)
+
+    submit = connect(cluster)
+    status = submit("cancelTransfer", 0, transfer["id"]).result()["status"]
+    assert submit("sendTransfer", transfer).result()["status"] == status
+    assert get_balance(submit, 4) == INITIAL_BALANCE + {"credited": 7, "rejected": 0}[status]
