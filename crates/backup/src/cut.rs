@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
     BackupProgress, BackupRequest, BackupStep, LedgerOperation, NodeId, ObjectCheck, Operation,
-    REPLICA_COUNT, RecoveryPhase, Request, Response, Role, ShardId, ShardStatus, UploadTarget,
+    RecoveryPhase, Request, Response, Role, ShardId, ShardStatus, UploadTarget,
 };
 use futures::future::{join_all, try_join_all};
 use uuid::Uuid;
@@ -52,10 +52,10 @@ impl Failures {
     }
 
     /// Only one replica may have a segment, so an interrupted attempt must not use up its turn.
-    fn is_final(&self) -> bool {
+    fn is_final(&self, replica_count: usize) -> bool {
         let count_replicas = |shard| self.replicas.range((shard, 0)..=(shard, NodeId::MAX)).count();
         self.inconclusive_attempt_count >= INCONCLUSIVE_ATTEMPT_COUNT_MAX
-            || self.replicas.iter().any(|&(shard, _)| count_replicas(shard) >= REPLICA_COUNT)
+            || self.replicas.iter().any(|&(shard, _)| count_replicas(shard) >= replica_count)
     }
 }
 
@@ -83,7 +83,7 @@ pub(crate) async fn upload_cut(
             Err(error) => error.downcast::<UploadFailure>()?,
         };
         failures.record_attempt(failure.node, failed_replica_count);
-        if failures.is_final() {
+        if failures.is_final(client.get_map().get_replica_count().get()) {
             return Err(failure.into());
         }
     }
@@ -252,7 +252,7 @@ mod tests {
             let failed_replica_count = failures.replicas.len();
             failures.replicas.extend(is_upload_failure.then_some((5, node)));
             failures.record_attempt(node, failed_replica_count);
-            failures.is_final()
+            failures.is_final(3)
         });
         Some(index? + 1)
     }

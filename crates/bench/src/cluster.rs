@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bursa_client::{Client, ClientConfig};
-use bursa_protocol::{LedgerConfig, NodeId};
+use bursa_protocol::{LedgerConfig, NodeId, ReplicaCount};
 use bursa_server::{LocalCluster, Tuning, find_free_base_port, write_tuning};
 use futures::future::join_all;
 use tempfile::TempDir;
@@ -38,6 +38,7 @@ pub struct Cluster {
 #[derive(Clone, Debug)]
 pub struct LocalOptions {
     pub node_count: usize,
+    pub replica_count: ReplicaCount,
     /// Whether clients use TLS. Nodes always do.
     pub tls: bool,
     pub tuning: Option<Tuning>,
@@ -162,6 +163,9 @@ async fn run_init(
     let mut command = Command::new(executable);
     command.args(["init", "--data-dir"]).arg(directory).args(options.tls.then_some("--tls"));
     command.args(flags.map(|(flag, value)| format!("{flag}={value}"))).kill_on_drop(true);
+    // Earlier versions lack the flag.
+    let replica_count = Some(options.replica_count).filter(|&it| it != ReplicaCount::default());
+    command.args(replica_count.map(|count| format!("--replica-count={count}")));
     command.args(hosts.map(|hosts| format!("--hosts={}", hosts.join(","))));
     let output =
         command.output().await.with_context(|| format!("cannot run {}", executable.display()))?;

@@ -82,6 +82,7 @@ impl Bench {
                 initial_balance: 1 << 40,
                 ..LedgerConfig::new(1, 500)
             },
+            replica_count: Default::default(),
             currency_decimals: 2,
             tls_names: Default::default(),
             tls: false,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use bursa_protocol::{NodeId, NodeInfo, NodeState, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, NodeInfo, ShardId};
 
 use crate::Placement;
 
@@ -13,24 +13,31 @@ pub struct Layout<'a> {
     pub eligible_nodes: Vec<NodeId>,
     /// These could not finish a copy now, so they receive a replica only if no other node can.
     pub avoided_nodes: BTreeSet<NodeId>,
+    /// The replicas that each shard should have.
+    pub replicas_per_shard: usize,
+    leader_zone: Option<String>,
     nodes: &'a [NodeInfo],
     shards_by_node: Vec<BTreeSet<ShardId>>,
 }
 
 impl<'a> Layout<'a> {
-    pub fn new(nodes: &'a [NodeInfo], placement: Placement, dead_nodes: &BTreeSet<NodeId>) -> Self {
+    pub fn new(map: &'a ClusterMap, placement: Placement, dead_nodes: &BTreeSet<NodeId>) -> Self {
+        let nodes = &map.nodes;
         let mut shards_by_node = vec![BTreeSet::new(); nodes.len()];
         for (shard, members) in (0..).zip(&placement) {
             for &node in members {
                 shards_by_node[node as usize].insert(shard);
             }
         }
-        let eligible_nodes = (0..)
-            .zip(nodes)
-            .filter(|(node, info)| info.state == NodeState::Active && !dead_nodes.contains(node))
-            .map(|(node, _)| node)
-            .collect();
-        Self { placement, eligible_nodes, avoided_nodes: BTreeSet::new(), nodes, shards_by_node }
+        Self {
+            placement,
+            eligible_nodes: map.list_active_nodes().filter(|it| !dead_nodes.contains(it)).collect(),
+            avoided_nodes: BTreeSet::new(),
+            replicas_per_shard: map.get_replica_count().get(),
+            leader_zone: map.get_leader_zone(),
+            nodes,
+            shards_by_node,
+        }
     }
 
     pub fn get_shards(&self) -> Range<ShardId> {
@@ -57,17 +64,19 @@ impl<'a> Layout<'a> {
         self.eligible_nodes.binary_search(&node).is_ok()
     }
 
-    /// Counts the members of `shard`, other than `source`, that are in the zone of `node`.
-    pub fn count_zone_conflicts(
-        &self,
-        shard: ShardId,
-        source: Option<NodeId>,
-        node: NodeId,
-    ) -> usize {
+    pub fn is_in_leader_zone(&self, node: NodeId) -> bool {
+        self.leader_zone.is_some() && self.get_zone(node) == self.leader_zone.as_deref()
+    }
+
+    /// Counts the members of `shard`, other than `source`, that are in the zone of `node`. The shard's
+    /// first replica in the leader zone costs less than none.
+    pub fn get_zone_cost(&self, shard: ShardId, source: Option<NodeId>, node: NodeId) -> isize {
         let Some(zone) = self.get_zone(node) else { return 0 };
-        self.get_other_members(shard, source)
-            .filter(|&member| self.get_zone(member) == Some(zone))
-            .count()
+        let members = self.get_other_members(shard, source);
+        match members.filter(|&member| self.get_zone(member) == Some(zone)).count() {
+            0 if self.is_in_leader_zone(node) => -1,
+            count => count as isize,
+        }
     }
 
     /// Returns the best node for a replica of `shard` that replaces `source`, or is additional.
@@ -85,7 +94,7 @@ impl<'a> Layout<'a> {
             |&node| {
                 (
                     self.avoided_nodes.contains(&node),
-                    self.count_zone_conflicts(shard, source, node),
+                    self.get_zone_cost(shard, source, node),
                     self.get_replica_count(node),
                     shared_shard_counts.get(&node).copied(),
                     hash_replica(shard, node),
@@ -105,6 +114,11 @@ impl<'a> Layout<'a> {
             None => members.push(target),
         }
         self.shards_by_node[target as usize].insert(shard);
+    }
+
+    pub fn remove_replica(&mut self, shard: ShardId, node: NodeId) {
+        self.placement[shard as usize].retain(|&member| member != node);
+        self.shards_by_node[node as usize].remove(&shard);
     }
 
     fn get_other_members(

@@ -39,6 +39,16 @@ struct Balancer<'a, 'b> {
     leader_counts: Option<Vec<usize>>,
 }
 
+/// Lists each shard's members in the leader zone first. Their health is no input, since a leader hands
+/// over only to a fit node.
+pub fn prefer_leader_zone(layout: &mut Layout) {
+    let mut placement = std::mem::take(&mut layout.placement);
+    for members in &mut placement {
+        members.sort_by_key(|&node| !layout.is_in_leader_zone(node));
+    }
+    layout.placement = placement;
+}
+
 pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let mut shards: Vec<_> = layout.get_shards().collect();
     let get_load = |shard: ShardId| observation.load[shard as usize];
@@ -145,7 +155,9 @@ impl<'a, 'b> Balancer<'a, 'b> {
             };
             is_congested(members[0]) || counts[target as usize] < count_limit
         };
+        let is_in_zone = |rank: usize| self.layout.is_in_leader_zone(members[rank]);
         let successor = (1..members.len())
+            .filter(|&rank| is_in_zone(rank) == is_in_zone(0))
             .filter(|&rank| self.layout.is_eligible(members[rank]) && is_justified(members[rank]))
             .filter(|&rank| !is_congested(members[rank]))
             .map(|rank| (self.node_loads[members[rank] as usize] + load, rank))

@@ -6,7 +6,7 @@ mod replicas;
 
 use std::collections::BTreeSet;
 
-use bursa_protocol::{ClusterMap, NodeId, NodeInfo, REPLICA_COUNT, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, ShardId};
 
 use crate::layout::Layout;
 
@@ -46,14 +46,15 @@ pub struct NoTargetError {
     pub node: NodeId,
 }
 
-/// Places `min(3, active nodes)` replicas of each shard.
+/// Places the replica count of `map` for each shard, or one replica per active node if those are fewer.
 ///
-/// In order of priority: a shard's replicas are in distinct zones, nodes hold equal numbers of
+/// In order of priority: a shard's replicas are spread over the zones, nodes hold equal numbers of
 /// replicas and leaders, and the shards of one node have their other replicas on many nodes.
-pub fn create_placement(shard_count: u32, nodes: &[NodeInfo]) -> Placement {
-    let mut layout = Layout::new(nodes, vec![Vec::new(); shard_count as usize], &BTreeSet::new());
+pub fn create_placement(map: &ClusterMap) -> Placement {
+    let placement = vec![Vec::new(); map.ledger.shard_count as usize];
+    let mut layout = Layout::new(map, placement, &BTreeSet::new());
     // All leaders are placed before any follower, which balances both.
-    for _ in 0..REPLICA_COUNT {
+    for _ in 0..layout.replicas_per_shard {
         for shard in layout.get_shards() {
             if let Some(target) = layout.find_target(shard, None) {
                 layout.assign_replica(shard, None, target);
@@ -68,13 +69,15 @@ pub fn create_placement(shard_count: u32, nodes: &[NodeInfo]) -> Placement {
 ///
 /// A plan changes at most one thing per shard, and limits the replicas that are being copied.
 pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Placement> {
-    let mut layout = Layout::new(&map.nodes, map.placement.clone(), &observation.dead_nodes);
+    let mut layout = Layout::new(map, map.placement.clone(), &observation.dead_nodes);
     layout.avoided_nodes =
         &(&observation.silent_nodes | &observation.full_nodes) | &observation.stalled_nodes;
     layout.avoided_nodes.extend(&observation.slow_nodes);
     replicas::plan_moves(&mut layout, observation);
+    leaders::prefer_leader_zone(&mut layout);
     if layout.placement == map.placement {
         leaders::plan_moves(&mut layout, observation);
+        leaders::prefer_leader_zone(&mut layout);
     }
     (layout.placement != map.placement).then_some(layout.placement)
 }
@@ -87,7 +90,7 @@ pub fn evacuate_node(
     dead_nodes: &BTreeSet<NodeId>,
     avoided_nodes: &BTreeSet<NodeId>,
 ) -> Result<Placement, NoTargetError> {
-    let mut layout = Layout::new(&map.nodes, map.placement.clone(), dead_nodes);
+    let mut layout = Layout::new(map, map.placement.clone(), dead_nodes);
     layout.avoided_nodes.clone_from(avoided_nodes);
     for shard in map.get_assigned_shards(node) {
         let target = layout.find_target(shard, Some(node)).ok_or(NoTargetError { shard, node })?;

@@ -1,9 +1,9 @@
-//! Plans the moves that copy a replica to another node.
+//! Plans the moves that copy a replica to another node, and the removal of surplus replicas.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use bursa_protocol::{NodeId, REPLICA_COUNT, ShardId};
+use bursa_protocol::{NodeId, ShardId};
 
 use crate::Observation;
 use crate::layout::{Layout, hash_replica};
@@ -20,7 +20,9 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let (mut copying_count, mut blocked_count) = (0, 0);
     for shard in layout.get_shards() {
         let members = layout.get_members(shard);
-        if let Some(dead_node) = members.iter().copied().find(is_dead) {
+        if members.len() > layout.replicas_per_shard {
+            remove_surplus_replica(layout, observation, shard);
+        } else if let Some(dead_node) = members.iter().copied().find(is_dead) {
             // Without a majority the group cannot change its membership. A leader proves one,
             // which may include a voter that is no longer placed.
             if members.iter().copied().filter(is_dead).count() * 2 < members.len()
@@ -51,7 +53,7 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     for &shard in &converged_shards {
         let members = layout.get_members(shard);
         let draining_node = members.iter().copied().find(|&node| !layout.is_eligible(node));
-        if members.len() < REPLICA_COUNT.min(layout.eligible_nodes.len()) {
+        if members.len() < layout.replicas_per_shard.min(layout.eligible_nodes.len()) {
             required_moves.push((shard, None));
         } else if draining_node.is_some() {
             required_moves.push((shard, draining_node));
@@ -70,6 +72,30 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
             .or_else(|| improve_balance(layout, |shard| converged_shards.contains(&shard)));
         let Some(shard) = moved_shard else { break };
         converged_shards.remove(&shard);
+    }
+}
+
+/// A removal copies nothing, so it waits for no other shard. A replica that is down goes first, and
+/// any other only once all are caught up.
+fn remove_surplus_replica(layout: &mut Layout, observation: &Observation, shard: ShardId) {
+    let members = layout.get_members(shard);
+    let is_down =
+        |node| observation.silent_nodes.contains(&node) || observation.dead_nodes.contains(&node);
+    let get_priority = |&node: &NodeId| {
+        (
+            is_down(node),
+            !layout.is_eligible(node),
+            layout.get_zone_cost(shard, Some(node), node),
+            node != members[0],
+            layout.get_replica_count(node),
+            hash_replica(shard, node),
+        )
+    };
+    let node = members.iter().copied().max_by_key(get_priority).expect("members has a surplus");
+    if observation.is_converged[shard as usize]
+        || is_down(node) && !observation.silent_shards.contains(&shard)
+    {
+        layout.remove_replica(shard, node);
     }
 }
 
@@ -102,10 +128,9 @@ pub fn improve_balance(
                 continue;
             }
             for &source in members {
-                let count_conflicts =
-                    |node| layout.count_zone_conflicts(shard, Some(source), node) as isize;
+                let get_zone_cost = |node| layout.get_zone_cost(shard, Some(source), node);
                 let gain = (
-                    count_conflicts(source) - count_conflicts(target),
+                    get_zone_cost(source) - get_zone_cost(target),
                     layout.get_replica_count(source) as isize - target_count as isize - 1,
                 );
                 if gain > (0, 0) {

@@ -15,14 +15,22 @@ fn create_node(zone: Option<usize>) -> NodeInfo {
 
 /// A `zone_count` of 0 leaves the nodes without zones.
 fn create_map(shard_count: u32, node_count: usize, zone_count: usize) -> ClusterMap {
-    let nodes: Vec<_> =
-        (0..node_count).map(|node| create_node(node.checked_rem(zone_count))).collect();
-    ClusterMap {
-        placement: create_placement(shard_count, &nodes),
-        nodes,
+    create_map_with(shard_count, node_count, zone_count, ReplicaCount::Three)
+}
+
+fn create_map_with(
+    shard_count: u32,
+    node_count: usize,
+    zone_count: usize,
+    replica_count: ReplicaCount,
+) -> ClusterMap {
+    let mut map = ClusterMap {
+        nodes: (0..node_count).map(|node| create_node(node.checked_rem(zone_count))).collect(),
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
         ..ClusterMap::new(Default::default(), LedgerConfig::new(shard_count, 500))
-    }
+    };
+    map.set_replica_count(replica_count).unwrap();
+    ClusterMap { placement: create_placement(&map), ..map }
 }
 
 fn create_observation(map: &ClusterMap) -> Observation {
@@ -365,5 +373,90 @@ fn any_two_hot_shards_get_different_leaders_and_move_no_cold_one() {
         assert_ne!(map.placement[first][0], map.placement[second][0], "{first}, {second}");
         let moved_count = count_moved_cold_leaders(&initial_map, &map, &observation);
         assert_eq!(moved_count, 0, "{first}, {second}");
+    }
+}
+
+/// Returns the most replicas that one shard has in one zone.
+fn count_zone_replicas_max(map: &ClusterMap) -> usize {
+    let get_zone = |&node: &NodeId| &map.nodes[node as usize].zone;
+    let count_replicas = |nodes: &[NodeId], node| {
+        nodes.iter().filter(|other| get_zone(other) == get_zone(node)).count()
+    };
+    let shards = map.placement.iter();
+    shards.flat_map(|nodes| nodes.iter().map(|node| count_replicas(nodes, node))).max().unwrap()
+}
+
+#[test]
+fn five_replicas_are_balanced_and_keep_a_majority_without_any_zone() {
+    for (node_count, zone_count, expected_max) in [(5, 3, 2), (6, 3, 2), (12, 3, 2), (10, 5, 1)] {
+        let map = create_map_with(64, node_count, zone_count, ReplicaCount::Five);
+        assert!(map.placement.iter().all(|nodes| nodes.len() == 5));
+        assert_eq!(count_zone_replicas_max(&map), expected_max, "node_count is {node_count}");
+        assert!(get_imbalance(&map, 5) <= 1 && get_imbalance(&map, 1) <= 1);
+        assert_eq!(plan_placement(&map, &create_observation(&map)), None);
+    }
+}
+
+#[test]
+fn a_change_of_the_replica_count_copies_only_the_new_replicas() {
+    let mut map = create_map(64, 6, 3);
+    let observation = create_observation(&map);
+    map.set_replica_count(ReplicaCount::Five).unwrap();
+    assert!((128..=132).contains(&converge_placement(&mut map, &observation)));
+    assert!(map.placement.iter().all(|nodes| nodes.len() == 5));
+    assert_eq!(count_zone_replicas_max(&map), 2);
+
+    map.set_replica_count(ReplicaCount::Three).unwrap();
+    let unconverged = Observation { is_converged: vec![false; 64], ..observation.clone() };
+    assert_eq!(plan_placement(&map, &unconverged), None);
+    assert!(converge_placement(&mut map, &observation) <= 4);
+    assert!(map.placement.iter().all(|nodes| nodes.len() == 3));
+    assert_distinct_zones(&map);
+    assert!(get_imbalance(&map, 3) <= 1);
+}
+
+#[test]
+fn two_dead_replicas_of_five_are_rebuilt_or_else_are_the_ones_that_a_lower_count_removes() {
+    for (node_count, replica_count) in [(7, ReplicaCount::Five), (5, ReplicaCount::Three)] {
+        let mut map = create_map_with(16, node_count, 0, ReplicaCount::Five);
+        map.set_replica_count(replica_count).unwrap();
+        let mut observation = create_observation(&map);
+        observation.is_converged.fill(false);
+        observation.dead_nodes = [0, 1].into();
+        // Every shard is unconverged, so one plan starts all the copies that the limit allows.
+        for _ in 0..32 {
+            converge_placement(&mut map, &observation);
+            let is_rebuilt = |nodes: &Vec<NodeId>| nodes.iter().all(|&node| node > 1);
+            observation.is_converged = map.placement.iter().map(is_rebuilt).collect();
+        }
+        assert_eq!(map.get_assigned_shards(0).chain(map.get_assigned_shards(1)).count(), 0);
+        assert!(map.placement.iter().all(|nodes| nodes.len() == replica_count.get()));
+    }
+}
+
+#[test]
+fn every_leader_moves_to_the_leader_zone_and_stays_there_under_load() {
+    use ReplicaCount::{Five, Three};
+    for (zone_count, replica_count) in [(3, Three), (3, Five), (5, Three)] {
+        let mut map = create_map_with(64, 2 * zone_count, zone_count, replica_count);
+        map.set_leader_zone(Some("zone-1".into())).unwrap();
+        let mut observation = create_observation(&map);
+        let copy_count = converge_placement(&mut map, &observation);
+        assert_eq!(copy_count > 0, zone_count > replica_count.get());
+        let count_leaders = |map: &ClusterMap| {
+            let nodes = [1, 1 + zone_count as NodeId];
+            nodes.map(|node| map.placement.iter().filter(|nodes| nodes[0] == node).count())
+        };
+        assert!(count_leaders(&map).iter().all(|count| (28..=36).contains(count)));
+
+        observation.load = (0..64).map(|shard| if shard < 8 { 500_000 } else { 5_000 }).collect();
+        observation.congested_nodes = [1].into();
+        converge_placement(&mut map, &observation);
+        assert_eq!(count_leaders(&map).iter().sum::<usize>(), 64);
+
+        map.set_leader_zone(None).unwrap();
+        let idle = create_observation(&map);
+        converge_placement(&mut map, &idle);
+        assert!(count_leaders(&map).iter().sum::<usize>() < 32);
     }
 }

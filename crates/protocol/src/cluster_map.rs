@@ -1,7 +1,10 @@
 //! Membership, placement and tokens. Shard 0 replicates the map, and every node caches it.
 
+mod placement_policy;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::placement_policy::*;
 use crate::bounded::{decode_batch, decode_list};
 use crate::{
     ArchiveConfig, ClusterVersion, Extensions, LedgerConfig, NodeId, SHARD_COUNT_MAX, ShardId,
@@ -11,7 +14,6 @@ use crate::{
 /// The shard whose log orders changes to the [`ClusterMap`].
 pub const CLUSTER_MAP_SHARD: ShardId = 0;
 
-pub const REPLICA_COUNT: usize = 3;
 pub const NODE_COUNT_MAX: usize = 1 << 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,21 +135,7 @@ impl ClusterMap {
         if !(previous.nodes.len()..=NODE_COUNT_MAX).contains(&self.nodes.len()) {
             return Err(format!("nodes can only grow, to at most {NODE_COUNT_MAX} entries"));
         }
-        if self.placement.len() != previous.placement.len() {
-            return Err(format!("placement must list {} shards", previous.placement.len()));
-        }
-        for (shard, (nodes, previous)) in self.placement.iter().zip(&previous.placement).enumerate()
-        {
-            let is_valid = |(index, node)| self.is_member(node) && !nodes[..index].contains(&node);
-            if !(previous.len()..=REPLICA_COUNT).contains(&nodes.len())
-                || !nodes.iter().copied().enumerate().all(is_valid)
-            {
-                return Err(format!(
-                    "shard {shard} is placed on nodes {nodes:?}, but needs {} distinct members",
-                    previous.len()
-                ));
-            }
-        }
+        self.validate_placement(previous)?;
         if let Some(previous) = &previous.archive
             && !self.archive.as_ref().is_some_and(|archive| archive.is_successor_of(previous))
         {

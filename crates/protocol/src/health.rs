@@ -1,13 +1,14 @@
 //! The one definition of a healthy cluster: every kind of transfer can be paid now, and still can
-//! after any one node fails or loses its disk.
+//! after any one node fails or loses its disk, or any two with five replicas.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use serde::Serialize;
 
 use crate::{
-    ClusterMap, IdIndexState, NodeId, NodeState, NodeStatus, REPLICA_COUNT, RecoveryPhase,
-    ReplicaStatus, Role, ShardSummary,
+    ClusterMap, IdIndexState, NodeId, NodeStatus, RecoveryPhase, ReplicaCount, ReplicaStatus, Role,
+    ShardSummary,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,9 +72,10 @@ impl ClusterHealth {
                 }
             }
         }
-        let active_count = map.nodes.iter().filter(|node| node.state == NodeState::Active).count();
+        let replica_count = map.get_replica_count().get();
+        let replica_counts = replica_count.min(map.list_active_nodes().count())..=replica_count;
         let shards: Vec<_> = (groups.iter().zip(&map.placement))
-            .map(|(group, placement)| group.get_health(placement, active_count))
+            .map(|(group, placement)| group.get_health(placement, &replica_counts))
             .collect();
         let node_verdict = match fit_node_count == map.get_members().count() {
             true => HealthVerdict::Healthy,
@@ -162,7 +164,11 @@ impl<'a> Group<'a> {
         voters.map(|member| member.node)
     }
 
-    fn get_health(&self, placement: &[NodeId], active_node_count: usize) -> ShardHealth {
+    fn get_health(
+        &self,
+        placement: &[NodeId],
+        replica_counts: &RangeInclusive<usize>,
+    ) -> ShardHealth {
         let Some((_, leader)) = self.get_leader() else {
             return match self.0.iter().any(|(_, replica)| replica.role == Role::Diverged) {
                 true => ShardHealth::Diverged,
@@ -195,11 +201,11 @@ impl<'a> Group<'a> {
             && !summary.has_overdue_receipt()
             && leader.members.len() == placement.len()
             && leader.voter_ids.len() == placement.len()
-            && placement.len() >= active_node_count.min(REPLICA_COUNT)
+            && replica_counts.contains(&placement.len())
             && placement.iter().all(|&node| is_live(node) && is_confirmed_by(node));
         match is_complete {
             false => ShardHealth::Degraded,
-            true if placement.len() < REPLICA_COUNT => ShardHealth::NoRedundancy,
+            true if placement.len() < ReplicaCount::Three.get() => ShardHealth::NoRedundancy,
             true => ShardHealth::Healthy,
         }
     }

@@ -220,6 +220,8 @@ pub enum ShardMessage {
         data: Bytes,
     },
     ReadIndex(ReadIndexMessage),
+    /// A `VerificationReply` from a replica whose log has everything that it ever acknowledged.
+    CompleteVerificationReply(Box<VerificationReply>),
 }
 
 /// Confirms a round of reads. A member answers only in the same term.

@@ -100,7 +100,8 @@ impl TestNode {
         };
         self.receive(peer, ShardMessage::VerificationRequest(request));
         self.wait_for_message(|message| match message {
-            ShardMessage::VerificationReply(reply) => reply.report,
+            ShardMessage::VerificationReply(reply)
+            | ShardMessage::CompleteVerificationReply(reply) => reply.report,
             _ => None,
         })
     }

@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use bursa_ledger::{InjectedBug, Ledger, RequestId, is_injected};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, HistoryPoint, LogCondition, LogEnd, REPLICA_COUNT, RecoveryPhase,
-    RecoveryPlan, Response,
+    CLUSTER_MAP_SHARD, HistoryPoint, LogCondition, LogEnd, RecoveryPhase, RecoveryPlan, Response,
 };
 use bursa_storage::StorageError;
 use rand::Rng;
@@ -261,13 +260,14 @@ fn find_commit_index(replica: &LocalReplica, commits: &[LogPosition]) -> u64 {
 
 /// Whether this voter received its last entry from the leader of its current term, which had synced
 /// it. Every later leader needs the vote of one of the two, and so has the entry, which may have
-/// been confirmed before this replica could learn of that.
+/// been confirmed before this replica could learn of that. With more than three voters, only the survey
+/// can show that an entry is on a majority.
 fn is_log_on_majority(replica: &LocalReplica, membership: &Membership) -> bool {
     let raft = &replica.consensus.raft;
     raft.get_log().get_last().term == raft.get_term()
         && !raft.may_have_led_term()
         && membership.is_committed_voter(raft.get_id())
-        && membership.voters.len() <= REPLICA_COUNT
+        && membership.voters.len() <= 3
 }
 
 fn get_last_commit(replica: &LocalReplica) -> LogPosition {

@@ -5,7 +5,7 @@ use std::mem;
 use std::time::Duration;
 
 use bursa_ledger::{InjectedBug, is_injected};
-use bursa_protocol::{NodeId, NodeState, ShardId, VerificationStatus};
+use bursa_protocol::{NodeId, NodeState, PLACEMENT_POLICY_VERSION, ShardId, VerificationStatus};
 use rand::Rng;
 
 use crate::context::NodeContext;
@@ -40,13 +40,19 @@ pub struct Verifier {
     /// See [`ComparisonInput::possible_voter_nodes`].
     possible_voter_nodes: BTreeSet<NodeId>,
     /// Each leaves once its sequence is durable.
-    held_replies: BTreeMap<NodeId, (RecordSequence, VerificationReply)>,
+    held_replies: BTreeMap<NodeId, HeldReply>,
     /// The nodes that have shown a higher incarnation of this replica, and an unknown one of their own.
     objectors: BTreeSet<NodeId>,
     has_new_objection: bool,
     /// The recovery epoch whose incarnations an empty replica has stored.
     followed_epoch: u64,
     superseded_nodes: Vec<NodeId>,
+}
+
+struct HeldReply {
+    sequence: RecordSequence,
+    nonce: u64,
+    message: ShardMessage,
 }
 
 struct Round {
@@ -117,8 +123,8 @@ impl Verifier {
         }
         let durable_sequence = replica.output.wal.get_durable_sequence(&context.wal);
         let replies = &mut self.held_replies;
-        for (peer, (_, reply)) in replies.extract_if(.., |_, held| held.0 <= durable_sequence) {
-            replica.output.send(peer, ShardMessage::VerificationReply(Box::new(reply)));
+        for (peer, reply) in replies.extract_if(.., |_, held| held.sequence <= durable_sequence) {
+            replica.output.send(peer, reply.message);
         }
         if !replica.consensus.state.is_verifying() {
             self.round = None;
@@ -263,9 +269,10 @@ impl Verifier {
         }
     }
 
-    pub fn receive_reply(&mut self, peer: NodeId, reply: VerificationReply) {
+    /// See [`ShardMessage::CompleteVerificationReply`] for `is_complete`.
+    pub fn receive_reply(&mut self, peer: NodeId, reply: VerificationReply, is_complete: bool) {
         if let Some(round) = &mut self.round
-            && round.comparison.record_reply(peer, reply)
+            && round.comparison.record_reply(peer, reply, is_complete)
         {
             round.is_due = true;
             self.lost_nodes.remove(&peer);
@@ -299,7 +306,7 @@ impl Verifier {
         let is_same_epoch = request.recovery_epoch == replica.consensus.get_recovery_epoch();
         // A repeated request must not postpone the reply, or a slow disk would never send one.
         let held_reply = self.held_replies.get(&peer);
-        if held_reply.is_some_and(|(_, reply)| reply.nonce == request.nonce)
+        if held_reply.is_some_and(|reply| reply.nonce == request.nonce)
             || replica.consensus.state.is_diverged() && is_same_epoch
         {
             return;
@@ -318,7 +325,15 @@ impl Verifier {
         }
         let report = has_state.then(|| create_report(replica));
         let reply = request.create_reply(get_placement(replica.shard, context), report);
-        self.held_replies.insert(peer, (replica.output.wal.get_last_sequence(), reply));
+        let is_complete = context.map.cluster_version >= PLACEMENT_POLICY_VERSION
+            && replica.consensus.state.is_complete()
+            && !replica.consensus.raft.has_gap();
+        let message = match is_complete {
+            true => ShardMessage::CompleteVerificationReply(Box::new(reply)),
+            false => ShardMessage::VerificationReply(Box::new(reply)),
+        };
+        let (sequence, nonce) = (replica.output.wal.get_last_sequence(), request.nonce);
+        self.held_replies.insert(peer, HeldReply { sequence, nonce, message });
     }
 
     /// Adopts the higher ones of `incarnations`, and forgets what their predecessors have sent.

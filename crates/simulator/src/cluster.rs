@@ -19,7 +19,7 @@ use bursa_placement::create_placement;
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::{
     ArchiveConfig, ClusterMap, ClusterVersion, LedgerConfig, NodeId, NodeInfo, NodeState,
-    NodeStatus, RequestError, Response, Scope, ShardId, Time, TokenInfo,
+    NodeStatus, ReplicaCount, RequestError, Response, Scope, ShardId, Time, TokenInfo,
 };
 use bursa_replica::{
     Effect, Input, Job, JobClass, Lane, Node, NodeOptions, OpenStore, Packet, create_state,
@@ -64,6 +64,9 @@ pub struct ClusterOptions {
     pub seed: u64,
     pub ledger: LedgerConfig,
     pub node_count: u32,
+    pub replica_count: ReplicaCount,
+    /// The first nodes are in these zones in turn. Empty for nodes without zones.
+    pub zones: &'static [&'static str],
     /// The version at which the cluster starts.
     pub cluster_version: ClusterVersion,
     pub node: NodeOptions,
@@ -89,6 +92,8 @@ impl ClusterOptions {
             seed,
             ledger,
             node_count,
+            replica_count: ReplicaCount::default(),
+            zones: &[],
             cluster_version: ClusterVersion::LATEST,
             node: NodeOptions::default(),
             network_latency: Duration::from_micros(100)..=Duration::from_micros(300),
@@ -537,14 +542,18 @@ pub fn create_archive_config(local_history_mib: u64) -> ArchiveConfig {
 }
 
 fn create_map(options: &ClusterOptions) -> ClusterMap {
-    let nodes: Vec<_> = (0..options.node_count).map(create_node_info).collect();
-    ClusterMap {
-        placement: create_placement(options.ledger.shard_count, &nodes),
+    let mut nodes: Vec<_> = (0..options.node_count).map(create_node_info).collect();
+    for (node, &zone) in nodes.iter_mut().zip(options.zones.iter().cycle()) {
+        node.zone = Some(zone.into());
+    }
+    let mut map = ClusterMap {
         nodes,
         tokens: vec![TokenInfo::new("admin".into(), Scope::Admin, [0; 32])],
         archive: options.local_history_mib.map(create_archive_config),
         cluster_version: options.cluster_version,
         target_cluster_version: options.cluster_version,
         ..ClusterMap::new(uuid::Uuid::from_u64_pair(0, options.seed), options.ledger)
-    }
+    };
+    map.set_replica_count(options.replica_count).expect("node_count suffices for replica_count");
+    ClusterMap { placement: create_placement(&map), ..map }
 }

@@ -7,6 +7,7 @@ mod config;
 mod damage;
 mod data_loss_scenario;
 mod faults;
+mod five_replicas;
 mod load;
 mod past_reads;
 mod restores;
@@ -20,7 +21,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use bursa_protocol::{LedgerConfig, REPLICA_COUNT};
+use bursa_protocol::{LedgerConfig, ReplicaCount};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
@@ -88,6 +89,8 @@ pub struct SeedOverrides {
     pub is_healthy: Option<HealthCheck>,
     pub focus: Option<Focus>,
     pub shard_count: Option<u32>,
+    /// Makes any seed one of those with five replicas.
+    pub has_five_replicas: bool,
 }
 
 /// Directs a run to what few seeds draw. The seed still draws all timing, load and limits, on at least
@@ -107,19 +110,24 @@ pub fn run_seed(seed: u64) -> SeedReport {
 pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut options = config::draw_cluster_options(&mut rng);
-    while overrides.focus.is_some() && (options.node_count as usize) < REPLICA_COUNT
+    while overrides.focus.is_some() && (options.node_count as usize) < ReplicaCount::Three.get()
         || overrides.shard_count.is_some_and(|count| count != options.ledger.shard_count)
     {
         options = config::draw_cluster_options(&mut rng);
     }
     options.mount_disk = overrides.mount_disk.unwrap_or(options.mount_disk);
     let has_upgrade = overrides.focus.is_none() && upgrade::draw_upgrade(seed, &mut options);
+    let has_five_replicas =
+        overrides.has_five_replicas || overrides.focus.is_none() && five_replicas::is_drawn(seed);
+    if has_five_replicas {
+        five_replicas::adjust_options(seed, overrides.focus.is_some(), &mut options);
+    }
     tracing::info!(?options, "drew the configuration");
     let ClusterOptions { ledger, node_count, .. } = options;
     let mut run = SeedRun {
         harness: Harness::new(options),
         load: Load::new(ledger, rng.random(), load::has_holds(seed)).with_details(seed),
-        faults: FaultState::new(&mut rng),
+        faults: FaultState::new(&mut rng, has_five_replicas),
         loss: StateLoss::new(node_count, overrides.is_healthy.unwrap_or(Harness::is_healthy)),
         damage: DamageState::default(),
         backups: Backups::default(),

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bursa_client_core::{AttemptEnd, Contradiction, FlowPolicy, TicketId};
 use bursa_ledger::LeaderOptions;
 use bursa_protocol::{
-    BlockSummary, LedgerOperation, NodeId, Operation, Response, Role, ShardId, UnknownReason, Wait,
+    BlockSummary, LedgerOperation, NodeId, Operation, ReplicaCount, Response, Role, ShardId,
+    UnknownReason, Wait,
 };
 use bursa_replica::Routing;
 use bursa_workload::{
@@ -91,6 +92,8 @@ pub enum SimulationError {
         "transfers_per_block and the scale give {0} transfers, but a simulation holds at most {TRANSFER_COUNT_MAX}"
     )]
     TooManyTransfers(u64),
+    #[error("replica_count is 5, but the cluster has only {0} nodes")]
+    TooFewNodes(u32),
     #[error("a simulation does not support {0}; use `bursa bench`")]
     Unsupported(&'static str),
     #[error("node {0} exited: {1}")]
@@ -172,6 +175,10 @@ impl WorkloadRun {
             return Err(SimulationError::TooManyTransfers(transfer_count));
         }
         let mut cluster_options = ClusterOptions::new(config, options.node_count, options.seed);
+        cluster_options.replica_count = workload.replica_count.unwrap_or_default();
+        if cluster_options.replica_count == ReplicaCount::Five && options.node_count < 5 {
+            return Err(SimulationError::TooFewNodes(options.node_count));
+        }
         cluster_options.costs = options.costs;
         cluster_options.has_admission_control = options.has_admission_control;
         cluster_options.node.routing = options.routing;

@@ -5,7 +5,9 @@ use std::ops::{Range, RangeInclusive};
 use std::str::FromStr;
 use std::time::Duration;
 
-use bursa_protocol::{Amount, BATCH_LENGTH_MAX, LedgerConfig, NodeId, SUPPLY_MAX, ShardId};
+use bursa_protocol::{
+    Amount, BATCH_LENGTH_MAX, LedgerConfig, NodeId, ReplicaCount, SUPPLY_MAX, ShardId,
+};
 use serde::{Deserialize, Serialize};
 use toml::Value;
 
@@ -41,7 +43,7 @@ pub struct Workload {
     pub warmup_blocks: u64,
     pub http_version: Option<HttpVersion>,
     pub connection_count: Option<u32>,
-    pub replica_count: Option<u32>,
+    pub replica_count: Option<ReplicaCount>,
     #[serde(rename = "stream")]
     pub streams: Vec<Stream>,
     #[serde(rename = "read_stream", default)]
@@ -349,9 +351,6 @@ impl Workload {
             self.is_interactive() || (self.http_version, self.connection_count) == (None, None),
             "http_version and connection_count need a stream with request_size or with reads",
         )?;
-        if let Some(count) = self.replica_count {
-            require(count == 3, format_args!("replica_count is {count}, but only 3 is supported"))?;
-        }
         require_range("the number of read streams", self.read_streams.len(), 0..=STREAM_COUNT_MAX)?;
         for (index, stream) in self.read_streams.iter().enumerate() {
             let is_unique = self.read_streams[..index].iter().all(|it| it.name != stream.name);

@@ -96,7 +96,7 @@ fn errors_name_the_field() {
     for (old, new, expected) in [
         ("seed = 7", "", "missing field `seed`"),
         ("seed = 7", "seed = 7\nsede = 1", "unknown field `sede`"),
-        ("seed = 7", "seed = 7\nreplica_count = 5", "replica_count is 5, but only 3 is supported"),
+        ("seed = 7", "seed = 7\nreplica_count = 4", "replica_count is 4, but must be 3 or 5"),
         ("seed = 7", "seed = 7\nhttp_version = \"3\"", "must be \"1.1\" or \"2\""),
         ("seed = 7", "seed = 7\nconnection_count = 8", "need a stream with request_size"),
         ("seed = 7", "seed = 7\nwarmup_blocks = 12", "warmup_blocks is 12"),

@@ -100,6 +100,7 @@ impl Arguments {
         let balances = self.create_workload("balance", self.rate)?;
         let local = LocalOptions {
             node_count: self.nodes.into(),
+            replica_count: Default::default(),
             tls: true,
             tuning: None,
             executable: self.node_executable.clone(),

@@ -9,7 +9,7 @@ use bursa_bench::{
     Throttles, encode_tally, print_status, run_prefill, run_until_interrupted,
 };
 use bursa_client::{FlowPolicy, QueueOrder};
-use bursa_protocol::BATCH_LENGTH_MAX;
+use bursa_protocol::{BATCH_LENGTH_MAX, ReplicaCount};
 use bursa_server::{Routing, Tuning};
 use bursa_workload::{HttpVersion, Report, Workload};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Replaces the workload's shard_count
     #[arg(long, value_name = "COUNT")]
     shards: Option<u32>,
+    /// Replaces the workload's replica_count
+    #[arg(long, value_name = "3|5")]
+    replica_count: Option<ReplicaCount>,
     /// Replaces the workload's account_count
     #[arg(long, value_name = "COUNT")]
     account_count: Option<u64>,
@@ -185,8 +188,8 @@ async fn run_workload(
         None => {
             options.validate(&workload, local.nodes.into(), 0..workload.shard_count)?;
             print_status(format_args!("Starting {} nodes", local.nodes));
-            Cluster::start_with(workload.get_ledger_config(), &local.create_options(), throttles)
-                .await?
+            let local_options = local.create_options(workload.replica_count.unwrap_or_default());
+            Cluster::start_with(workload.get_ledger_config(), &local_options, throttles).await?
         }
     };
     if existing.prefill_only {
@@ -223,11 +226,12 @@ impl Arguments {
 }
 
 impl LocalArguments {
-    fn create_options(&self) -> LocalOptions {
+    fn create_options(&self, replica_count: ReplicaCount) -> LocalOptions {
         let is_tuned = self.seal_only || self.entry_interval_ms.is_some() || self.routing.is_some();
         LocalOptions {
             executable: self.node_executable.clone(),
             node_count: self.nodes.into(),
+            replica_count,
             tls: true,
             tuning: is_tuned.then(|| Tuning {
                 seal_only: self.seal_only.then_some(true),
@@ -254,6 +258,7 @@ fn load_workload(path: &Path, arguments: &Arguments) -> anyhow::Result<Workload>
     let mut workload = Workload::parse_with_overlays(&fs::read_to_string(path)?, &overlays)?;
     workload.seed = arguments.seed.unwrap_or(workload.seed);
     workload.shard_count = arguments.shards.unwrap_or(workload.shard_count);
+    workload.replica_count = arguments.replica_count.or(workload.replica_count);
     workload.account_count = arguments.account_count.unwrap_or(workload.account_count);
     workload.prefill_transfers = arguments.prefill_transfers.unwrap_or(workload.prefill_transfers);
     workload.http_version = arguments.http_version.or(workload.http_version);

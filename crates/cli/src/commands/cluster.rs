@@ -5,6 +5,7 @@ mod key;
 mod lost_nodes;
 mod membership;
 mod payroll;
+mod placement;
 mod recovery;
 mod recovery_report;
 mod retained;
@@ -13,7 +14,7 @@ mod upgrade;
 
 use std::path::Path;
 
-use bursa_protocol::{NodeId, Scope};
+use bursa_protocol::{NodeId, ReplicaCount, Scope};
 use bursa_server::Host;
 
 pub use self::archive::create_archive_config;
@@ -56,6 +57,22 @@ enum Action {
         /// Also remove a dead node that retains a history, which may hold confirmed transfers
         #[arg(long)]
         accept_data_loss: bool,
+    },
+    /// Change the replicas per shard, and wait until every shard has that many
+    SetReplicaCount {
+        #[arg(value_name = "3|5")]
+        count: ReplicaCount,
+        /// Return once the change has started
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Keep every shard's leader in one zone while that zone is healthy
+    SetLeaderZone {
+        #[arg(required_unless_present = "clear")]
+        zone: Option<String>,
+        /// Spread the leaders over all zones again
+        #[arg(long, conflicts_with = "zone")]
+        clear: bool,
     },
     /// Activate the cluster version that every node's binary has. Older binaries cannot return then
     FinalizeUpgrade,
@@ -131,6 +148,10 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         Action::RemoveNode { node, accept_data_loss } => {
             membership::remove_node(context, &arguments.client.config, node, accept_data_loss).await
         }
+        Action::SetReplicaCount { count, no_wait } => {
+            placement::set_replica_count(context, count, !no_wait).await
+        }
+        Action::SetLeaderZone { zone, .. } => placement::set_leader_zone(context, zone).await,
         Action::FinalizeUpgrade => return upgrade::finalize_upgrade(context).await,
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,

@@ -37,6 +37,7 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
     let scale = (get_core_count() as f64 / FULL_LOAD_CORE_COUNT as f64).min(1.0);
     let options = LocalOptions {
         node_count: if scale < 1.0 { 3 } else { 6 },
+        replica_count: Default::default(),
         // A browser would warn about the cluster's own certificate authority.
         tls: false,
         tuning: None,

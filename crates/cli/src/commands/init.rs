@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, anyhow, ensure};
-use bursa_protocol::{Amount, ArchiveConfig, LedgerConfig};
+use bursa_protocol::{Amount, ArchiveConfig, LedgerConfig, ReplicaCount};
 use bursa_server::{
     Host, InitOptions, TlsNames, get_client_config_path, get_node_directory, init_cluster,
 };
@@ -10,7 +10,6 @@ use super::cluster::create_archive_config;
 use crate::context::print_line;
 use crate::exit::Exit;
 
-const DEFAULT_NODE_COUNT: u16 = 3;
 const DEFAULTS: LedgerConfig = LedgerConfig::new(64, 500);
 
 /// The flags that `restore` shares.
@@ -19,13 +18,16 @@ pub struct NodeArguments {
     /// Where to write client.toml and one directory per node
     #[arg(long = "data-dir", value_name = "DIR", default_value = "bursa-data")]
     pub data_directory: PathBuf,
-    /// The number of nodes [default: 3, or one per host]
+    /// The number of nodes [default: the replica count, or one per host]
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     nodes: Option<u16>,
     /// One HOST or HOST/ZONE per node, separated by commas, or @FILE with one per line
     /// [default: 127.0.0.1]
     #[arg(long)]
     hosts: Option<String>,
+    /// The replicas of each shard. 3 survive the loss of any node, and 5 that of any two
+    #[arg(long, value_name = "3|5", default_value_t)]
+    pub replica_count: ReplicaCount,
     /// The first port. Each node uses one for clients and one for its peers
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     pub base_port: u16,
@@ -92,6 +94,7 @@ impl Arguments {
             data_directory: self.nodes.data_directory.clone(),
             hosts: self.nodes.get_hosts()?,
             base_port: self.nodes.base_port,
+            replica_count: self.nodes.replica_count,
             ledger: self.get_ledger_config(),
             currency_decimals: self.currency_decimals,
             tls: self.nodes.tls,
@@ -131,7 +134,8 @@ impl NodeArguments {
 
     pub fn get_hosts(&self) -> anyhow::Result<Vec<Host>> {
         let Some(argument) = &self.hosts else {
-            return Ok(vec![Host::loopback(); self.nodes.unwrap_or(DEFAULT_NODE_COUNT).into()]);
+            let count = self.nodes.map_or(self.replica_count.get(), usize::from);
+            return Ok(vec![Host::loopback(); count]);
         };
         let list = match argument.strip_prefix('@') {
             Some(path) => std::fs::read_to_string(path)

@@ -2,8 +2,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bursa_protocol::{
-    HealthVerdict, NodeFault, NodeStatus, REPLICA_COUNT, Role, ShardCondition, ShardHealth,
-    ShardId, ShardSurvey,
+    HealthVerdict, NodeFault, NodeStatus, ReplicaCount, Role, ShardCondition, ShardHealth, ShardId,
+    ShardSurvey,
 };
 use serde_json::{Value, json};
 
@@ -45,6 +45,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         "target_cluster_version": overview.map.target_cluster_version,
         "health": overview.health.verdict,
         "survives_zone_failure": overview.health.critical_zones.as_ref().map(BTreeMap::is_empty),
+        "replica_count": overview.map.get_replica_count(),
+        "leader_zone": overview.map.get_leader_zone(),
         "critical_zones": overview.health.critical_zones,
         "archive": overview.map.archive,
         "last_backup_time": overview.map.last_backup_unix_ms.map(format_time),
@@ -132,14 +134,14 @@ fn list_notes(overview: &Overview) -> Vec<String> {
     notes.extend(describe_stalled_shards(overview));
     notes.extend(describe_overdue_receipts(overview));
     if overview.health.critical_zones.as_ref().is_some_and(|zones| !zones.is_empty()) {
-        notes.push(format!(
-            "To survive the failure of a zone, the cluster needs working nodes in {REPLICA_COUNT} zones."
-        ));
+        notes.push(
+            "To survive the failure of a zone, the cluster needs working nodes in 3 zones.".into(),
+        );
     }
-    if overview.map.placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT) {
-        notes.push(format!(
-            "With fewer than {REPLICA_COUNT} replicas per shard, the cluster survives no node's failure."
-        ));
+    if overview.map.placement.iter().any(|nodes| nodes.len() < ReplicaCount::Three.get()) {
+        notes.push(
+            "With fewer than 3 replicas per shard, the cluster survives no node's failure.".into(),
+        );
     }
     notes
 }
@@ -351,6 +353,7 @@ fn format_summary(overview: &Overview) -> String {
         ("version", describe_versions(overview)),
         ("nodes", format!("{} of {node_count} ready", overview.get_ready_node_count())),
         ("shards", format!("{} of {shard_count} have a leader", overview.get_led_shard_count())),
+        ("replicas", describe_replicas(overview)),
         ("zones", overview.health.critical_zones.as_ref().map_or("none".into(), describe_zones)),
         ("congested", format!("{} of {shard_count} shards", overview.get_congested_shard_count())),
         (
@@ -366,6 +369,22 @@ fn format_summary(overview: &Overview) -> String {
         last_backup,
         scrub,
     ])
+}
+
+fn describe_replicas(overview: &Overview) -> String {
+    let map = &overview.map;
+    let count = map.get_replica_count().get().min(map.get_members().count());
+    let mut text = format!("{count} per shard");
+    let pending_count = map.placement.iter().filter(|nodes| nodes.len() != count).count();
+    if pending_count > 0 {
+        text += &format!(" (changing on {pending_count} shards)");
+    }
+    if let Some(zone) = map.get_leader_zone() {
+        let nodes = overview.nodes.iter().filter(|node| node.info.zone.as_ref() == Some(&zone));
+        let leader_count = nodes.flat_map(NodeOverview::get_led_replicas).count();
+        text += &format!(", with {leader_count} leaders in the leader zone {zone}");
+    }
+    text
 }
 
 fn describe_versions(overview: &Overview) -> String {

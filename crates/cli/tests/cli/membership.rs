@@ -1,5 +1,7 @@
 //! Nodes join, leave and restart while transfers run.
 
+mod placement;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;

@@ -218,6 +218,10 @@ fn run_rolling_upgrade(node_count: usize) {
     upgrade.start_node(1, Binary::Old);
     upgrade.finish_step("restart");
     upgrade.replace_binaries(Binary::New);
+    for command in ["cluster set-replica-count 5", "cluster set-leader-zone east"] {
+        let output = upgrade.cluster.run_command(command).assert_code(1);
+        output.assert_contains(&format!("cluster version {NEW_VERSION}"));
+    }
     upgrade.finalize_with_kill();
     Binary::Old.run_command(&upgrade.cluster.directory, "status --wait 60s").assert_code(0);
     Binary::Old

@@ -15,7 +15,7 @@ use crate::raft_types::{ReplicaId, get_node};
 /// Early campaigns are staggered by this much per rank, and by a round trip, to avoid split votes.
 const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
 
-/// Lets the other follower notice the failure too, and a replica finish its append.
+/// Lets the other followers notice the failure too, and a replica finish its append.
 const EARLY_CAMPAIGN_DELAY: Duration = Duration::from_millis(5);
 
 /// About when the election timeout takes over.
@@ -105,8 +105,9 @@ impl ConsensusReplica {
         if self.election.leaderless_term_count <= BACKOFF_DOUBLINGS_MAX {
             return context.wal.last_latency;
         }
-        // The fastest live voter completes the majority, so one that returns ends a long wait.
-        let voter_latency = (self.raft.get_membership().voters.iter())
+        // The fastest live voters complete the majority, so one that returns ends a long wait.
+        let voters = &self.raft.get_membership().voters;
+        let mut latencies: Vec<_> = (voters.iter())
             .filter(|&&voter| voter != self.raft.get_id())
             .map(|voter| (voter, context.peers.get(get_node(*voter))))
             .filter(|(_, peer)| peer.is_reachable(context.get_time()))
@@ -114,8 +115,9 @@ impl ConsensusReplica {
                 true => Duration::ZERO,
                 false => peer.sync_delay,
             })
-            .min();
-        context.wal.last_latency.max(voter_latency.unwrap_or_default())
+            .collect();
+        latencies.sort_unstable();
+        latencies.into_iter().take(voters.len() / 2).fold(context.wal.last_latency, Duration::max)
     }
 
     /// Returns whether the role may have changed.
@@ -268,10 +270,12 @@ impl ConsensusReplica {
         if context.get_time() >= campaign.next_attempt {
             let is_appending =
                 self.raft.is_persisting() && self.raft.get_role() == RaftRole::Follower;
+            // Every other rank has its turn before the next attempt.
+            let rank_count = self.raft.get_membership().voters.len().max(3) as u32;
             campaign.next_attempt = context.get_time()
                 + match is_appending {
                     true => EARLY_CAMPAIGN_DELAY,
-                    false => self.get_campaign_stagger(context) * 3,
+                    false => self.get_campaign_stagger(context) * rank_count,
                 };
             // A replica that has voted in this term leaves the candidate time to win.
             let is_election_open = self.raft.get_role() == RaftRole::Candidate

@@ -99,13 +99,19 @@ impl ConsensusReplica {
         }
     }
 
-    /// Returns when a leader that needs followers last heard from one.
+    /// Returns the latest time since which a leader that needs followers has heard from a quorum.
     fn get_last_follower_contact(&self) -> Option<Duration> {
         let leadership = self.leadership.as_ref().filter(|_| self.can_hand_over())?;
-        Some(leadership.last_heard.values().copied().fold(leadership.since, Duration::max))
+        let has_quorum_since = |time: &Duration| {
+            self.raft.get_membership().is_quorum(|voter| {
+                voter == self.raft.get_id() || leadership.last_heard.get(&voter) >= Some(time)
+            })
+        };
+        let times = leadership.last_heard.values().copied().filter(has_quorum_since);
+        Some(times.fold(leadership.since, Duration::max))
     }
 
-    /// Returns when the replica last heard from its leader or, if it leads, from a follower.
+    /// Returns when the replica last heard from its leader or, if it leads, from a quorum.
     pub fn get_last_quorum_contact(&self) -> Duration {
         self.get_last_follower_contact().unwrap_or(self.last_leader_contact)
     }
@@ -199,9 +205,17 @@ impl ConsensusReplica {
             }
             None if placement.iter().copied().all(has_voter) => surplus_voter
                 .filter(|_| placement.iter().copied().any(may_succeed))
+                .filter(|&voter| self.has_majority_without(voter))
                 .map(MembershipChange::RemoveVoter),
             None => None,
         }
+    }
+
+    /// Three live voters of five would be no majority of four once one of them is removed.
+    fn has_majority_without(&self, removed: ReplicaId) -> bool {
+        let voters = self.raft.get_membership().voters.iter().filter(|&&voter| voter != removed);
+        let is_up = |&&voter: &&ReplicaId| voter == self.raft.get_id() || self.is_live(voter);
+        2 * voters.clone().filter(is_up).count() > voters.count()
     }
 
     fn hand_over_if_needed(
@@ -217,6 +231,13 @@ impl ConsensusReplica {
         let placement = context.map.get_replica_nodes(self.shard);
         let get_rank =
             |node| placement.iter().position(|&placed| placed == node).unwrap_or(placement.len());
+        let is_in_leader_zone = |node: NodeId| {
+            let zone = context.map.nodes.get(node as usize).and_then(|info| info.zone.as_ref());
+            zone.is_some() && zone == context.map.get_leader_zone().as_ref()
+        };
+        let is_preferred = |node| {
+            get_rank(node) == 0 || is_in_leader_zone(node) && !is_in_leader_zone(context.node)
+        };
         let must_leave = !context.can_lead();
         let get_id_index = |voter| self.get_member_id_index(voter, own_id_index, context);
         let is_better = |voter: ReplicaId| {
@@ -232,7 +253,7 @@ impl ConsensusReplica {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
                 get_rank(get_node(voter)) < get_rank(context.node)
-                    && (get_rank(get_node(voter)) == 0
+                    && (is_preferred(get_node(voter))
                         && !peer.is_avoided
                         && peer.sync_delay < STALL_TIMEOUT
                         || !context.is_assigned(self.shard))

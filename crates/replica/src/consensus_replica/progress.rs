@@ -41,16 +41,23 @@ impl ConsensusReplica {
         self.progress.waiting_ticks >= STALL_TICKS
     }
 
-    /// Whether this node's bytes have reached a fit voter within `timeout`, and no committed entry has
-    /// waited that long to be applied. A leader's next entry then only takes time.
+    /// Whether this node's bytes have reached the fit voters that a quorum lacks within `timeout`, and no
+    /// committed entry has waited that long to be applied. A leader's next entry then only takes time.
     pub fn is_waiting_for_slow_link(&self, timeout: Duration, context: &NodeContext) -> bool {
-        let now = context.get_time();
+        let (now, membership) = (context.get_time(), self.raft.get_membership());
+        let is_receiving = |voter| {
+            let peer = context.peers.get(get_node(voter));
+            peer.last_delivery.is_some_and(|time| now < time + timeout)
+                && peer.is_locally_fit_for(Duration::ZERO, now)
+        };
+        let has_next_entry = |voter| {
+            let progress = self.raft.get_progress(voter);
+            voter == self.raft.get_id()
+                || progress.is_some_and(|it| it.matched_index > self.raft.get_commit_index())
+        };
         TICK_INTERVAL * self.progress.committed_ticks < timeout
-            && self.raft.get_membership().voters.iter().any(|&voter| {
-                let peer = context.peers.get(get_node(voter));
-                peer.last_delivery.is_some_and(|time| now < time + timeout)
-                    && peer.is_locally_fit_for(Duration::ZERO, now)
-            })
+            && membership.voters.iter().copied().any(is_receiving)
+            && membership.is_quorum(|voter| is_receiving(voter) || has_next_entry(voter))
     }
 
     /// A stalled or slow leader steps down if the other voters could serve without it. A handover would need

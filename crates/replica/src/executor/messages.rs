@@ -30,7 +30,12 @@ impl ShardExecutor {
                     verifier.answer_request(replica, peer, request, context)
                 })
             }
-            ShardMessage::VerificationReply(reply) => self.verifier.receive_reply(peer, *reply),
+            ShardMessage::VerificationReply(reply) => {
+                self.verifier.receive_reply(peer, *reply, false)
+            }
+            ShardMessage::CompleteVerificationReply(reply) => {
+                self.verifier.receive_reply(peer, *reply, true)
+            }
             ShardMessage::IncarnationNotice(notice) => self.run_verifier(|verifier, replica| {
                 verifier.receive_notice(replica, notice, context)
             }),

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::ReplicaId;
 
 /// Former members are forgotten beyond this number. Some must be kept, since a replica that lags
-/// cannot tell a former member from a future one.
-const NON_MEMBER_COUNT_MAX: usize = 4;
+/// cannot tell a former member from a future one. This is twice the other voters of a shard with five.
+const NON_MEMBER_COUNT_MAX: usize = 8;
 
 /// A replica is created with the default, and takes a higher one at each verification.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_protocol::NodeId;
 
-use super::quorum::{has_quorum, list_voter_sets, needs_operator};
+use super::quorum::{has_complete_quorum, list_voter_sets, needs_operator};
 use super::{
     Incarnation, IncarnationTable, Placement, ReplicaReport, VerificationReply, VerificationRequest,
 };
@@ -18,6 +18,8 @@ pub struct Comparison {
     known_incarnations: IncarnationTable,
     /// The latest of each node.
     replies: BTreeMap<NodeId, VerificationReply>,
+    /// The nodes whose latest reply states that its log has everything that it ever acknowledged.
+    complete_nodes: BTreeSet<NodeId>,
     missing_voters: BTreeSet<ReplicaId>,
 }
 
@@ -60,8 +62,8 @@ impl Comparison {
         incarnation: Option<Incarnation>,
         known_incarnations: IncarnationTable,
     ) -> Self {
-        let (replies, missing_voters) = Default::default();
-        Self { nonce, incarnation, known_incarnations, replies, missing_voters }
+        let (replies, complete_nodes, missing_voters) = Default::default();
+        Self { nonce, incarnation, known_incarnations, replies, complete_nodes, missing_voters }
     }
 
     pub fn is_registering(&self) -> bool {
@@ -69,11 +71,20 @@ impl Comparison {
     }
 
     /// Returns whether `reply` belongs to this round.
-    pub fn record_reply(&mut self, node: NodeId, reply: VerificationReply) -> bool {
+    pub fn record_reply(
+        &mut self,
+        node: NodeId,
+        reply: VerificationReply,
+        is_complete: bool,
+    ) -> bool {
         let is_current = reply.nonce == self.nonce;
         if is_current {
             self.missing_voters.extend(&reply.missing_voters);
             self.replies.insert(node, reply);
+            match is_complete {
+                true => self.complete_nodes.insert(node),
+                false => self.complete_nodes.remove(&node),
+            };
         }
         is_current
     }
@@ -134,8 +145,10 @@ impl Comparison {
         }
 
         let has_answered = |voter| present.contains_key(&voter) || missing.contains(&voter);
-        let incomplete_sets =
-            voter_sets.iter().filter(|voters| !has_quorum(voters, own.replica, has_answered));
+        let is_complete =
+            |voter| present.contains_key(&voter) && self.is_reply_complete(get_node(voter), own);
+        let incomplete_sets = (voter_sets.iter())
+            .filter(|voters| !has_complete_quorum(voters, own.replica, has_answered, is_complete));
         let awaited_voters = incomplete_sets.flat_map(|voters| voters.iter().copied());
         let mut awaited_nodes: BTreeSet<_> =
             awaited_voters.filter(|&voter| !has_answered(voter)).map(get_node).collect();
@@ -147,7 +160,10 @@ impl Comparison {
         let has_node_answered = |node| {
             node == own_node || self.replies.contains_key(&node) || input.lost_nodes.contains(&node)
         };
-        if may_be_outdated && !has_quorum(placement, own_node, has_node_answered) {
+        let is_complete = |node| self.is_reply_complete(node, own);
+        if may_be_outdated
+            && !has_complete_quorum(placement, own_node, has_node_answered, is_complete)
+        {
             awaited_nodes.extend(placement.iter().copied().filter(|&it| !has_node_answered(it)));
         }
         if !awaited_nodes.is_empty() {
@@ -158,6 +174,18 @@ impl Comparison {
         }
         let conclusion = conclude(own, present.into_values(), missing);
         if is_blocked { Verdict::FirstState(conclusion) } else { Verdict::Complete(conclusion) }
+    }
+
+    /// The original of a duplicated node takes its log for complete, although its successor has
+    /// acknowledged more. That successor has registered with one of the other answering voters.
+    fn is_reply_complete(&self, node: NodeId, own: &ReplicaReport) -> bool {
+        let is_latest_process = |report: &ReplicaReport| {
+            let mut reports = self.get_peer_reports(own).chain([own]);
+            let incarnation = report.incarnations.get(report.replica);
+            reports.all(|other| other.incarnations.get(report.replica) <= incarnation)
+        };
+        self.complete_nodes.contains(&node)
+            && self.replies[&node].report.as_ref().is_some_and(is_latest_process)
     }
 
     fn is_missing(&self, voter: ReplicaId, input: &ComparisonInput) -> bool {

@@ -19,6 +19,20 @@ pub fn has_quorum<T: Copy + PartialEq>(
     others().filter(|&member| has_answered(member)).count() >= required_count
 }
 
+/// Whether the answers include a log with every commit that `own` has acknowledged.
+///
+/// Five voters tolerate two faulty disks. An answer that is not `is_complete` may come from the second,
+/// and the silent member may then hold the only copy. Up to four voters need all answers anyway.
+pub fn has_complete_quorum<T: Copy + PartialEq>(
+    members: &[T],
+    own: T,
+    has_answered: impl Fn(T) -> bool,
+    is_complete: impl Fn(T) -> bool,
+) -> bool {
+    members.iter().all(|&member| member == own || has_answered(member))
+        || has_quorum(members, own, is_complete)
+}
+
 /// Whether an answer may be missing the only copy of a commit, or no majority is left to elect a leader.
 pub fn needs_operator(voter_count: usize, stale_count: usize, missing_count: usize) -> bool {
     let stale_count = if is_injected(InjectedBug::StaleMajorityTrusted) { 0 } else { stale_count };

@@ -31,6 +31,15 @@ fn create_reports<const COUNT: usize>(voter_nodes: &[NodeId]) -> [ReplicaReport;
 
 /// Returns the verdict of the first of `reports`, once the others and `empty_nodes` have answered.
 fn compare(reports: &[ReplicaReport], empty_nodes: &[NodeId], placement: &[NodeId]) -> Verdict {
+    compare_with_unverified(reports, empty_nodes, &[], placement)
+}
+
+fn compare_with_unverified(
+    reports: &[ReplicaReport],
+    empty_nodes: &[NodeId],
+    unverified_nodes: &[NodeId],
+    placement: &[NodeId],
+) -> Verdict {
     let placement = Placement { map_version: 1, nodes: placement.into() };
     let (own, lost_nodes) = (reports[0].clone(), BTreeSet::new());
     let mut comparison = Comparison::new(0, None, own.incarnations.clone());
@@ -45,7 +54,9 @@ fn compare(reports: &[ReplicaReport], empty_nodes: &[NodeId], placement: &[NodeI
         for (node, request) in comparison.list_requests(&input) {
             let report = reports.iter().find(|it| get_node(it.replica) == node).cloned();
             if report.is_some() || empty_nodes.contains(&node) {
-                comparison.record_reply(node, request.create_reply(placement.clone(), report));
+                let is_complete = report.is_some() && !unverified_nodes.contains(&node);
+                let reply = request.create_reply(placement.clone(), report);
+                comparison.record_reply(node, reply, is_complete);
             }
         }
     }
@@ -96,6 +107,19 @@ fn five_voters_do_not_wait_for_a_dead_one_and_survive_two_lost_disks() {
     assert_eq!(conclusion.incarnations.get(get_id(4)), Incarnation::FENCED);
     reports[0].is_stale = true;
     assert_eq!(compare(&reports[..3], &[3, 4], &nodes), Verdict::Blocked);
+}
+
+#[test]
+fn five_voters_wait_for_a_dead_one_if_an_answer_may_come_from_a_second_faulty_disk() {
+    let nodes = [0, 1, 2, 3, 4];
+    let mut reports = create_reports::<5>(&nodes);
+    assert_eq!(compare(&reports[..3], &[3], &nodes), create_pending(&[4]));
+    assert_eq!(compare_with_unverified(&reports[..4], &[], &[3], &nodes), create_pending(&[4]));
+    expect_conclusion(compare_with_unverified(&reports, &[], &nodes, &nodes));
+    // Another process of replica 3 has registered with replica 1.
+    reports[1].incarnations.raise(get_id(3), Incarnation { counter: 1, nonce: 0 });
+    assert_eq!(compare(&reports[..4], &[], &nodes), create_pending(&[4]));
+    expect_conclusion(compare(&reports, &[], &nodes));
 }
 
 #[test]
@@ -171,7 +195,10 @@ fn a_damaged_log_raises_the_floor_as_far_as_its_readable_entries_connect() {
 #[test]
 fn a_table_forgets_only_the_oldest_non_members() {
     let mut table = IncarnationTable::default();
-    (0..10).for_each(|id| assert!(table.raise(id, Incarnation { counter: 1, nonce: 0 })));
+    (0..12).for_each(|id| assert!(table.raise(id, Incarnation { counter: 1, nonce: 0 })));
     table.forget_oldest_non_members(|id| id < 2);
-    assert_eq!(Vec::from_iter(table.get_entries().map(|(id, _)| id)), [0, 1, 6, 7, 8, 9]);
+    assert_eq!(
+        Vec::from_iter(table.get_entries().map(|(id, _)| id)),
+        [0, 1, 4, 5, 6, 7, 8, 9, 10, 11]
+    );
 }

@@ -28,6 +28,7 @@ impl TestCluster {
             data_directory: directory.path().join("cluster"),
             hosts: vec![Host::loopback(); 3],
             base_port: 7400,
+            replica_count: Default::default(),
             ledger: LedgerConfig::new(1, 500),
             currency_decimals: 2,
             tls: false,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use bursa_client::{ClientConfig, generate_token, get_token_digest};
 use bursa_protocol::{
-    ArchiveConfig, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, Scope, TokenInfo,
+    ArchiveConfig, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, ReplicaCount, Scope,
+    TokenInfo,
 };
 use bursa_storage::{Archive, Disk};
 use rayon::prelude::*;
@@ -42,6 +43,7 @@ pub struct InitOptions {
     pub hosts: Vec<Host>,
     /// The nodes of each host take consecutive pairs of ports from here.
     pub base_port: u16,
+    pub replica_count: ReplicaCount,
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,
     /// Serves clients over TLS even on loopback.
@@ -135,14 +137,15 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
     );
     let nodes = create_nodes(&options.hosts, options.base_port)?;
     let digest = get_token_digest(token);
-    Ok(ClusterMap {
+    let mut map = ClusterMap {
         currency_decimals,
-        placement: bursa_placement::create_placement(ledger.shard_count, &nodes),
         nodes,
         tokens: vec![TokenInfo::new(ADMIN_TOKEN_NAME.into(), Scope::Admin, digest)],
         archive: options.archive.clone(),
         ..ClusterMap::new(uuid::Uuid::new_v4(), ledger)
-    })
+    };
+    map.set_replica_count(options.replica_count).map_err(anyhow::Error::msg)?;
+    Ok(ClusterMap { placement: bursa_placement::create_placement(&map), ..map })
 }
 
 fn create_nodes(hosts: &[Host], base_port: u16) -> anyhow::Result<Vec<NodeInfo>> {

@@ -4,8 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
 use bursa_protocol::{
-    NodeId, NodeStatus, REPLICA_COUNT, RecoveryCommand, RecoveryPhase, ReplicaStatus, Response,
-    Role, ShardCondition, ShardId, ShardSurvey, get_recovery_epoch,
+    NodeId, NodeStatus, RecoveryCommand, RecoveryPhase, ReplicaStatus, Response, Role,
+    ShardCondition, ShardId, ShardSurvey, get_recovery_epoch,
 };
 
 use super::Harness;
@@ -97,8 +97,7 @@ impl Harness {
         let has_followed_last_leader = last_entry.term == plan.highest_term
             && leaders.is_some_and(|leaders| !leaders.contains(&node))
             && replica.zip(log_end).is_some_and(|((_, replica), end)| {
-                replica.voter_ids.len() <= REPLICA_COUNT
-                    && replica.voter_ids.contains(&end.replica_id)
+                replica.voter_ids.len() <= 3 && replica.voter_ids.contains(&end.replica_id)
             });
         let is_log_kept =
             plan.is_lossless || commit == Some(&last_entry) || has_followed_last_leader;

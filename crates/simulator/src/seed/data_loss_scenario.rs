@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_memory_storage::{DiskImage, MemoryDisk};
-use bursa_protocol::{ClusterMap, NodeId, NodeState, REPLICA_COUNT, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, NodeState, ReplicaCount, ShardId};
 use bursa_replica::create_state;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
@@ -30,6 +30,7 @@ pub enum DataLossScenario {
     RedeployFirstState,
     RollBackDisks,
     RecoverDuringFaults,
+    /// With five replicas, this and the next two scenarios lose three nodes.
     LoseTwoNodes,
     /// One of the two returns with its disk after the recovery.
     PresumeTwoNodesLost,
@@ -117,10 +118,10 @@ impl SeedRun {
             RedeployFirstState => self.redeploy_first_state(),
             RollBackDisks => self.roll_back_disks(image),
             RecoverDuringFaults => self.run_recovery_commands_during_faults(),
-            LoseTwoNodes => self.lose_two_nodes(0).map(drop),
+            LoseTwoNodes => self.lose_majority(0).map(drop),
             PresumeTwoNodesLost => {
-                let [_, returning_node, _] = self.lose_two_nodes(1)?;
-                self.harness.cluster.start_node(returning_node);
+                let (_, lost_nodes) = self.lose_majority(1)?;
+                self.harness.cluster.start_node(lost_nodes[0]);
                 Ok(())
             }
             ReturnBothLostNodes => self.return_both_lost_nodes(),
@@ -161,10 +162,11 @@ impl SeedRun {
         self.harness.expect_loss(shards, loss)
     }
 
-    /// Moves every shard to three new nodes, and then restores the old nodes' files from before.
+    /// Moves every shard to new nodes, and then restores the old nodes' files from before.
     fn restore_former_members(&mut self, image: &ClusterImage) -> Verdict {
         let old_node_count = image.map.nodes.len() as NodeId;
-        let new_nodes = Vec::from_iter((old_node_count..).take(REPLICA_COUNT));
+        let new_nodes =
+            Vec::from_iter((old_node_count..).take(image.map.get_replica_count().get()));
         self.update_map(|map, _| {
             let old_nodes = map.nodes.iter_mut().filter(|node| node.state == NodeState::Active);
             old_nodes.for_each(|node| node.state = NodeState::Draining);
@@ -201,9 +203,9 @@ impl SeedRun {
         self.harness.verify_convergence(CONVERGENCE_TIMEOUT)
     }
 
-    /// Cuts one replica off. Each command reaches it and some of the other two, and must refuse.
+    /// Cuts one replica off. Each command reaches a majority that includes it, and must refuse.
     fn run_recovery_commands_beside_majority(&mut self) -> Verdict {
-        // Only while no replica moves are the other two a majority.
+        // Only while no replica moves are the others a majority.
         if self.harness.find_unhealthy_shard().is_some() {
             return Ok(());
         }
@@ -215,7 +217,7 @@ impl SeedRun {
             if self.harness.cluster.get_map().version != map_version {
                 break;
             }
-            let reached_nodes = &nodes[..self.rng.random_range(2..=nodes.len())];
+            let reached_nodes = &nodes[..self.rng.random_range(nodes.len() / 2 + 1..=nodes.len())];
             for shard in self.get_shards() {
                 let placement = self.harness.cluster.get_map().get_replica_nodes(shard);
                 if nodes.iter().all(|node| placement.contains(node)) {
@@ -238,7 +240,7 @@ impl SeedRun {
         let node = self.draw_replica_nodes()[0];
         let cluster = &self.harness.cluster;
         // The node's replicas are rebuilt, which takes a majority on other nodes.
-        if cluster.get_map().placement.iter().any(|nodes| nodes.len() < REPLICA_COUNT) {
+        if cluster.get_map().placement.iter().any(|nodes| nodes.len() < ReplicaCount::Three.get()) {
             return Ok(());
         }
         self.set_wrong_clock(node);
@@ -368,7 +370,7 @@ impl SeedRun {
     /// Copies what `init` wrote onto the nodes of one shard, while another node can tell.
     fn redeploy_first_state(&mut self) -> Verdict {
         let map = self.harness.cluster.get_map().clone();
-        if map.version > 1 || map.nodes.len() <= REPLICA_COUNT {
+        if map.version > 1 || map.nodes.len() <= map.get_replica_count().get() {
             return Ok(());
         }
         let create_image = |node| {
@@ -415,9 +417,9 @@ impl SeedRun {
         self.recover_stopped_shards()
     }
 
-    /// Leaves a shard with one replica, which lags, and recovers it. Returns the survivor and the two
+    /// Leaves a shard with a minority, which lags, and recovers it. Returns the survivors and the
     /// lost nodes. The first `kept_disk_count` of those are only presumed lost, and are still down.
-    fn lose_two_nodes(&mut self, kept_disk_count: usize) -> Verdict<[NodeId; REPLICA_COUNT]> {
+    fn lose_majority(&mut self, kept_disk_count: usize) -> Verdict<(Vec<NodeId>, Vec<NodeId>)> {
         // A shard with a single replica could be left with none.
         self.recover_stopped_shards()?;
         // A rolled-back shard may stop only once the recovered ones have contradicted it.
@@ -428,42 +430,43 @@ impl SeedRun {
             Harness::find_unhealthy_shard,
         )?;
         let nodes = self.draw_replica_nodes();
-        let (survivor, lost_nodes) = (nodes[0], &nodes[1..]);
-        self.harness.cluster.set_isolated(survivor, true);
+        let (survivors, lost_nodes) = nodes.split_at(nodes.len() / 2);
+        survivors.iter().for_each(|&node| self.harness.cluster.set_isolated(node, true));
         self.run_for_up_to(Duration::from_secs(2))?;
 
-        self.expect_loss_on(lost_nodes, 2, Loss::Noticed)?;
-        self.set_wrong_clock(survivor);
+        self.expect_loss_on(lost_nodes, lost_nodes.len(), Loss::Noticed)?;
+        self.set_wrong_clock(survivors[0]);
         let cluster = &mut self.harness.cluster;
         cluster.counters.add("faults/loss of two nodes", 1);
-        cluster.set_isolated(survivor, false);
-        for &node in lost_nodes {
+        survivors.iter().for_each(|&node| cluster.set_isolated(node, false));
+        for (index, &node) in lost_nodes.iter().enumerate() {
             cluster.stop_node(node, Stop::PowerLoss);
-            if !lost_nodes[..kept_disk_count].contains(&node) {
+            if index >= kept_disk_count {
                 cluster.get_disk(node).wipe();
                 cluster.start_node(node);
             }
         }
         self.recover_stopped_shards()?;
-        Ok([survivor, lost_nodes[0], lost_nodes[1]])
+        Ok((survivors.into(), lost_nodes.into()))
     }
 
     fn return_both_lost_nodes(&mut self) -> Verdict {
-        let [_, lost_nodes @ ..] = self.lose_two_nodes(2)?;
+        let (_, lost_nodes) = self.lose_majority(usize::MAX)?;
         self.harness.cluster.counters.add("faults/return of two lost nodes", 1);
-        for node in lost_nodes {
+        for &node in &lost_nodes {
             self.harness.cluster.start_node(node);
             self.run_for_up_to(OPERATOR_DELAY)?;
         }
-        self.expect_loss_on(&lost_nodes, 2, Loss::Overridden)?;
+        self.expect_loss_on(&lost_nodes, lost_nodes.len(), Loss::Overridden)?;
         self.recover_stopped_shards()
     }
 
-    /// Recovers a shard while one replica is down, erases the other two, and restarts every node. That
+    /// Recovers a shard while one replica is down, erases the others, and restarts every node. That
     /// replica has then missed a recovery, and holds the shard's last state.
     fn lose_recovered_history(&mut self) -> Verdict {
-        let [survivor, returning_node, erased_node] = self.lose_two_nodes(1)?;
-        let lost_nodes = [survivor, erased_node];
+        let (survivors, erased_nodes) = self.lose_majority(1)?;
+        let (returning_node, lost_nodes) =
+            (erased_nodes[0], [&survivors, &erased_nodes[1..]].concat());
         self.run_with_load(OPERATOR_DELAY)?;
         self.expect_loss_on(&lost_nodes, 1, Loss::Noticed)?;
         let cluster = &mut self.harness.cluster;

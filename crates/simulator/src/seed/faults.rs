@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeState, Operation, REPLICA_COUNT};
+use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeState, Operation};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::config::DISK_RESERVE_BYTES;
-use super::{SeedRun, pick};
+use super::{SeedRun, five_replicas, pick};
 use crate::cluster::{PacketFaults, SlowLink, Stop, create_node_info};
 use crate::harness::Harness;
 use crate::queue::EventQueue;
@@ -65,7 +65,11 @@ const FAULTS: &[(&str, Fault)] = &[
 
 /// Returns the counter name of each kind of fault.
 pub fn get_fault_names() -> impl Iterator<Item = &'static str> {
-    FAULTS.iter().map(|&(name, _)| name)
+    list_all_faults().map(|(name, _)| name)
+}
+
+fn list_all_faults() -> impl Iterator<Item = (&'static str, Fault)> {
+    FAULTS.iter().chain(five_replicas::FAULTS).copied()
 }
 
 pub struct FaultState {
@@ -93,17 +97,22 @@ enum Repair {
 }
 
 impl FaultState {
-    pub fn new(rng: &mut StdRng) -> Self {
+    pub fn new(rng: &mut StdRng, has_five_replicas: bool) -> Self {
         let count = pick(rng, &[2, 4, 8, FAULTS.len()]);
+        let mut enabled = Vec::from_iter(FAULTS.choose_multiple(rng, count).copied());
+        if has_five_replicas {
+            // They get about a third of the draws.
+            enabled.extend(five_replicas::FAULTS.repeat(count.div_ceil(8)));
+        }
         Self {
-            enabled: FAULTS.choose_multiple(rng, count).copied().collect(),
+            enabled,
             mean_gap: Duration::from_millis(pick(rng, &[150, 400, 800, 1500])),
             repairs: EventQueue::default(),
         }
     }
 
     pub fn enable_only(&mut self, names: &[&str]) {
-        self.enabled = FAULTS.iter().copied().filter(|(name, _)| names.contains(name)).collect();
+        self.enabled = list_all_faults().filter(|(name, _)| names.contains(name)).collect();
         assert_eq!(self.enabled.len(), names.len(), "one of {names:?} is not a fault");
     }
 
@@ -141,19 +150,27 @@ impl SeedRun {
         }
     }
 
-    /// Ends every fault, but may keep one node down, or one of its links broken.
+    /// Ends every fault, but may keep one node down, or one of its links broken. With five replicas,
+    /// two may stay down.
     ///
     /// A replica counts as up only once it is verified, which takes all nodes and must not take long.
     pub(super) fn heal_majority(&mut self) -> Verdict {
         self.perform_all_repairs();
         let timeout = self.get_progress_timeout();
         self.harness.wait_until_resolved("liveness", timeout, Harness::find_unverified_node)?;
+        let second_node = self.choose_second_stopped_node();
         let (cluster, rng) = (&mut self.harness.cluster, &mut self.rng);
         let [other_node, peer] = [(); 2].map(|()| rng.random_range(cluster.get_node_ids()));
         let node = self.loss.target_node.unwrap_or(other_node);
         match rng.random_range(0..4) {
             _ if !self.loss.is_allowed => {}
-            0 | 1 => cluster.stop_node(node, pick(rng, &[Stop::Kill, Stop::PowerLoss])),
+            0 | 1 => {
+                cluster.stop_node(node, pick(rng, &[Stop::Kill, Stop::PowerLoss]));
+                if let Some(second_node) = second_node.filter(|&it| it != node) {
+                    cluster.stop_node(second_node, Stop::PowerLoss);
+                    cluster.counters.add("faults/two nodes that stay down", 1);
+                }
+            }
             2 if peer != node => {
                 let (is_outbound, is_inbound) =
                     pick(rng, &[(true, true), (true, false), (false, true)]);
@@ -408,7 +425,7 @@ impl SeedRun {
             // A recovery can lose the map that added `node`.
             let Some(info) = map.nodes.get_mut(node as usize) else { return false };
             info.state = NodeState::Draining;
-            map.nodes.iter().filter(|node| node.state == NodeState::Active).count() >= REPLICA_COUNT
+            map.list_active_nodes().count() >= map.get_replica_count().get()
         }))
     }
 

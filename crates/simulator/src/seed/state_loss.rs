@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use bursa_protocol::{LogCondition, NodeId, REPLICA_COUNT, Role};
+use bursa_protocol::{LogCondition, NodeId, ReplicaCount, Role};
 use bursa_storage::{Disk, read_file, split_segment_name};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -23,6 +23,10 @@ pub struct StateLoss {
     pub is_allowed: bool,
     /// The node that may be without some of its state.
     pub target_node: Option<NodeId>,
+    /// Another such node, while every shard has five voters.
+    pub second_target_node: Option<NodeId>,
+    /// The map version of the last request for fewer replicas. It may commit until a map has that version.
+    pub reduction_version: u64,
     /// Files of the target node whose damage it may not have noticed.
     pub damaged_files: Vec<String>,
     past_target_nodes: BTreeSet<NodeId>,
@@ -32,8 +36,10 @@ pub struct StateLoss {
 impl StateLoss {
     pub fn new(node_count: u32, is_healthy: HealthCheck) -> Self {
         Self {
-            is_allowed: node_count as usize >= REPLICA_COUNT,
+            is_allowed: node_count as usize >= ReplicaCount::Three.get(),
             target_node: None,
+            second_target_node: None,
+            reduction_version: 0,
             damaged_files: Vec::new(),
             past_target_nodes: BTreeSet::new(),
             is_healthy,
@@ -61,7 +67,7 @@ impl SeedRun {
             |file: &String| read_file(disk, file).is_err_and(|error| !error.is_not_found());
         self.loss.damaged_files.retain(is_damaged);
         if self.loss.damaged_files.is_empty() && self.harness.find_unhealthy_shard().is_none() {
-            self.loss.target_node = None;
+            (self.loss.target_node, self.loss.second_target_node) = (None, None);
         }
     }
 

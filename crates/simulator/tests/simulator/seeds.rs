@@ -30,6 +30,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "faults/recovery command beside a majority",
     "faults/recovery command during a fault",
     "faults/return of two lost nodes",
+    "faults/two nodes that stay down",
     "faults/wrong clock in a recovery",
     "network/duplicated packets",
     "network/lost packets",

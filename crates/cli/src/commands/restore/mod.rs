@@ -61,6 +61,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         data_directory: nodes.data_directory.clone(),
         hosts: nodes.get_hosts()?,
         base_port: nodes.base_port,
+        replica_count: nodes.replica_count,
         ledger: manifest.ledger,
         currency_decimals: manifest.currency_decimals,
         tls: nodes.tls,
@@ -204,8 +205,8 @@ impl Report<'_> {
         }
         lines.push(match &self.restored {
             None => "No cluster was written.".into(),
-            Some((InitOptions { data_directory, hosts, .. }, audit)) => format!(
-                "Restored it onto {} nodes. The supply is {}, of which {} is in flight and will be credited.\n\
+            Some((InitOptions { data_directory, hosts, replica_count, .. }, audit)) => format!(
+                "Restored it onto {} nodes, with a replica count of {replica_count}. The supply is {}, of which {} is in flight and will be credited.\n\
                  The new admin token is in {}\n\
                  Start each node as in: bursa node --data-dir {}\n\
                  Before any client connects, pay what came after the cut with `bursa resend`.\n\

@@ -70,6 +70,12 @@ fn describe_map_update(current: &ClusterMap, update: &ClusterMap) -> String {
     if update.target_cluster_version != current.target_cluster_version {
         actions.push(format!("finalize cluster version {}", update.target_cluster_version));
     }
+    if update.get_replica_count() != current.get_replica_count() {
+        actions.push(format!("set the replica count to {}", update.get_replica_count()));
+    }
+    if update.get_leader_zone() != current.get_leader_zone() {
+        actions.push(format!("set the leader zone to {:?}", update.get_leader_zone()));
+    }
     if update.last_backup_unix_ms != current.last_backup_unix_ms {
         actions.push("record a backup".into());
     }

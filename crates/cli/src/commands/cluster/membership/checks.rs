@@ -41,12 +41,16 @@ pub fn apply_drain(
     if map.nodes[node as usize].state != NodeState::Active {
         return Ok(());
     }
-    // A drain replaces one voter of each shard, so the others must be healthy.
+    // A drain replaces one voter of each shard, so the healthy others must be a majority, or all.
     for shard in find_held_shards(map, overview, node) {
         let members = get_members(overview, shard)?;
         let is_healthy = |peer| members.iter().any(|m| m.node == peer && m.voter && m.caught_up);
-        let mut peers = map.get_replica_nodes(shard).iter().copied();
-        if let Some(peer) = peers.find(|&peer| peer != node && !is_healthy(peer)) {
+        let placement = map.get_replica_nodes(shard);
+        let (healthy_peers, other_peers): (Vec<_>, Vec<_>) =
+            placement.iter().copied().filter(|&peer| peer != node).partition(|&it| is_healthy(it));
+        if let Some(peer) = other_peers.first()
+            && 2 * healthy_peers.len() <= placement.len().max(members.len())
+        {
             return Err(CheckError::Unhealthy(format!(
                 "the replica of shard {shard} on node {peer} is down or lags, so the shard's \
                  majority depends on node {node}"

@@ -1,0 +1,170 @@
+//! Five replicas per shard, and live changes of the replica count.
+
+use std::time::Duration;
+
+use bursa_memory_storage::DiskImage;
+use bursa_protocol::{NodeId, ReplicaCount};
+use bursa_simulator::{DataLossScenario, Focus, Harness, SeedOverrides, Stop, run_seed_with};
+
+use crate::membership::update_map;
+use crate::scenario::{Scenario, create_options};
+
+fn create_scenario(shard_count: u32, node_count: u32) -> Scenario {
+    let mut options = create_options(shard_count, node_count);
+    options.replica_count = ReplicaCount::Five;
+    options.node.dead_node_timeout = Duration::from_secs(5);
+    Scenario::with_options(options)
+}
+
+fn set_replica_count(scenario: &mut Scenario, count: ReplicaCount) {
+    update_map(scenario, |map| map.set_replica_count(count).unwrap());
+}
+
+fn has_voter_count(harness: &Harness, count: usize) -> bool {
+    (0..harness.cluster.get_map().ledger.shard_count).all(|shard| {
+        let replicas = harness.get_replicas(shard);
+        replicas.len() == count && replicas.iter().all(|(_, it)| it.voter_ids.len() == count)
+    })
+}
+
+fn list_node_pairs(node_count: NodeId) -> impl Iterator<Item = [NodeId; 2]> {
+    (0..node_count).flat_map(|second| (0..second).map(move |first| [first, second]))
+}
+
+#[test]
+fn any_two_nodes_may_be_killed_or_erased() {
+    let mut scenario = create_scenario(4, 6);
+    for (index, nodes) in list_node_pairs(6).enumerate() {
+        let transfers = scenario.settle_new_transfers(0, 1, 16);
+        nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+        let start = scenario.get_time();
+        (0..4).for_each(|payer| drop(scenario.settle_new_transfers(payer, payer + 1, 1)));
+        let duration = scenario.get_time() - start;
+        assert!(duration < Duration::from_millis(500), "{duration:?} without nodes {nodes:?}");
+        scenario.assert_replayed(&transfers);
+        for node in nodes {
+            if index % 2 == 0 {
+                scenario.cluster.get_disk(node).wipe();
+            }
+            scenario.cluster.start_node(node);
+        }
+        scenario.assert_convergence();
+    }
+}
+
+#[test]
+fn two_dead_nodes_are_replaced_and_two_more_may_then_fail() {
+    let mut scenario = create_scenario(3, 7);
+    let transfers = scenario.settle_new_transfers(0, 1, 100);
+    for _ in 0..2 {
+        scenario.wait_until(|harness| harness.find_unhealthy_shard().is_none());
+        let nodes = scenario.cluster.get_map().placement[0].clone();
+        for &node in &nodes[..2] {
+            scenario.cluster.stop_node(node, Stop::PowerLoss);
+        }
+        scenario.assert_replayed(&transfers);
+        scenario.settle_new_transfers(1, 2, 8);
+    }
+}
+
+#[test]
+fn a_reboot_beside_a_dead_node_stops_nothing() {
+    let mut scenario = create_scenario(1, 5);
+    scenario.cluster.stop_node(4, Stop::PowerLoss);
+    for node in 0..4 {
+        scenario.cluster.stop_node(node, Stop::Reboot);
+        scenario.settle_new_transfers(0, 1, 8);
+        scenario.cluster.start_node(node);
+        scenario.wait_until(|harness| harness.find_unverified_node().is_none());
+    }
+}
+
+/// Nodes 0, 1 and 2 commit alone. Three answers would verify node 0 without those commits.
+#[test]
+fn two_replicas_that_forget_a_commit_wait_for_the_third() {
+    for is_second_wiped in [false, true] {
+        let mut scenario = create_scenario(1, 5);
+        let images = [0, 1].map(|node| scenario.cluster.get_disk(node).get_image());
+        [3, 4].into_iter().for_each(|node| scenario.cluster.set_isolated(node, true));
+        let transfers = scenario.settle_new_transfers(0, 1, 8);
+        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Reboot));
+        for (node, image) in (0..).zip(images) {
+            let image = if is_second_wiped && node == 1 { DiskImage::default() } else { image };
+            scenario.cluster.get_disk(node).restore_image(image);
+            scenario.cluster.start_node(node);
+        }
+        [3, 4].into_iter().for_each(|node| scenario.cluster.set_isolated(node, false));
+        scenario.advance(Duration::from_secs(15));
+        assert_eq!(scenario.cluster.find_leader(0), None, "is_second_wiped is {is_second_wiped}");
+
+        scenario.cluster.start_node(2);
+        scenario.assert_replayed(&transfers);
+        scenario.assert_convergence();
+    }
+}
+
+#[test]
+fn the_replica_count_changes_in_both_directions() {
+    let mut scenario = Scenario::new(4, 6);
+    let transfers = scenario.settle_new_transfers(0, 1, 100);
+    for count in [ReplicaCount::Five, ReplicaCount::Three] {
+        set_replica_count(&mut scenario, count);
+        assert!(!scenario.is_healthy());
+        scenario
+            .wait_until(|harness| harness.is_healthy() && has_voter_count(harness, count.get()));
+        scenario.assert_replayed(&transfers);
+        scenario.assert_convergence();
+    }
+}
+
+#[test]
+fn a_lower_replica_count_removes_two_dead_voters() {
+    let mut scenario = create_scenario(3, 5);
+    [0, 1].into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+    scenario.settle_new_transfers(0, 1, 8);
+    set_replica_count(&mut scenario, ReplicaCount::Three);
+    scenario.wait_until(|harness| harness.find_unhealthy_shard().is_none());
+    scenario.cluster.stop_node(2, Stop::PowerLoss);
+    scenario.settle_new_transfers(0, 1, 8);
+}
+
+#[test]
+fn no_live_voter_is_removed_while_two_others_are_down() {
+    let mut scenario = create_scenario(1, 5);
+    let nodes = scenario.cluster.get_map().placement[0].clone();
+    nodes[1..3].iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.advance(Duration::from_millis(1200));
+    update_map(&mut scenario, |map| {
+        map.set_replica_count(ReplicaCount::Three).unwrap();
+        map.placement[0].truncate(3);
+    });
+    scenario.advance(Duration::from_secs(2));
+    scenario.settle_new_transfers(0, 1, 8);
+    nodes[1..3].iter().for_each(|&node| scenario.cluster.start_node(node));
+    scenario.assert_convergence();
+}
+
+#[test]
+fn each_loss_of_a_majority_of_five_keeps_every_promise() {
+    use DataLossScenario::*;
+    let scenarios = [
+        RestoreFormerMembers,
+        RecoverBesideMajority,
+        RecoverClone,
+        RestoreFiles,
+        RollBackDisks,
+        RecoverDuringFaults,
+        LoseTwoNodes,
+        PresumeTwoNodesLost,
+        ReturnBothLostNodes,
+        LoseRecoveredHistory,
+    ];
+    let run_scenario = |(seed, scenario)| {
+        let focus = Some(Focus::DataLoss(scenario));
+        let overrides = SeedOverrides { focus, has_five_replicas: true, ..Default::default() };
+        Some((seed, run_seed_with(seed, overrides).violation?))
+    };
+    let failures =
+        Vec::from_iter((0..40).zip(scenarios.into_iter().cycle()).filter_map(run_scenario));
+    assert_eq!(failures, []);
+}
