@@ -204,7 +204,9 @@ pub(crate) async fn wait_for_copy<F: Future<Output = anyhow::Result<BackupProgre
 /// Returns the shard's epoch afterwards.
 async fn raise_audit_epoch(client: &Client, shard: ShardId, epoch: u64) -> anyhow::Result<u64> {
     match client.execute(shard, Operation::Ledger(LedgerOperation::Audit { epoch })).await? {
-        Response::Audit { current_epoch, .. } => Ok(current_epoch),
+        Response::Audit { current_epoch, .. } | Response::AssetAudit { current_epoch, .. } => {
+            Ok(current_epoch)
+        }
         response => anyhow::bail!("shard {shard} answered with {response:?}"),
     }
 }

@@ -50,6 +50,7 @@ impl Client {
             freeze_version: 0,
             status: AccountStatus::Open,
             external_id: None,
+            group: None,
             height: self.get_shard_status(self.get_shard(RECOVERY_ACCOUNT)).await?.summary.height,
         })
     }

@@ -12,9 +12,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, Event, HistoryQuery, ISSUER_ACCOUNT, LedgerOperation, Operation, PAGE_LENGTH_MAX,
-    Period, Query, RejectReason, Request, RequestError, Response, StatementCursor, TransferId,
-    TransferResult,
+    AccountId, AssetId, Event, FIRST_ASSET, HistoryQuery, LedgerOperation, Operation,
+    PAGE_LENGTH_MAX, Period, Query, RejectReason, Request, RequestError, Response, StatementCursor,
+    TransferId, TransferResult, get_asset, get_issuer_account, is_issuer_account,
 };
 use futures::FutureExt;
 use futures::future::{Either, select, try_join_all};
@@ -99,7 +99,9 @@ impl Client {
             return Ok(result);
         }
         let outcome = match search.check_payments(pending_check).await {
-            Err(ClientError::Request(RequestError::Forbidden { .. })) if from == ISSUER_ACCOUNT => {
+            Err(ClientError::Request(RequestError::Forbidden { .. }))
+                if is_issuer_account(from) =>
+            {
                 search.delegate_burn_check().await
             }
             outcome => outcome,
@@ -125,11 +127,15 @@ impl Client {
         match_response!(response, Response::Cancelled(result) => result)
     }
 
-    /// Returns whether the search of a cancel finds a payment to the issuer with `id`.
-    pub(crate) async fn find_burn(&self, id: TransferId) -> Result<bool, ClientError> {
+    /// Returns whether the search of a cancel finds a payment with `id` to the issuer of `asset`.
+    pub(crate) async fn find_burn(
+        &self,
+        asset: AssetId,
+        id: TransferId,
+    ) -> Result<bool, ClientError> {
         let search = PaymentSearch {
             client: self,
-            payee: ISSUER_ACCOUNT,
+            payee: get_issuer_account(asset),
             id,
             deadline: self.get_deadline(),
         };
@@ -181,7 +187,10 @@ impl PaymentSearch<'_> {
         loop {
             let leader = *client.router.subscribe_to_leader(shard).borrow();
             let node = leader.unwrap_or_else(|| client.get_map().get_replica_nodes(shard)[0]);
-            let request = Request::Delegate(Query::FindBurn { id });
+            let request = Request::Delegate(match get_asset(payee) {
+                FIRST_ASSET => Query::FindBurn { id },
+                asset => Query::FindAssetBurn { asset, id },
+            });
             let result = client.with_deadline(deadline).request_node(node, request).await;
             // The node's search has its own timeout, which may be shorter than the call's.
             let retry_time = Instant::now() + backoff.take_delay();

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    ClusterMap, DIRECT_NODE_COUNT_MAX, Grid, LedgerOperation, NodeId, Operation, Query, Request,
-    Response,
+    ClusterMap, DIRECT_NODE_COUNT_MAX, FIRST_ASSET, Grid, LedgerOperation, NodeId, Operation,
+    Query, Request, Response,
 };
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -35,7 +35,12 @@ impl Client {
                 self.execute(shard, Operation::ConfirmRevocation { digest }).await
             }
             Query::NodeRevocation { node, digest } => self.wait_for_revocation(node, digest).await,
-            Query::FindBurn { id } => self.find_burn(id).await.map(Response::BurnFound),
+            Query::FindBurn { id } => {
+                self.find_burn(FIRST_ASSET, id).await.map(Response::BurnFound)
+            }
+            Query::FindAssetBurn { asset, id } => {
+                self.find_burn(asset, id).await.map(Response::BurnFound)
+            }
         }
     }
 }
@@ -70,7 +75,9 @@ impl<'a> Delegation<'a> {
             Query::Audit { shard, .. } | Query::ShardRevocation { shard, .. } => {
                 self.map.get_replica_nodes(shard)[0]
             }
-            Query::FindBurn { .. } => return self.client.run_query(query).await,
+            Query::FindBurn { .. } | Query::FindAssetBurn { .. } => {
+                return self.client.run_query(query).await;
+            }
         };
         let mut direct = pin!(self.client.run_query(query));
         let Some(&delegate) = self.delegates.get(&self.grid.get_row(node)) else {

@@ -3,8 +3,8 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_protocol::{
-    AccountId, AccountPage, Amount, PastState, RECOVERY_ACCOUNT, RequestError, ShardId,
-    UnknownReason, ops,
+    AccountId, AccountPage, Amount, AssetId, FIRST_ASSET, PastState, RequestError, ShardId,
+    UnknownReason, is_recovery_account, ops,
 };
 use tokio::time::Instant;
 
@@ -26,7 +26,7 @@ impl Client {
         account: AccountId,
         unix_ms: u64,
     ) -> Result<Option<Amount>, ClientError> {
-        if account == RECOVERY_ACCOUNT {
+        if is_recovery_account(account) {
             let message = "the recovery account has no statement, and so no past balance";
             return Err(ClientError::from_invalid_argument(message.into()));
         }
@@ -93,14 +93,23 @@ impl Client {
         wait_for_clock(unix_ms, read_state).await
     }
 
-    /// Returns up to `limit` accounts of `shard`, after its `skipped_count` oldest.
+    /// Returns up to `limit` accounts of `asset` on `shard`, after the `skipped_count` oldest.
     pub async fn get_account_page(
         &self,
         shard: ShardId,
+        asset: AssetId,
         skipped_count: u64,
         limit: u32,
     ) -> Result<AccountPage, ClientError> {
-        self.call(shard, ops::accounts::GetAccountPage { skipped_count, limit }).await
+        match asset {
+            FIRST_ASSET => {
+                self.call(shard, ops::accounts::GetAccountPage { skipped_count, limit }).await
+            }
+            _ => {
+                let query = ops::groups::GetAssetAccountPage { asset, skipped_count, limit };
+                self.call(shard, query).await
+            }
+        }
     }
 }
 

@@ -8,7 +8,8 @@ use std::ops::Range;
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
-    AccountId, Amount, ClusterVersion, DetailList, Details, RecordBatch, RecordKind, ShardId,
+    AccountId, Amount, ClusterVersion, DetailList, Details, NewAccount, RecordBatch, RecordKind,
+    ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +124,12 @@ pub enum AccountUpdate {
         account: AccountId,
         amount: Amount,
     },
+    /// Adds the next asset.
+    AddAsset {
+        fee_ceiling: Amount,
+    },
+    /// Creates an account that has a group, or is of a later asset.
+    CreateMember(Box<NewAccount>),
 }
 
 /// Ends the open block.

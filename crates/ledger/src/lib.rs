@@ -36,6 +36,7 @@ mod stream;
 mod transactions;
 mod transfers;
 
+pub use accounts::AccountCounts;
 pub use builder::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids};
 pub use early_credits::{ResultReader, UncertainCredit};
 pub use follower_sender::FollowerSender;

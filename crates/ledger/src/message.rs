@@ -4,11 +4,13 @@
 //! answers each one. Every counter is committed before it is sent and is cumulative, so a message
 //! may be lost, duplicated, delayed or reordered.
 
+use std::sync::Arc;
+
 use bursa_protocol::column_list::{self, Row};
 use bursa_protocol::{AccountId, Amount, DetailList};
 use serde::{Deserialize, Serialize};
 
-use crate::accounts::AccountSet;
+use crate::accounts::{AccountSet, AssetAccountSets};
 use crate::closures::LogPosition;
 use crate::pair::{Outgoing, Window};
 use crate::receipt::{Position, Receipt};
@@ -36,6 +38,8 @@ pub enum Body {
     StateReport(Box<StateReport>),
     PageRequest(PageRequest),
     Page(Box<StreamPage>),
+    /// Replaces `Feedback` once the destination has accounts of later assets, and lists them.
+    AssetFeedback(Feedback, Arc<AssetAccountSets>),
 }
 
 impl PairMessage {
@@ -45,7 +49,10 @@ impl PairMessage {
             Body::Page(page) => page.receipts.len(),
             Body::OriginalQuery(_) | Body::OriginalReply(_) => 0,
             Body::ClosurePage(_) | Body::ClosureReport(_) => 0,
-            Body::Feedback(_) | Body::StateReport(_) | Body::PageRequest(_) => 0,
+            Body::Feedback(_)
+            | Body::AssetFeedback(..)
+            | Body::StateReport(_)
+            | Body::PageRequest(_) => 0,
         }
     }
 
@@ -65,7 +72,7 @@ impl PairMessage {
     /// is also sent unprompted, and after a delivery from another replica.
     pub fn is_answer(&self) -> bool {
         match &self.body {
-            Body::Feedback(feedback) => feedback.is_answer,
+            Body::Feedback(feedback) | Body::AssetFeedback(feedback, _) => feedback.is_answer,
             Body::ClosureReport(report) => report.is_answer,
             _ => !self.expects_answer(),
         }
@@ -78,7 +85,10 @@ impl PairMessage {
             Body::OriginalQuery(_) => true,
             Body::OriginalReply(_) => false,
             Body::StateReport(report) => report.state.is_halted(),
-            Body::Feedback(_) | Body::Page(_) | Body::ClosureReport(_) => false,
+            Body::Feedback(_)
+            | Body::AssetFeedback(..)
+            | Body::Page(_)
+            | Body::ClosureReport(_) => false,
         }
     }
 }

@@ -17,12 +17,15 @@ impl Ledger {
         let find_account = |external_id: &String| self.accounts.find_account(external_id);
         match *operation {
             GetAccounts { ref accounts } => {
-                Response::Accounts(accounts.iter().map(|&id| self.get_account(id)).collect())
+                Response::from_accounts(accounts.iter().map(|&id| self.get_account(id)).collect())
             }
             FindAccounts { ref external_ids } => {
                 let ids = external_ids.iter().map(find_account);
-                Response::Accounts(ids.map(|id| self.get_account(id?)).collect())
+                Response::from_accounts(ids.map(|id| self.get_account(id?)).collect())
             }
+            GetGroup { ref group, ref external_id } => Response::from_accounts(
+                self.get_group_accounts(group.as_deref(), external_id.as_deref()),
+            ),
             ResolveAccounts { ref accounts } => {
                 let resolve = |&id: &AccountId| {
                     self.accounts.get_balance(id).map(|_| self.closures.get_status(id))

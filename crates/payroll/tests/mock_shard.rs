@@ -145,6 +145,7 @@ fn create_account(id: AccountId) -> Account {
         freeze_version: 0,
         status: AccountStatus::Open,
         external_id: None,
+        group: None,
         height: 0,
     }
 }

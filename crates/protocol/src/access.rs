@@ -127,7 +127,9 @@ impl TokenInfo {
                 self.require_whole_cluster(Scope::Metrics)
             }
             Request::Delegate(Query::Audit { .. }) => self.require_whole_cluster(Scope::Read),
-            Request::Delegate(Query::FindBurn { .. }) => self.require_whole_cluster(Scope::Mint),
+            Request::Delegate(Query::FindBurn { .. } | Query::FindAssetBurn { .. }) => {
+                self.require_whole_cluster(Scope::Mint)
+            }
             // These need a key, since a node without a majority cannot know of a revocation.
             Request::FenceShard { .. }
             | Request::RecoverShard { .. }
@@ -145,7 +147,7 @@ impl TokenInfo {
 
     pub fn authorize_transfers(&self, transfers: &[Transfer]) -> Result<(), RequestError> {
         let is_ordinary = |it: &Transfer| !is_system_account(it.from) && !is_system_account(it.to);
-        let is_mint = |it: &Transfer| it.from == ISSUER_ACCOUNT && !is_system_account(it.to);
+        let is_mint = |it: &Transfer| is_issuer_account(it.from) && !is_system_account(it.to);
         if transfers.iter().all(is_ordinary) {
             self.require_scope(Scope::Transfer)?;
             self.require_accounts(transfers.iter().map(|transfer| transfer.from))

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::asset::SYSTEM_ACCOUNT_STRIDE;
-use crate::{AccountStatus, Amount, AssetId, FIRST_ASSET, SHARD_COUNT_MAX, ShardId, get_asset};
+use crate::{
+    AccountGroup, AccountStatus, Amount, AssetId, FIRST_ASSET, SHARD_COUNT_MAX, ShardId, get_asset,
+};
 
 /// An id assigned by the ledger, or that of a system account. A shard assigns consecutive ids,
 /// except that a recovery skips ahead.
@@ -110,6 +112,9 @@ pub struct Account {
     pub freeze_version: u64,
     pub status: AccountStatus,
     pub external_id: Option<String>,
+    /// Absent if it is `external_id`. Encoded apart, since cluster version 7 lacks it.
+    #[serde(skip)]
+    pub group: Option<AccountGroup>,
     /// The shard's height when the account was read.
     pub height: u64,
 }

@@ -6,8 +6,6 @@
 //! | 2^52 + asset * 2^44, and up to 2^44 more | Of a later asset |
 //! | A system account of the first asset + asset * 2^16 | That system account of a later asset |
 
-use serde::{Deserialize, Serialize};
-
 use crate::{AccountId, Amount, RECOVERY_ACCOUNT, SHARD_COUNT_MAX};
 
 /// An index into the cluster's assets, in order of creation.
@@ -61,8 +59,9 @@ pub const fn get_first_account_index(asset: AssetId, shard_count: u32) -> u64 {
 
 /// Converts between the fees of one asset and prices, in which bids of all assets compare. A price
 /// is the fee of the first asset that is the same fraction of its ceiling.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FeeScale {
+    /// Zero until the shard has learned of the asset.
     pub fee_ceiling: Amount,
     /// The fee ceiling of the first asset.
     pub price_ceiling: Amount,
@@ -74,7 +73,7 @@ impl FeeScale {
     pub fn to_price(self, fee_max: Amount) -> Amount {
         let fee = fee_max.min(self.fee_ceiling);
         // Both ceilings fit in 32 bits.
-        if self.is_identity() { fee } else { fee * self.price_ceiling / self.fee_ceiling }
+        if self.is_identity() { fee } else { fee * self.price_ceiling / self.fee_ceiling.max(1) }
     }
 
     /// Returns the lowest fee that pays `price`.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Amount, ISSUER_ACCOUNT, SUPPLY_MAX};
+use crate::{AccountId, Amount, ISSUER_ACCOUNT, SUPPLY_MAX, is_issuer_account};
 
 pub const SHARD_COUNT_MAX: u32 = 4096;
 pub const ACCOUNTS_PER_SHARD_MAX: u64 = 1 << 27;
@@ -76,6 +76,8 @@ impl LedgerConfig {
     pub const fn get_genesis_balance(&self, account: AccountId) -> Amount {
         if account == ISSUER_ACCOUNT {
             SUPPLY_MAX - self.account_count * self.initial_balance
+        } else if is_issuer_account(account) {
+            SUPPLY_MAX
         } else if account < self.account_count {
             self.initial_balance
         } else {

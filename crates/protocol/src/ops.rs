@@ -10,6 +10,7 @@ mod define;
 pub mod accounts;
 pub mod admin;
 mod cost;
+pub mod groups;
 pub mod history;
 pub mod holds;
 pub mod payroll;

@@ -1,5 +1,5 @@
 //! The changes to the cluster map that no recovery reverts: revocations, added and removed nodes, the
-//! archive's stores and the cluster version. Each only grows, so two maps merge by union.
+//! archive's stores, the assets and the cluster version. Each only grows, so two maps merge by union.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +24,7 @@ impl ClusterMap {
             + self.nodes.len()
             + self.nodes.iter().filter(|node| node.state.has_removal()).count()
             + self.archive.as_ref().map_or(0, ArchiveConfig::get_store_count)
+            + self.get_asset_list().later_assets.len()
             + usize::from(self.cluster_version.0)
             + usize::from(self.target_cluster_version.0);
         let mut encoded = Vec::new();
@@ -44,6 +45,7 @@ impl ClusterMap {
     pub fn merge_permanent_changes(&self, other: &Self) -> Option<Self> {
         let mut map = self.clone();
         map.merge_revocations(other);
+        map.merge_assets(other);
         for (node, other_node) in map.nodes.iter_mut().zip(&other.nodes) {
             if other_node.state.has_removal() && !node.state.has_removal() {
                 node.state = NodeState::Removing;
@@ -75,6 +77,7 @@ impl ClusterMap {
     }
 
     pub(crate) fn validate_permanent_changes(&self, previous: &Self) -> Result<(), String> {
+        self.validate_assets(previous)?;
         let revoked_digests = previous.get_revoked_digests();
         if let Some(token) = self.get_valid_tokens().find(|it| revoked_digests.contains(&it.digest))
         {

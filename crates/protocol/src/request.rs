@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::account_group::with_groups;
+use crate::audit::with_later_assets;
 use crate::*;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +55,8 @@ pub enum Query {
     NodeRevocation { node: NodeId, digest: [u8; 32] },
     /// Searches for a payment to the issuer, as its cancel does. Answered with `BurnFound`.
     FindBurn { id: TransferId },
+    /// The same for the issuer of a later asset.
+    FindAssetBurn { asset: AssetId, id: TransferId },
 }
 
 /// The definition of each operation in [`crate::ops`] names the variant that answers it.
@@ -120,6 +124,15 @@ pub enum Response {
         hold: Option<Box<DetailedHold>>,
     },
     Holds(Vec<DetailedHold>),
+    GroupedAccounts(#[serde(with = "with_groups")] Vec<Option<Account>>),
+    GroupedAccountPage(#[serde(with = "with_groups")] Box<AccountPage>),
+    /// Like `Audit`, for a capture with later assets.
+    AssetAudit {
+        current_epoch: u64,
+        #[serde(with = "with_later_assets")]
+        capture: Option<AuditCapture>,
+        last_recovery: Option<RecoveryId>,
+    },
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

@@ -108,6 +108,7 @@ impl From<Account> for AccountView {
             status,
             external_id,
             height,
+            ..
         } = account;
         Self {
             id,

@@ -108,7 +108,7 @@ pub(super) async fn get_status(
             || !gateway.node_client.get_map().is_member(node),
         age_ms: overview.get_age().as_millis() as u64,
         overview: &overview,
-        audit: audit.as_ref().map(|report| report.audit.into()),
+        audit: audit.as_ref().map(|report| report.audit.clone().into()),
         audit_age_ms: audit.map(|report| report.completed.elapsed().as_millis() as u64),
     })
     .into_response())

@@ -240,6 +240,7 @@ impl State {
                     freeze_version: self.freeze_version,
                     status: AccountStatus::Open,
                     external_id: None,
+                    group: None,
                     height: 0,
                 };
                 self.freeze_version += 1;

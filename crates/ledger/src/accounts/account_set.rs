@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bursa_protocol::{AccountId, AssetId, get_asset, get_first_account_index, split_account};
 use serde::{Deserialize, Serialize};
 
 /// Every index below `end`, except those that recoveries have skipped.
@@ -15,6 +16,28 @@ pub struct AccountSet {
 /// Disjoint ranges of indexes without an account, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gaps(pub Vec<Range<u64>>);
+
+/// A shard's accounts of each later asset, by ascending asset. The indexes count from the asset's first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AssetAccountSets(pub Vec<(AssetId, AccountSet)>);
+
+impl AssetAccountSets {
+    /// `account` must be of the sets' shard.
+    pub fn contains(&self, account: AccountId, shard_count: u32) -> bool {
+        let asset = get_asset(account);
+        let Ok(position) = self.0.binary_search_by_key(&asset, |&(asset, _)| asset) else {
+            return false;
+        };
+        let (set, (index, _)) = (&self.0[position].1, split_account(account, shard_count));
+        let index = index.wrapping_sub(get_first_account_index(asset, shard_count));
+        index < set.end && !set.gaps.contains(index)
+    }
+
+    /// It grows with each new account, so it orders the sets of one history.
+    pub fn count_accounts(&self) -> u64 {
+        self.0.iter().map(|(_, set)| set.end - set.gaps.count_indexes()).sum()
+    }
+}
 
 impl Gaps {
     pub fn count_indexes(&self) -> u64 {

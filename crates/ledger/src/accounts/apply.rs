@@ -1,6 +1,6 @@
 //! Applies the creation and the freeze of an account.
 
-use bursa_protocol::{AccountId, Record, RecordKind};
+use bursa_protocol::{AccountId, NewAccount, Record, RecordKind};
 
 use crate::ledger::Ledger;
 use crate::ledger::apply::{Result, create_violation, ensure};
@@ -10,6 +10,13 @@ impl Ledger {
         let existing = self.accounts.find_account(external_id);
         ensure!(existing.is_none(), "external_id {external_id:?} duplicates account {existing:?}");
         Ok(self.create_account(Some(external_id)))
+    }
+
+    pub(crate) fn create_member(&mut self, account: &NewAccount) -> Result<Record> {
+        let existing = self.accounts.find_member(account.key.get_group(), &account.key.external_id);
+        ensure!(existing.is_none(), "{account:?} duplicates account {existing:?}");
+        ensure!(self.has_asset(account.asset), "{account:?} has an unknown asset");
+        Ok(Record::new(RecordKind::AccountCreated, 0, self.accounts.create_member(account)))
     }
 
     pub(crate) fn create_account(&mut self, external_id: Option<&str>) -> Record {

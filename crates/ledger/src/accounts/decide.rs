@@ -1,34 +1,96 @@
 //! Decides the creation and the freeze of an account.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use bursa_protocol::*;
 
+use super::later_assets::get_account_count_max;
 use crate::entry::AccountUpdate;
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::operations::{Planner, Query};
 
+/// The accounts that one entry, or one request, adds.
+#[derive(Default)]
+pub struct PlannedAccounts {
+    keys: BTreeSet<AccountKey>,
+    /// These include the accounts that the shard has.
+    asset_counts: BTreeMap<AssetId, u64>,
+    group_sizes: BTreeMap<AccountGroup, usize>,
+}
+
 impl Planner<'_, '_> {
-    pub fn create_accounts(&mut self, external_ids: Vec<String>) -> Query {
-        let accounts = &self.builder.ledger.accounts;
-        if self.builder.is_disk_full
-            && external_ids.iter().any(|id| accounts.find_account(id).is_none())
-        {
-            return Query::Fail(RequestError::DiskFull);
-        }
-        let count = accounts.get_count() + (self.created.len() + external_ids.len()) as u64;
-        if count > ACCOUNTS_PER_SHARD_MAX {
-            let message = format!("a shard holds at most {ACCOUNTS_PER_SHARD_MAX} accounts");
-            return Query::Fail(RequestError::Invalid(message));
-        }
-        let create = |external_id: String| {
-            let is_new = accounts.find_account(&external_id).is_none()
-                && self.created.insert(external_id.clone());
-            if is_new {
-                let external_id = external_id.clone();
-                self.header.account_updates.push(AccountUpdate::Create { external_id });
+    /// Creates all of the missing `accounts`, or none.
+    pub fn create_accounts(&mut self, accounts: impl Iterator<Item = NewAccount>) -> Query {
+        let (mut added, mut updates, mut results) = (PlannedAccounts::default(), vec![], vec![]);
+        for NewAccount { key, asset } in accounts {
+            let (key, existing) = (key.normalize(), &self.builder.ledger.accounts);
+            let is_new = existing.find_member(key.get_group(), &key.external_id).is_none()
+                && !self.created.keys.contains(&key)
+                && added.keys.insert(key.clone());
+            results.push((key.clone(), !is_new));
+            if !is_new {
+                continue;
             }
-            (external_id, !is_new)
-        };
-        Query::CreateAccounts(external_ids.into_iter().map(create).collect())
+            if let Err(error) = self.count_new_account(&key, asset, &mut added) {
+                return Query::Fail(error);
+            }
+            updates.push(match (&key.group, asset) {
+                (None, FIRST_ASSET) => AccountUpdate::Create { external_id: key.external_id },
+                _ => AccountUpdate::CreateMember(Box::new(NewAccount { key, asset })),
+            });
+        }
+        self.header.account_updates.append(&mut updates);
+        self.created.keys.extend(added.keys);
+        self.created.asset_counts.extend(added.asset_counts);
+        self.created.group_sizes.extend(added.group_sizes);
+        Query::CreateAccounts(results)
+    }
+
+    fn count_new_account(
+        &self,
+        key: &AccountKey,
+        asset: AssetId,
+        added: &mut PlannedAccounts,
+    ) -> Result<(), RequestError> {
+        let (ledger, planned) = (self.builder.ledger, &self.created);
+        if self.builder.is_disk_full {
+            return Err(RequestError::DiskFull);
+        }
+        if !ledger.has_asset(asset) {
+            let message = format!("shard {} has yet to learn of asset {asset}", ledger.shard);
+            return Err(RequestError::Unavailable(message));
+        }
+        let count = added.asset_counts.entry(asset).or_insert_with(|| {
+            planned
+                .asset_counts
+                .get(&asset)
+                .copied()
+                .unwrap_or(ledger.accounts.get_asset_count(asset))
+        });
+        *count += 1;
+        let count_max = get_account_count_max(asset, ledger.config.shard_count);
+        if *count > count_max {
+            let message = format!("a shard holds at most {count_max} accounts of this asset");
+            return Err(RequestError::Invalid(message));
+        }
+        let Some(group) = &key.group else { return Ok(()) };
+        let size = added.group_sizes.entry(group.clone()).or_insert_with(|| {
+            let count_members = || ledger.accounts.get_members(group.as_deref()).count();
+            planned.group_sizes.get(group).copied().unwrap_or_else(count_members)
+        });
+        *size += 1;
+        (*size <= GROUP_ACCOUNTS_MAX).then_some(()).ok_or_else(|| {
+            RequestError::Invalid(match group {
+                AccountGroup::Named(name) => {
+                    format!("group {name:?} would have more than {GROUP_ACCOUNTS_MAX} accounts")
+                }
+                AccountGroup::House(shard) => {
+                    format!(
+                        "shard {shard} would have more than {GROUP_ACCOUNTS_MAX} house accounts"
+                    )
+                }
+            })
+        })
     }
 
     /// Whether `account` has `freeze_version` at this point of the entry.

@@ -1,10 +1,14 @@
-//! The accounts of one shard: their balances, external ids and freezes.
+//! The accounts of one shard: their balances, keys and freezes.
 
 mod account_set;
 mod account_table;
 mod apply;
 mod decide;
+mod group_index;
+mod later_assets;
 mod state;
 
-pub use self::account_set::{AccountSet, Gaps};
-pub use self::state::{Accounts, PRELOAD_LENGTH, get_genesis_count};
+pub use self::account_set::{AccountSet, AssetAccountSets, Gaps};
+pub use self::decide::PlannedAccounts;
+pub use self::later_assets::get_recovery_index_step;
+pub use self::state::{AccountCounts, Accounts, PRELOAD_LENGTH, get_genesis_count};

@@ -11,10 +11,13 @@ use prefetch_index::prefetch_index;
 
 use super::AccountSet;
 use super::account_table::AccountTable;
+use super::group_index::GroupIndex;
+use super::later_assets::LaterAssets;
 
 /// Balances are preloaded for this many transfers at a time, so that they stay in the L1 cache.
 pub const PRELOAD_LENGTH: usize = 64;
 
+/// The table, the balances and the counts are of the first asset, unless they name another.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Accounts {
     shard: ShardId,
@@ -31,7 +34,13 @@ pub struct Accounts {
     pub freeze_versions: BTreeMap<AccountId, u64>,
     /// Shared, so that a clone for a snapshot copies no strings.
     created: Arc<CreatedAccounts>,
+    pub groups: Arc<GroupIndex>,
+    pub later: LaterAssets,
 }
+
+/// The number of a shard's accounts of each asset.
+#[derive(Clone, Debug)]
+pub struct AccountCounts(BTreeMap<AssetId, u64>);
 
 /// The accounts that were created after genesis. They follow the genesis accounts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -60,6 +69,8 @@ impl Accounts {
             frozen: BTreeSet::new(),
             freeze_versions: BTreeMap::new(),
             created: Arc::default(),
+            groups: Arc::default(),
+            later: LaterAssets::new(shard, config.shard_count),
         }
     }
 
@@ -75,6 +86,18 @@ impl Accounts {
 
     pub fn get_count(&self) -> u64 {
         self.balances.len() as u64
+    }
+
+    pub fn get_asset_count(&self, asset: AssetId) -> u64 {
+        if asset == FIRST_ASSET { self.get_count() } else { self.later.get_count(asset) }
+    }
+
+    pub fn get_counts(&self) -> AccountCounts {
+        AccountCounts(self.later.get_counts().chain([(FIRST_ASSET, self.get_count())]).collect())
+    }
+
+    pub fn get_total_count(&self) -> u64 {
+        self.get_count() + self.later.get_counts().map(|(_, count)| count).sum::<u64>()
     }
 
     /// Returns the index of the next new account. An index is `id / shard_count`.
@@ -96,7 +119,8 @@ impl Accounts {
         match self.get_offset(account) {
             Some(offset) => Some(self.balances[offset]),
             None if account == get_fee_account(self.shard) => Some(self.fee_balance),
-            None => self.is_own_issuer(account).then_some(self.issuer_balance),
+            None if self.is_own_issuer(account) => Some(self.issuer_balance),
+            None => self.later.get_balance(account),
         }
     }
 
@@ -105,7 +129,8 @@ impl Accounts {
         match self.get_offset(account) {
             Some(offset) => Some(&mut self.balances[offset]),
             None if account == get_fee_account(self.shard) => Some(&mut self.fee_balance),
-            None => self.is_own_issuer(account).then_some(&mut self.issuer_balance),
+            None if self.is_own_issuer(account) => Some(&mut self.issuer_balance),
+            None => self.later.get_balance_mut(account),
         }
     }
 
@@ -160,37 +185,82 @@ impl Accounts {
         }
     }
 
+    /// Finds the account that is in the group of its own `external_id`.
     pub fn find_account(&self, external_id: &str) -> Option<AccountId> {
-        self.created.by_external_id.get(external_id).copied()
+        self.find_member(AccountGroup::Named(external_id), external_id)
+    }
+
+    pub fn find_member(&self, group: AccountGroup<&str>, external_id: &str) -> Option<AccountId> {
+        let is_own_group = group == AccountGroup::Named(external_id);
+        let found = is_own_group.then(|| self.created.by_external_id.get(external_id)).flatten();
+        found.copied().or_else(|| self.groups.find_account(group, external_id))
+    }
+
+    pub fn get_members(&self, group: AccountGroup<&str>) -> impl Iterator<Item = AccountId> {
+        let founder = match group {
+            AccountGroup::Named(name) => self.created.by_external_id.get(name).copied(),
+            AccountGroup::House(_) => None,
+        };
+        founder.into_iter().chain(self.groups.get_members(group))
     }
 
     pub fn get_id_paddings(&self) -> Vec<IdPadding> {
-        self.created.id_paddings.iter().copied().collect()
+        self.created.id_paddings.union(&self.groups.id_paddings).copied().collect()
     }
 
-    pub fn get_external_id(&self, account: AccountId) -> Option<&str> {
+    /// Returns the group and the external id of `account`, if it was created with one.
+    pub fn get_key(&self, account: AccountId) -> Option<(AccountGroup<&str>, &str)> {
         let genesis_count = self.balances.len() - self.created.external_ids.len();
-        self.created.external_ids[self.get_offset(account)?.checked_sub(genesis_count)?].as_deref()
+        let position = self.get_offset(account).and_then(|it| it.checked_sub(genesis_count));
+        match position.and_then(|position| self.created.external_ids[position].as_deref()) {
+            Some(external_id) => Some((AccountGroup::Named(external_id), external_id)),
+            None => self.groups.get_key(account, self.shard),
+        }
     }
 
     /// Returns `None` for a system account, and for one without an external id.
     pub fn get_group(&self, account: AccountId) -> Option<AccountGroup<&str>> {
-        self.get_external_id(account).map(AccountGroup::Named)
+        self.get_key(account).map(|(group, _)| group)
     }
 
     pub fn create_account(&mut self, external_id: Option<&str>) -> AccountId {
         self.insert_account(self.get_index_end(), external_id)
     }
 
-    /// Creates the account at `index` without an external id, unless it exists.
-    pub fn recreate_account(&mut self, index: u64) -> Option<AccountId> {
-        self.table.get_offset(index).is_none().then(|| self.insert_account(index, None))
+    pub fn create_member(&mut self, NewAccount { key, asset }: &NewAccount) -> AccountId {
+        let account = match *asset {
+            FIRST_ASSET => self.create_account(None),
+            asset => self.later.create_account(asset, self.table.get_last_gap_end()),
+        };
+        Arc::make_mut(&mut self.groups).insert(account, key.get_group(), &key.external_id);
+        account
     }
 
-    /// Removes the external ids of all but the first `kept_count` accounts, and returns the accounts
-    /// that had one.
-    pub fn remove_external_ids(&mut self, kept_count: u64) -> Vec<AccountId> {
-        let removed_count = (self.get_count() - kept_count) as usize;
+    /// Creates the missing `account` of this shard without a key. Returns false if no account can
+    /// have that id.
+    pub fn recreate_account(&mut self, account: AccountId) -> bool {
+        if account >= FIRST_ASSET_ID_END {
+            return get_asset(account) != FIRST_ASSET && self.later.recreate_account(account);
+        }
+        self.insert_account(split_account(account, self.shard_count).0, None);
+        true
+    }
+
+    /// Removes the keys of the accounts that were created after `kept_counts`, and returns the
+    /// accounts that had one.
+    pub fn remove_keys(&mut self, AccountCounts(kept_counts): &AccountCounts) -> Vec<AccountId> {
+        let get_kept_count = |asset| kept_counts.get(&asset).map_or(0, |&count| count as usize);
+        let mut uncertain = Vec::from_iter(self.get_ids(get_kept_count(FIRST_ASSET)));
+        let mut accounts = self.remove_external_ids(uncertain.len());
+        for (asset, _) in self.later.get_counts() {
+            uncertain.extend(self.later.get_ids(asset, get_kept_count(asset)));
+        }
+        accounts.extend(Arc::make_mut(&mut self.groups).remove(uncertain.into_iter()));
+        accounts
+    }
+
+    /// Removes the external ids of the newest `removed_count` accounts.
+    fn remove_external_ids(&mut self, removed_count: usize) -> Vec<AccountId> {
         if removed_count == 0 {
             return Vec::new();
         }

@@ -1,15 +1,42 @@
 //! The assets that a shard knows, and the rules that concern several accounts' assets or groups.
 
-use bursa_protocol::{AccountGroup, AccountId, FeeScale};
+mod state;
 
+use bursa_protocol::*;
+
+pub use self::state::{AnnouncedAssets, Assets};
 use crate::ledger::Ledger;
+use crate::receipt::Receipt;
 
 impl Ledger {
+    pub(crate) fn has_asset(&self, asset: AssetId) -> bool {
+        usize::from(asset) <= self.assets.fee_ceilings.len()
+    }
+
+    /// Whether the shard has each payee of `receipts` that is of a later asset. A delivery's
+    /// `account_count` vouches for the others.
+    pub(crate) fn has_later_asset_payees(&self, receipts: &[Receipt]) -> bool {
+        let is_known = |to| get_asset(to) == FIRST_ASSET || self.accounts.get_balance(to).is_some();
+        receipts.iter().fold(0, |bits, receipt| bits | receipt.to) < FIRST_ASSET_ID_END
+            || receipts.iter().all(|receipt| is_known(receipt.to))
+    }
+
     /// Returns how the fees of `payer` convert to the prices of auctions.
     #[inline(always)]
-    pub fn get_fee_scale(&self, _payer: AccountId) -> FeeScale {
+    pub fn get_fee_scale(&self, payer: AccountId) -> FeeScale {
         let price_ceiling = self.config.fee_ceiling;
-        FeeScale { fee_ceiling: price_ceiling, price_ceiling }
+        let fee_ceiling = match get_asset(payer) {
+            FIRST_ASSET => price_ceiling,
+            // An issuer, or an account that a recovery has recreated, can precede its asset.
+            asset => self.find_later_fee_ceiling(asset).unwrap_or(0),
+        };
+        FeeScale { fee_ceiling, price_ceiling }
+    }
+
+    /// Returns the highest fee that `transfer` can be charged.
+    #[inline(always)]
+    pub(crate) fn get_fee_max(&self, transfer: &Transfer) -> Amount {
+        transfer.max_fee.min(self.get_fee_scale(transfer.from).fee_ceiling)
     }
 
     /// Whether the `payers`, which exist on this shard, may pay in one transaction: all but the house

@@ -1,6 +1,6 @@
 //! The rules that every debit must meet, each function in the order of precedence.
 
-use bursa_protocol::{Amount, RejectReason, SUPPLY_MAX, Transfer};
+use bursa_protocol::{Amount, RejectReason, SUPPLY_MAX, Transfer, have_same_asset};
 
 use super::balance_overlay::BalanceIndex;
 use super::balances::EntryBalances;
@@ -51,6 +51,12 @@ impl<'a> BalanceRules<'a> {
             Err(RejectReason::SameAccount)
         } else if self.ledger.accounts.get_balance(transfer.from).is_none() {
             Err(RejectReason::UnknownAccount)
+        } else if !have_same_asset(transfer.from, transfer.to) {
+            // Before cluster version 8, no account has the payee's id.
+            Err(match self.ledger.accounts.later.has_system_accounts {
+                true => RejectReason::AssetMismatch,
+                false => RejectReason::UnknownAccount,
+            })
         } else {
             Ok(())
         }
@@ -90,12 +96,12 @@ impl<'a> BalanceRules<'a> {
     ) -> Result<Funds, RejectReason> {
         let transfer = &context.attempt.transfer;
         let mut balance_index = balances.load_balance(transfer.from);
-        let fee_max = transfer.max_fee.min(self.ledger.config.fee_ceiling);
         let (captured, debt) = (context.get_captured_funds(), self.ledger.get_debt(transfer.from));
         let unavailable = debt + balances.reservations.get_sum(transfer.from);
         let get_funds = |balance: Amount| balance.saturating_sub(unavailable) + captured;
         if balances.lacks_credits
-            && get_funds(balances.overlay[balance_index]) < transfer.amount.saturating_add(fee_max)
+            && get_funds(balances.overlay[balance_index])
+                < transfer.amount.saturating_add(self.ledger.get_fee_max(transfer))
         {
             balances.load_credits();
             balance_index = balances.load_balance(transfer.from);

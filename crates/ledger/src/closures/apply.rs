@@ -70,10 +70,11 @@ impl Ledger {
         self.accounts.get_balance(account).unwrap_or(0) + self.holds.get_total(account).amount
     }
 
-    pub(crate) fn sum_closed_balances(&self) -> u128 {
+    /// Returns each account whose closure is complete, with its balance.
+    pub(crate) fn get_closed_balances(&self) -> impl Iterator<Item = (AccountId, Amount)> {
         let accounts = self.closures.read_log(0);
         let closed = accounts.filter(|account| !self.closures.unfinished.contains_key(account));
-        closed.map(|account| u128::from(self.get_total_balance(account))).sum()
+        closed.map(|account| (account, self.get_total_balance(account)))
     }
 
     /// `account` must be closing.
@@ -86,7 +87,8 @@ impl Ledger {
         }
     }
 
-    /// Whether the ordinary `account` of any shard exists, as far as this shard has committed.
+    /// Whether the ordinary `account` of any shard exists, as far as this shard has committed. It
+    /// commits nothing about other shards' accounts of later assets.
     pub(crate) fn is_known_account(&self, account: AccountId) -> bool {
         let (index, shard) = split_account(account, self.config.shard_count);
         if shard == self.shard {

@@ -41,7 +41,9 @@ impl ClosureCoordinator {
     /// message may be older than a closure that the shard has lost.
     pub fn observe_log_end(&mut self, ledger: &Ledger, peer: ShardId, body: &Body) {
         let (nonce, end) = match body {
-            Body::Feedback(feedback) => (feedback.confirmed.nonce, feedback.closure_log_end),
+            Body::Feedback(feedback) | Body::AssetFeedback(feedback, _) => {
+                (feedback.confirmed.nonce, feedback.closure_log_end)
+            }
             Body::StateReport(report) => (report.confirmed_nonce, report.closure_log_end),
             _ => return,
         };

@@ -12,6 +12,9 @@ pub fn validate_close_request(request: &CloseRequest) -> Result<usize, String> {
     match fields.find(|&(_, id)| get_account_name(id).is_some()) {
         Some((field, id)) => Err(format!("{field} is the system account {}", format_account(id))),
         None if account == sweep_to => Err(format!("sweep_to is account {account} itself")),
+        None if !have_same_asset(account, sweep_to) => {
+            Err(format!("sweep_to is account {sweep_to}, which has another asset than {account}"))
+        }
         // The answer may list every shard.
         None => Ok(16),
     }
@@ -33,7 +36,7 @@ pub fn plan_close_request(
         Ok(true) => {}
     }
     let destination = planner.builder.get_shard(sweep_to);
-    if ledger.is_known_account(sweep_to) {
+    if planner.sender.is_known_account(ledger, sweep_to) {
         planner.closing.insert(account, request);
         planner.header.account_updates.push(AccountUpdate::Closure(ClosureStep::Begin(request)));
         Query::GetClosure(account)

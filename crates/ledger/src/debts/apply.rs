@@ -1,6 +1,6 @@
 //! Applies shortfalls and repayments.
 
-use bursa_protocol::{AccountId, Amount, RECOVERY_ACCOUNT, Record, RecordBatch, RecordKind};
+use bursa_protocol::*;
 
 use crate::ledger::Ledger;
 use crate::ledger::apply::{Result, create_violation, ensure};
@@ -26,10 +26,10 @@ impl Ledger {
         let debt = self.debts.0.remove(&account).unwrap_or(0);
         ensure!(amount <= debt, "account {account} repays {amount} of a debt of {debt}");
         self.debts.0.extend((amount < debt).then_some((account, debt - amount)));
-        let record =
-            Record { amount, ..Record::new(RecordKind::Repayment, account, RECOVERY_ACCOUNT) };
+        let to = get_recovery_account(get_asset(account));
+        let record = Record { amount, ..Record::new(RecordKind::Repayment, account, to) };
         self.apply_postings(&record)?;
-        self.audit.recovery_adjustment += record.get_recovery_adjustment();
+        self.add_recovery_adjustment(&record);
         Ok(record)
     }
 }

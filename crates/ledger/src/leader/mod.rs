@@ -37,6 +37,7 @@ use self::request_queue::{RequestQueue, RequestQueueLimits, TransferRequest};
 use self::requests::OpenRequests;
 use self::sender::{Sender, WAITING_LEGS_MAX};
 use self::witnesses::Witnesses;
+use crate::assets::AnnouncedAssets;
 use crate::builder::{EntryBuilder, EntryEffects, IdIndex, PrefetchedIds, SpeculativeState};
 use crate::closures::decide::{BLOCK_STEPS_MAX, ClosureCoordinator};
 use crate::early_credits::EarlyCredits;
@@ -68,6 +69,7 @@ pub struct Leader {
     is_disk_full: bool,
     /// The next entry is a barrier if this is above the ledger's version.
     cluster_version: ClusterVersion,
+    assets: AnnouncedAssets,
     next_seal: Duration,
     /// Until then, a block with unused quota stays open for the receipts that sources send again
     /// after the election. Otherwise a series of elections would use up their delay bound.
@@ -129,6 +131,7 @@ impl Leader {
             options,
             is_disk_full: false,
             cluster_version: ledger.get_cluster_version(),
+            assets: AnnouncedAssets::default(),
             next_seal: get_next_seal(&ledger.config, now),
             retransmission_deadline: now.monotonic + round_trip_limit,
             audit_epoch: 0,
@@ -210,7 +213,10 @@ impl Leader {
                 self.closure_coordinator.announcer.receive_report(ledger, peer, report)
             }
             Body::Delivery(delivery) => self.receiver.receive_delivery(ledger, peer, &delivery),
-            Body::Feedback(feedback) => {
+            Body::Feedback(feedback) | Body::AssetFeedback(feedback, _) => {
+                if let Body::AssetFeedback(_, accounts) = message.body {
+                    self.sender.receive_asset_accounts(ledger, peer, &feedback, accounts);
+                }
                 if self.witnesses.receive_feedback(ledger, peer, &feedback) {
                     self.reconciler.record_rollback(peer);
                 }
@@ -313,6 +319,11 @@ impl Leader {
         self.cluster_version = version;
     }
 
+    /// Has the next entry add the assets of the committed `map` that the shard lacks.
+    pub fn set_assets(&mut self, map: &ClusterMap) {
+        self.assets.update(map);
+    }
+
     /// While unset, a recovered shard reconciles, but stays closed. It is set at first.
     pub fn set_reopening_allowed(&mut self, is_allowed: bool) {
         self.reconciler.set_reopening_allowed(is_allowed);
@@ -377,6 +388,7 @@ impl Leader {
                 .filter(|&it| it > ledger.get_cluster_version()),
             ..Header::default()
         };
+        self.assets.plan_entry(ledger, &mut header);
         let overdue_ms = now.monotonic.saturating_sub(self.get_next_seal()).as_millis() as u64;
         if let missed_count @ 1.. = overdue_ms / u64::from(self.config.block_interval_ms) {
             self.sender.start_catch_up(ledger, missed_count + 1);
@@ -603,7 +615,7 @@ impl Leader {
     fn answer_queries(&mut self, ledger: &Ledger, added: Vec<PendingQuery>, output: &mut Output) {
         let mut waiting_counts = BTreeMap::<_, usize>::new();
         for query in std::mem::take(&mut self.queries).into_iter().chain(added) {
-            if let Some(operation) = query.query.get_resubmission(ledger) {
+            if let Some(operation) = query.query.get_resubmission(ledger, &self.sender) {
                 self.submit(query.request, operation, output);
             } else if let Some(response) = query.answer(
                 ledger,

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use bursa_protocol::*;
 
 use super::sender::Sender;
+use crate::accounts::PlannedAccounts;
 use crate::builder::{EntryBuilder, PrefetchedIds};
 use crate::closures::decide::ClosureCoordinator;
 use crate::closures::requests::{plan_close_request, validate_close_request};
@@ -25,7 +26,7 @@ pub enum Query {
         records: Vec<DetailedRecord>,
         replayed: bool,
     },
-    CreateAccounts(Vec<(String, bool)>),
+    CreateAccounts(Vec<(AccountKey, bool)>),
     /// `account` is absent if it did not exist before the entry.
     SetFrozen {
         account: Option<AccountId>,
@@ -128,6 +129,23 @@ pub fn validate(
             }
             check_batch(external_ids.len())
         }
+        CreateGroupAccounts { accounts } => {
+            for NewAccount { key, asset } in accounts {
+                key.validate(config.shard_count)?;
+                check_range("asset", usize::from(*asset), 0..=ASSET_COUNT_MAX - 1)?;
+                check_owner(
+                    "group",
+                    &key.get_group(),
+                    key.get_group().get_shard(config.shard_count),
+                )?;
+            }
+            check_batch(accounts.len())
+        }
+        GetGroup { group, external_id } => {
+            group.validate(config.shard_count)?;
+            check_owner("group", group, group.get_shard(config.shard_count))?;
+            Ok(if external_id.is_some() { 1 } else { 16 })
+        }
         ResumePair { peer } if *peer == shard => Err(format!("peer {peer} is the shard itself")),
         ResumePair { peer } => check_range("peer", *peer as usize, 0..=last_shard).map(|_| 1),
         GetQuote { destination } => {
@@ -162,8 +180,7 @@ pub struct Planner<'a, 'b> {
     pub header: &'a mut Header,
     pub sender: &'a mut Sender,
     pub now: Time,
-    /// The external ids that this entry creates.
-    pub created: BTreeSet<String>,
+    pub created: PlannedAccounts,
     /// The closures that this entry starts or changes.
     pub closing: BTreeMap<AccountId, CloseRequest>,
     /// The accounts whose freeze version this entry advances.
@@ -186,7 +203,13 @@ impl Planner<'_, '_> {
                     Err(error) => Query::Fail(error),
                 }
             }
-            LedgerOperation::CreateAccounts { external_ids } => self.create_accounts(external_ids),
+            LedgerOperation::CreateAccounts { external_ids } => {
+                let create = |id: String| NewAccount { key: id.into(), asset: FIRST_ASSET };
+                self.create_accounts(external_ids.into_iter().map(create))
+            }
+            LedgerOperation::CreateGroupAccounts { accounts } => {
+                self.create_accounts(accounts.into_iter())
+            }
             LedgerOperation::SetFrozen { account, frozen, freeze_version } => {
                 self.set_frozen(account, frozen, freeze_version)
             }
@@ -212,6 +235,7 @@ impl Planner<'_, '_> {
             | LedgerOperation::GetRecoveryDetails
             | LedgerOperation::GetAccounts { .. }
             | LedgerOperation::FindAccounts { .. }
+            | LedgerOperation::GetGroup { .. }
             | LedgerOperation::ResolveAccounts { .. }
             | LedgerOperation::ResolveExternalIds { .. }
             | LedgerOperation::GetBalances { .. }
@@ -232,13 +256,13 @@ impl Planner<'_, '_> {
 
 impl Query {
     /// Returns the operation to plan again, now that the shard knows what it lacked.
-    pub fn get_resubmission(&self, ledger: &Ledger) -> Option<LedgerOperation> {
+    pub fn get_resubmission(&self, ledger: &Ledger, sender: &Sender) -> Option<LedgerOperation> {
         if let Self::Deferred(operation) = self {
             return Some(operation.clone());
         }
         let Self::VerifySweepTarget { request, freeze_version, .. } = *self else { return None };
-        ledger
-            .is_known_account(request.sweep_to)
+        sender
+            .is_known_account(ledger, request.sweep_to)
             .then_some(LedgerOperation::CloseAccount { request, freeze_version })
     }
 
@@ -264,21 +288,21 @@ impl Query {
         closure_coordinator: &ClosureCoordinator,
         credits: &EarlyCredits,
     ) -> Option<Response> {
-        let find_account = |external_id: &String| ledger.accounts.find_account(external_id);
         Some(match *self {
             Self::Cancel { ref records, replayed } => {
                 Response::Cancelled(get_cancel_result(ledger, credits, records, replayed).ok()?)
             }
             Self::CreateAccounts(ref results) => {
-                let get_result = |&(ref external_id, replayed)| {
-                    let id = find_account(external_id).expect("the entry created the account");
+                let get_result = |&(ref key, replayed): &(AccountKey, _)| {
+                    let id = ledger.accounts.find_member(key.get_group(), &key.external_id);
+                    let id = id.expect("the entry created the account");
                     CreatedAccount { id, replayed, status: ledger.closures.get_status(id) }
                 };
                 Response::AccountsCreated(results.iter().map(get_result).collect())
             }
             Self::SetFrozen { account, is_frozen, freeze_version, status } => {
                 let account = account.and_then(|id| ledger.get_account(id));
-                Response::Accounts(vec![account.map(|account| Account {
+                Response::from_accounts(vec![account.map(|account| Account {
                     frozen: is_frozen,
                     freeze_version,
                     status,
@@ -309,11 +333,11 @@ impl Query {
                     format!("shard {} has a halted pair, so no cut is consistent", ledger.shard);
                 Response::Failed(RequestError::Unavailable(message))
             }
-            Self::Audit { epoch } => Response::Audit {
-                current_epoch: ledger.audit.epoch,
-                capture: ledger.get_audit_capture(epoch).cloned(),
-                last_recovery: ledger.get_last_recovery(),
-            },
+            Self::Audit { epoch } => Response::from_audit(
+                ledger.audit.epoch,
+                ledger.get_audit_capture(epoch).cloned(),
+                ledger.get_last_recovery(),
+            ),
             Self::GetQuote { destination, probe_number } => {
                 let is_fresh = sender.is_confirmed(destination, probe_number);
                 Response::Quote(is_fresh.then(|| sender.get_quote(ledger, destination))?)

@@ -111,6 +111,7 @@ impl ReceiveState {
     }
 
     /// Checks `delivery` for a rewind of either end, and returns the halt to commit, if any.
+    /// `has_accounts` says whether the shard has every account that the source knows of.
     ///
     /// Everything in a delivery was committed. So a contradiction is real however old the message
     /// is, unless this leader is deposed, and then the entry that would halt the pair cannot commit.
@@ -118,7 +119,7 @@ impl ReceiveState {
         &self,
         pair: &Incoming,
         delivery: &Delivery,
-        account_count: u64,
+        has_accounts: bool,
     ) -> Option<PairUpdate> {
         let resume_count = delivery.resume_count;
         if pair.is_halted || resume_count < pair.resume_count {
@@ -127,7 +128,7 @@ impl ReceiveState {
         let is_consistent = resume_count == pair.resume_count
             && !delivery.is_halted
             && delivery.acknowledged <= self.get_next_expected()
-            && delivery.account_count <= account_count
+            && has_accounts
             && self.is_checksum_consistent(delivery);
         (!is_consistent).then_some(PairUpdate::HaltIncoming { resume_count })
     }

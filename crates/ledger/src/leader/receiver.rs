@@ -1,5 +1,7 @@
 //! The destination side of all of a shard's pairs: credit order, window grants and feedback.
 
+use std::sync::Arc;
+
 use bursa_protocol::ShardId;
 
 use super::congestion::Congestion;
@@ -209,7 +211,13 @@ impl Receiver {
         if link.halt.is_some() {
             return;
         }
-        link.halt = link.check_delivery(pair, delivery, ledger.accounts.get_index_end());
+        let has_payees = ledger.has_later_asset_payees(&delivery.receipts);
+        // The shard's barrier is due, and the source repeats the delivery.
+        if !has_payees && !ledger.accounts.later.has_system_accounts {
+            return;
+        }
+        let has_accounts = has_payees && delivery.account_count <= ledger.accounts.get_index_end();
+        link.halt = link.check_delivery(pair, delivery, has_accounts);
         if link.halt.is_some() {
             self.backlog -= link.get_backlog();
             self.unlogged_count -= link.get_unlogged_count();
@@ -435,6 +443,7 @@ impl Receiver {
 
     pub fn send_replies(&mut self, ledger: &Ledger, replies: &[Reply], output: &mut Output) {
         self.serial.number += 1;
+        let asset_accounts = ledger.accounts.later.to_sets().map(Arc::new);
         for &Reply { peer, confirmation, is_halting } in replies {
             if is_halting {
                 self.reload_link(ledger, peer);
@@ -460,7 +469,11 @@ impl Receiver {
                 backlog: ledger.progress.open_block.backlog,
                 base_fee: self.congestion.base_fee.filter(|_| is_charged),
             };
-            output.messages.push((peer, ledger.create_message(Body::Feedback(feedback))));
+            let body = match asset_accounts.clone() {
+                Some(accounts) => Body::AssetFeedback(feedback, accounts),
+                None => Body::Feedback(feedback),
+            };
+            output.messages.push((peer, ledger.create_message(body)));
         }
     }
 }

@@ -4,12 +4,13 @@ mod held_funds;
 
 use std::collections::BTreeMap;
 
-use bursa_protocol::{ACCOUNTS_PER_SHARD_MAX, HoldState, RecoveryPhase, ShardId, Time};
+use bursa_protocol::{HoldState, RecoveryPhase, ShardId, Time};
 
 use self::held_funds::HeldFunds;
 use super::Output;
 use super::comparison::Location;
 use super::pair_reconciler::{PairReconciler, SourceVerdict, can_resume};
+use crate::accounts::get_recovery_index_step;
 use crate::closures::Copier;
 use crate::entry::{AccountUpdate, Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
@@ -332,11 +333,12 @@ impl Reconciler {
 fn choose_first_account_index(ledger: &Ledger, known_end: u64, now: Time, nonce: u64) -> u64 {
     let first_id = now.get_recovery_clock_ms() * ACCOUNT_IDS_PER_MS;
     let clock_index = first_id / u64::from(ledger.config.shard_count);
-    if clock_index > known_end {
+    let index_min = known_end + get_recovery_index_step(ledger.config.shard_count);
+    if clock_index > index_min {
         return clock_index;
     }
-    // This clock, or that of an earlier recovery, is wrong.
-    known_end + ACCOUNTS_PER_SHARD_MAX + (fold_checksum(nonce, now.unix_ms) >> (u64::BITS - 30))
+    // An earlier recovery was in the last 12 days, or its clock or this one is wrong.
+    index_min + (fold_checksum(nonce, now.unix_ms) >> (u64::BITS - 30))
 }
 
 #[cfg(test)]

@@ -5,9 +5,9 @@ mod flood_filter;
 mod retransmitter;
 mod window_queue;
 
-use bursa_protocol::{
-    AccountId, Amount, ISSUER_ACCOUNT, ShardId, Transfer, get_fee_account, split_account,
-};
+use std::sync::Arc;
+
+use bursa_protocol::*;
 
 use self::demand_estimator::DemandEstimator;
 use self::flood_filter::FloodFilter;
@@ -15,6 +15,7 @@ use self::retransmitter::Retransmitter;
 pub use self::window_queue::WaitingAttempt;
 use self::window_queue::WindowQueue;
 use super::Output;
+use crate::accounts::AssetAccountSets;
 use crate::entry::PairUpdate;
 use crate::ledger::Ledger;
 use crate::limits::Limits;
@@ -32,6 +33,8 @@ pub struct SendState {
     pub acknowledged: u64,
     pub window: Window,
     pub account_count: u64,
+    /// Never committed, since every feedback repeats it.
+    pub asset_accounts: Option<Arc<AssetAccountSets>>,
     pub is_halted: bool,
 
     /// Where the sender holds this link's unprocessed feedback.
@@ -64,7 +67,7 @@ impl SendState {
     pub fn load_pair(&mut self, pair: &Outgoing) {
         (self.next_send, self.acknowledged) = (pair.get_next_send(), pair.acknowledged.sequence);
         (self.window, self.account_count) = (pair.window, pair.account_count);
-        self.is_halted = pair.halt.is_some();
+        (self.is_halted, self.asset_accounts) = (pair.halt.is_some(), None);
         self.retransmitter.restart_from(self.acknowledged);
     }
 
@@ -83,8 +86,16 @@ impl SendState {
     pub fn is_known_payee(&self, ledger: &Ledger, peer: ShardId, payee: AccountId) -> bool {
         let (index, _) = split_account(payee, ledger.config.shard_count);
         index < self.account_count && !ledger.is_skipped_account(peer, index)
-            || payee == get_fee_account(peer)
-            || payee == ISSUER_ACCOUNT
+            || self.is_other_payee(ledger, peer, payee)
+    }
+
+    /// Whether `payee` is a system account of `peer`, or one of its accounts of a later asset.
+    #[inline(never)]
+    fn is_other_payee(&self, ledger: &Ledger, peer: ShardId, payee: AccountId) -> bool {
+        let shard_count = ledger.config.shard_count;
+        self.asset_accounts.as_ref().is_some_and(|accounts| accounts.contains(payee, shard_count))
+            || payee == get_asset_fee_account(get_asset(payee), peer)
+            || is_issuer_account(payee)
     }
 
     /// Whether the destination has been silent for longer than an election takes.

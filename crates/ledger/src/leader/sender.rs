@@ -3,8 +3,9 @@
 mod transactions;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Quote, ShardId, split_account};
+use bursa_protocol::{AccountId, FIRST_ASSET, Quote, ShardId, get_asset, get_shard};
 
 pub use self::transactions::WAITING_LEGS_MAX;
 use self::transactions::WaitingTransaction;
@@ -14,6 +15,7 @@ use super::shard_set::ShardSet;
 use super::waiting_demand::WaitingDemand;
 use super::window_allocator::{AllocationRule, WindowAllocator};
 use super::{LeaderOptions, Output};
+use crate::accounts::AssetAccountSets;
 use crate::builder::{EntryBuilder, TransferContext};
 use crate::entry::{Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
@@ -124,6 +126,22 @@ impl Sender {
         }
     }
 
+    /// Takes the `accounts` that came with `feedback`, unless they are of another history or older.
+    pub fn receive_asset_accounts(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        feedback: &Feedback,
+        accounts: Arc<AssetAccountSets>,
+    ) {
+        let known = &mut self.links[peer as usize].asset_accounts;
+        if feedback.resume_count == ledger.outgoing[peer as usize].resume_count
+            && known.as_ref().is_none_or(|known| known.count_accounts() < accounts.count_accounts())
+        {
+            *known = Some(accounts);
+        }
+    }
+
     /// Returns whether the credits in `feedback` may be reported before an entry acknowledges them.
     /// The next entry then does, whatever other feedback arrives.
     pub fn accept_early_credits(
@@ -174,10 +192,18 @@ impl Sender {
         account: AccountId,
         probe_number: u64,
     ) -> bool {
-        let (index, peer) = split_account(account, ledger.config.shard_count);
-        let account_count = self.links[peer as usize].account_count;
+        let peer = get_shard(account, ledger.config.shard_count);
         self.is_confirmed(peer, probe_number)
-            && (index >= account_count || ledger.is_skipped_account(peer, index))
+            && !self.links[peer as usize].is_known_payee(ledger, peer, account)
+    }
+
+    /// Whether the ordinary `account` of any shard is known to exist.
+    pub fn is_known_account(&self, ledger: &Ledger, account: AccountId) -> bool {
+        let shard = get_shard(account, ledger.config.shard_count);
+        match get_asset(account) == FIRST_ASSET || shard == ledger.shard {
+            true => ledger.is_known_account(account),
+            false => self.links[shard as usize].is_known_payee(ledger, shard, account),
+        }
     }
 
     /// Follows a change that reconciliation has applied to the pair.

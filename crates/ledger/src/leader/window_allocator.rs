@@ -1,4 +1,6 @@
 //! Admission of cross-shard transfers: who gets a pair's window, and at what fee.
+//!
+//! Bids and fees are prices here, and become amounts of the payer's asset as they leave. See [`FeeScale`].
 
 use bursa_protocol::*;
 
@@ -103,9 +105,13 @@ impl<'a> WindowAllocator<'a> {
                 .demand
                 .count_offer(self.height, arrival_height - u64::from(refund_wait_blocks));
         }
-        let bid = self.get_bid(attempt, funds);
         if self.rule.mode == AllocationMode::Windowless {
-            return self.offer_without_window(builder, context, bid, funds);
+            return self.offer_without_window(
+                builder,
+                context,
+                self.get_bid(attempt, funds),
+                funds,
+            );
         }
 
         let (base_fee, queue) = (self.link.get_base_fee(self.height), &self.link.queue);
@@ -119,6 +125,7 @@ impl<'a> WindowAllocator<'a> {
         if is_uncontended || is_exempt && has_window && !self.link.queue.has_exempt() {
             return self.save(builder, context, 0, funds);
         }
+        let bid = self.get_bid(attempt, funds);
         if !is_exempt && Some(bid) < base_fee {
             return self.refuse(builder, attempt, RetryReason::FeeTooLow);
         }
@@ -136,16 +143,26 @@ impl<'a> WindowAllocator<'a> {
         }
     }
 
-    /// Returns `max_fee`, limited by the fee ceiling and by what the payer can afford.
+    /// Returns the price that [`Self::get_fee_max`] pays.
     #[inline(always)]
     fn get_bid(&self, attempt: &Attempt, funds: Funds) -> Amount {
-        let fee_max = attempt.transfer.max_fee.min(self.ledger.config.fee_ceiling);
+        self.get_scale(attempt).to_price(self.get_fee_max(attempt, funds))
+    }
+
+    /// Returns `max_fee`, limited by the fee ceiling and by what the payer can afford.
+    #[inline(always)]
+    fn get_fee_max(&self, attempt: &Attempt, funds: Funds) -> Amount {
         match self.rule.mode {
             AllocationMode::WindowOnly => 0,
             AllocationMode::Auction | AllocationMode::Windowless => {
-                fee_max.min(funds.remaining_balance)
+                self.ledger.get_fee_max(&attempt.transfer).min(funds.remaining_balance)
             }
         }
+    }
+
+    #[inline(always)]
+    fn get_scale(&self, attempt: &Attempt) -> FeeScale {
+        self.ledger.get_fee_scale(attempt.transfer.from)
     }
 
     #[cold]
@@ -161,7 +178,7 @@ impl<'a> WindowAllocator<'a> {
             return builder.refuse(&context.attempt, RetryReason::Congested, 0);
         };
         if bid < fee {
-            return builder.refuse(&context.attempt, RetryReason::FeeTooLow, fee);
+            return self.refuse_at(builder, &context.attempt, RetryReason::FeeTooLow, fee);
         }
         self.save(builder, context, fee, funds);
         let load = self.link.get_load(self.ledger, self.peer);
@@ -173,15 +190,26 @@ impl<'a> WindowAllocator<'a> {
         &mut self,
         builder: &mut EntryBuilder,
         context: &TransferContext,
-        fee: Amount,
+        price: Amount,
         funds: Funds,
     ) {
+        let fee = if price == 0 { 0 } else { self.get_scale(&context.attempt).to_fee(price) };
         save_transfer(builder, context, self.peer, self.link.next_send, fee, funds);
         self.link.next_send += 1;
     }
 
     fn refuse(&self, builder: &mut EntryBuilder, attempt: &Attempt, reason: RetryReason) {
-        builder.refuse(attempt, reason, self.link.get_current_fee(self.height));
+        self.refuse_at(builder, attempt, reason, self.link.get_current_fee(self.height));
+    }
+
+    fn refuse_at(
+        &self,
+        builder: &mut EntryBuilder,
+        attempt: &Attempt,
+        reason: RetryReason,
+        price: Amount,
+    ) {
+        builder.refuse(attempt, reason, self.get_scale(attempt).to_fee(price));
     }
 
     /// Decides the waiting attempts that can be decided in this entry.
@@ -314,12 +342,13 @@ impl<'a> WindowAllocator<'a> {
         let (mut reservations, mut excluded) = (Reservations::default(), Vec::new());
         let attempts = self.link.queue.take_winners(usize::MAX, None);
         self.resolve_funded(builder, &attempts, |control, builder, waiting, context, funds| {
-            let bid = control.get_bid(&waiting.attempt, funds);
-            match reservations.add_bid(builder.refunds, context, bid, funds) {
-                Ok((bid, status)) => {
-                    control.link.queue.push_waiting(WaitingAttempt { bid, status, ..*waiting })
-                }
-                Err(status) => excluded.push(WaitingAttempt { bid, status, ..*waiting }),
+            let (fee_max, scale) =
+                (control.get_fee_max(&waiting.attempt, funds), control.get_scale(&waiting.attempt));
+            let create_waiting =
+                |fee, status| WaitingAttempt { bid: scale.to_price(fee), status, ..*waiting };
+            match reservations.add_bid(builder.refunds, context, fee_max, funds) {
+                Ok((fee, status)) => control.link.queue.push_waiting(create_waiting(fee, status)),
+                Err(status) => excluded.push(create_waiting(fee_max, status)),
             }
         });
         excluded
@@ -338,7 +367,7 @@ impl<'a> WindowAllocator<'a> {
                 <= control.get_bid(&waiting.attempt, funds)
             {
                 true => control.save(builder, context, fee, funds),
-                false => builder.refuse(&waiting.attempt, RetryReason::FeeTooLow, fee),
+                false => control.refuse_at(builder, &waiting.attempt, RetryReason::FeeTooLow, fee),
             },
         );
     }

@@ -103,6 +103,7 @@ impl Ledger {
                 "a barrier to cluster version {version}, at version {active}"
             );
             self.cluster_version = version;
+            self.accounts.later.has_system_accounts = true;
         }
         Ok(())
     }
@@ -200,6 +201,8 @@ impl Ledger {
             AccountUpdate::Create { ref external_id } => {
                 records.push(self.create_named_account(external_id)?)
             }
+            AccountUpdate::CreateMember(ref account) => records.push(self.create_member(account)?),
+            AccountUpdate::AddAsset { fee_ceiling } => self.assets.fee_ceilings.push(fee_ceiling),
             AccountUpdate::SetFrozen { account, is_frozen } => {
                 records.push(self.set_frozen(account, is_frozen)?)
             }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bursa_protocol::wire::{DecodeError, take_value};
-use bursa_protocol::{AuditCapture, OutboxCapture, RecoveryId};
+use bursa_protocol::*;
 
 use super::{AuditState, Ledger};
 use crate::entry::decode_entry;
@@ -21,7 +21,7 @@ impl AuditState {
             recovery_adjustment,
             next_expected,
             outboxes,
-            closed_balances: 0,
+            ..AuditCapture::default()
         };
         Ok(Self {
             epoch,
@@ -52,29 +52,44 @@ impl Ledger {
     /// Sums the real balances and receipts, so that the audit cannot agree by construction. Returns
     /// `None` while a pair is halted, since its ends may disagree on what is in flight.
     pub fn capture_audit(&self) -> Option<AuditCapture> {
-        let outboxes = (0..).zip(&self.outgoing).filter(|(_, pair)| !pair.outbox.is_empty());
-        let held = self.holds.iter().map(|(.., hold)| hold.amount);
-        (!self.has_halted_pair()).then(|| AuditCapture {
-            balances: self
-                .accounts
-                .get_balances()
-                .iter()
-                .copied()
-                .chain(held)
-                .map(u128::from)
-                .sum(),
+        if self.has_halted_pair() {
+            return None;
+        }
+        let mut totals = self.accounts.later.sum_balances();
+        for (asset, amount) in
+            self.holds.iter().map(|(from, .., hold)| (get_asset(from), hold.amount))
+        {
+            totals.entry(asset).or_default().balances += u128::from(amount);
+        }
+        for (account, balance) in self.get_closed_balances().filter(|&(_, balance)| balance > 0) {
+            totals.entry(get_asset(account)).or_default().closed_balances += u128::from(balance);
+        }
+        for (&asset, &adjustment) in &self.assets.recovery_adjustments {
+            totals.entry(asset).or_default().recovery_adjustment = adjustment;
+        }
+        let first = totals.remove(&FIRST_ASSET).unwrap_or_default();
+        let available: u128 = self.accounts.get_balances().iter().copied().map(u128::from).sum();
+        let (mut outboxes, mut later_assets) =
+            (Vec::new(), LaterAssetCapture { totals, ..LaterAssetCapture::default() });
+        for (destination, pair) in (0..).zip(&self.outgoing).filter(|(_, it)| !it.outbox.is_empty())
+        {
+            let amounts = pair.outbox.iter().map(|saved| saved.receipt.amount).collect();
+            let first_sequence = pair.acknowledged.sequence;
+            outboxes.push(OutboxCapture { destination, first_sequence, amounts });
+            let assets = pair.outbox.iter().map(|saved| get_asset(saved.receipt.to));
+            if assets.clone().any(|asset| asset != FIRST_ASSET) {
+                later_assets.outbox_assets.insert(destination, assets.collect());
+            }
+        }
+        Some(AuditCapture {
+            balances: available + first.balances,
             fees: self.accounts.fee_balance,
             supply: self.accounts.get_supply(),
             recovery_adjustment: self.audit.recovery_adjustment,
             next_expected: self.incoming.iter().map(|pair| pair.credited.sequence).collect(),
-            outboxes: outboxes
-                .map(|(destination, pair)| OutboxCapture {
-                    destination,
-                    first_sequence: pair.acknowledged.sequence,
-                    amounts: pair.outbox.iter().map(|saved| saved.receipt.amount).collect(),
-                })
-                .collect(),
-            closed_balances: self.sum_closed_balances(),
+            outboxes,
+            closed_balances: first.closed_balances,
+            later_assets,
         })
     }
 

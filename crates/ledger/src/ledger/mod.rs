@@ -20,6 +20,7 @@ pub use self::apply::InvariantViolation;
 use self::recovery::RecoveryState;
 pub(crate) use self::recovery::{ENTRY_COPIES_MAX, RecoveryStep};
 use crate::accounts::{Accounts, get_genesis_count};
+use crate::assets::Assets;
 use crate::backlog::Backlogs;
 use crate::closures::Closures;
 use crate::debts::Debts;
@@ -40,6 +41,7 @@ pub struct Ledger {
     pub(crate) limits: Limits,
     pub(crate) shard: ShardId,
     pub(crate) accounts: Accounts,
+    pub(crate) assets: Assets,
     /// Indexed by destination. The shard's own element is unused.
     pub(crate) outgoing: Vec<Outgoing>,
     /// Indexed by source. The shard's own element is unused.
@@ -78,7 +80,8 @@ pub(crate) struct AuditState {
     pub epoch: u64,
     /// `capture` is the shard's part of the cuts for `previous_epoch + 1..=epoch`.
     previous_epoch: u64,
-    capture: Arc<AuditCapture>,
+    pub capture: Arc<AuditCapture>,
+    /// Of the first asset.
     pub recovery_adjustment: i128,
 }
 
@@ -99,6 +102,7 @@ impl Ledger {
             limits,
             shard,
             accounts: Accounts::new(&config, shard),
+            assets: Assets::default(),
             outgoing: (0..config.shard_count).map(create_outgoing).collect(),
             incoming: vec![Incoming { window, ..Incoming::default() }; config.shard_count as usize],
             backlogs: Backlogs::default(),
@@ -155,7 +159,7 @@ impl Ledger {
             base_fee: open_block.base_fee,
             receipt_quota: self.limits.quota,
             delay_bound_blocks: self.limits.delay_bound_blocks,
-            account_count: self.accounts.get_count(),
+            account_count: self.accounts.get_total_count(),
             fee_balance: self.accounts.fee_balance,
             outbox_receipts: self.outgoing.iter().map(|pair| pair.outbox.len() as u64).sum(),
             oldest_receipt_age_blocks: oldest_height.map_or(0, |saved| open_block.height - saved),
@@ -224,6 +228,7 @@ impl Ledger {
 
     pub fn get_account(&self, account: AccountId) -> Option<Account> {
         let held = self.holds.get_total(account).amount;
+        let key = self.accounts.get_key(account);
         Some(Account {
             id: account,
             balance: self.accounts.get_balance(account)? + held,
@@ -232,7 +237,10 @@ impl Ledger {
             frozen: self.accounts.is_frozen(account),
             freeze_version: self.accounts.get_freeze_version(account),
             status: self.closures.get_status(account),
-            external_id: self.accounts.get_external_id(account).map(str::to_owned),
+            external_id: key.map(|(_, external_id)| external_id.to_owned()),
+            group: key
+                .filter(|&(group, external_id)| group != AccountGroup::Named(external_id))
+                .map(|(group, _)| AccountGroup::to_owned(&group)),
             height: self.get_height(),
         })
     }

@@ -1,6 +1,6 @@
 //! Applies a record's postings to the balances, and checks that none overdraws or overflows.
 
-use bursa_protocol::{Amount, Posting, PostingKind, Record};
+use bursa_protocol::{Amount, Posting, PostingKind, Record, get_fee_account};
 
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
@@ -20,15 +20,15 @@ impl Ledger {
     #[inline(always)]
     pub(crate) fn apply_posting(&mut self, posting: Option<Posting>, record: &Record) -> Result {
         let Some(posting @ Posting { kind, account, amount, fee }) = posting else { return Ok(()) };
-        if kind == PostingKind::Fee {
+        if kind == PostingKind::Fee && account == get_fee_account(self.shard) {
             self.accounts.fee_balance = posting.apply_to(self.accounts.fee_balance);
             return Ok(());
         }
         let Some(balance) = self.accounts.get_balance_mut(account) else {
-            let verb = if kind == PostingKind::Credit { "credits" } else { "debits" };
+            let verb = if kind == PostingKind::Debit { "debits" } else { "credits" };
             return Err(create_violation(format_args!("{record:?} {verb} an unknown account")));
         };
-        if kind == PostingKind::Credit {
+        if kind != PostingKind::Debit {
             ensure!(amount <= Amount::MAX - *balance, "{record:?} overflows {balance}");
         } else if *balance < amount.saturating_add(fee) {
             ensure!(

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Ledger;
 use super::apply::{Result, create_violation, ensure};
-use crate::accounts::{AccountSet, Gaps};
+use crate::accounts::{AccountCounts, AccountSet, Gaps};
 use crate::entry::{AccountUpdate, decode_entry};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::pair::{Halt, Window};
@@ -178,13 +178,14 @@ impl Ledger {
         self.recovery.is_second_voter_required
     }
 
-    /// Removes the external ids of the accounts after the first `kept_count`, which an entry created
+    pub fn get_account_counts(&self) -> AccountCounts {
+        self.accounts.get_counts()
+    }
+
+    /// Removes the external ids of the accounts after the first `kept_counts`, which an entry created
     /// that may never have been committed. Another leader may have given their ids to other customers.
-    pub fn remove_uncertain_external_ids(&mut self, kept_count: u64) {
-        self.recovery
-            .details
-            .recreated_accounts
-            .extend(self.accounts.remove_external_ids(kept_count));
+    pub fn remove_uncertain_external_ids(&mut self, kept_counts: &AccountCounts) {
+        self.recovery.details.recreated_accounts.extend(self.accounts.remove_keys(kept_counts));
     }
 
     /// Advances the time and the event count of `end` past `entry`, without applying it. The
@@ -197,9 +198,11 @@ impl Ledger {
             | AccountUpdate::PayrollBatch(..)
             | AccountUpdate::ExpirePayrollClaims
             | AccountUpdate::ExpirePayrollState(_)
+            | AccountUpdate::AddAsset { .. }
             | AccountUpdate::AdvanceFreezeVersion { .. } => false,
             AccountUpdate::Closure(step) => step.has_record(),
             AccountUpdate::Create { .. }
+            | AccountUpdate::CreateMember(_)
             | AccountUpdate::SetFrozen { .. }
             | AccountUpdate::RepayDebt { .. } => true,
         };
@@ -221,9 +224,11 @@ impl Ledger {
             | AccountUpdate::AdvanceFreezeVersion { .. } => true,
             // A recovery that keeps the event can remove the external id.
             AccountUpdate::Create { external_id } => !external_id.is_empty(),
+            AccountUpdate::CreateMember(_) => true,
             AccountUpdate::Closure(step) => !step.has_record(),
             AccountUpdate::SetFrozen { .. }
             | AccountUpdate::RepayDebt { .. }
+            | AccountUpdate::AddAsset { .. }
             | AccountUpdate::ExpirePayrollClaims
             | AccountUpdate::ExpirePayrollState(_) => false,
         })
@@ -313,7 +318,10 @@ impl Ledger {
                 let count = indexes.end.saturating_sub(indexes.start);
                 ensure!(count <= ENTRY_COPIES_MAX as u64, "{step:?} has {count} accounts");
                 for index in indexes.clone() {
-                    self.recreate_account(index, records)?;
+                    self.check_account_index(index)?;
+                    let account =
+                        index * u64::from(self.config.shard_count) + u64::from(self.shard);
+                    self.recreate_account(account, records)?;
                 }
             }
             (ReplayCredits { source, receipts }, Open | Copying | Resuming) => {
@@ -424,7 +432,7 @@ impl Ledger {
     }
 
     fn check_account_index(&self, index: u64) -> Result {
-        let end = ACCOUNT_ID_END / u64::from(self.config.shard_count);
+        let end = FIRST_ASSET_ID_END / u64::from(self.config.shard_count);
         ensure!(index < end, "account index {index} is not below {end}");
         Ok(())
     }
@@ -437,9 +445,10 @@ impl Ledger {
         }
     }
 
-    fn recreate_account(&mut self, index: u64, records: &mut RecordBatch) -> Result {
-        self.check_account_index(index)?;
-        if let Some(account) = self.accounts.recreate_account(index) {
+    /// Creates `account` of this shard without an external id, unless it exists.
+    fn recreate_account(&mut self, account: AccountId, records: &mut RecordBatch) -> Result {
+        if self.accounts.get_balance_mut(account).is_none() {
+            ensure!(self.accounts.recreate_account(account), "no account can have id {account}");
             self.recovery.details.recreated_accounts.push(account);
             records.push(Record::new(RecordKind::AccountCreated, 0, account));
         }
@@ -457,10 +466,7 @@ impl Ledger {
         let owners = [receipt.from, receipt.to].map(|id| get_shard(id, self.config.shard_count));
         ensure!(owners == shards, "{receipt:?} is not between shards {shards:?}");
         let account = if shards[0] == self.shard { receipt.from } else { receipt.to };
-        if self.accounts.get_balance(account).is_none() {
-            self.recreate_account(split_account(account, self.config.shard_count).0, records)?;
-        }
-        Ok(())
+        self.recreate_account(account, records)
     }
 
     /// The credit takes no window, since its pair is halted.
@@ -509,14 +515,18 @@ impl Ledger {
         *balance = balance.saturating_sub(receipt.amount);
         self.progress.digest = fold_checksum(self.progress.digest, *balance);
         if shortfall > 0 {
-            let summary = &mut self.recovery.summary;
-            summary.shortfall = summary.shortfall.saturating_add(shortfall);
+            let asset = get_asset(receipt.from);
+            if asset == FIRST_ASSET {
+                let summary = &mut self.recovery.summary;
+                summary.shortfall = summary.shortfall.saturating_add(shortfall);
+            }
             let total = self.recovery.details.shortfalls.entry(receipt.from).or_default();
             *total = total.saturating_add(shortfall);
-            self.audit.recovery_adjustment += i128::from(shortfall);
-            let payment =
-                Receipt { from: RECOVERY_ACCOUNT, to: receipt.from, amount: shortfall, ..*receipt };
-            records.push(payment.to_record(RecordKind::Shortfall, 0));
+            let from = get_recovery_account(asset);
+            let payment = Receipt { from, to: receipt.from, amount: shortfall, ..*receipt };
+            let record = payment.to_record(RecordKind::Shortfall, 0);
+            self.add_recovery_adjustment(&record);
+            records.push(record);
         }
         let pair = &mut self.outgoing[destination as usize];
         records.push_with_details(debit, details);

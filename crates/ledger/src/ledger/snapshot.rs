@@ -31,6 +31,7 @@ enum SnapshotSection {
     UncertainCredits,
     PayrollRuns,
     HoldMemos,
+    Assets,
 }
 
 impl SnapshotSection {
@@ -45,6 +46,7 @@ impl SnapshotSection {
         Self::UncertainCredits,
         Self::PayrollRuns,
         Self::HoldMemos,
+        Self::Assets,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -58,6 +60,7 @@ impl SnapshotSection {
             | Self::Heights
             | Self::Debts
             | Self::UncertainCredits => ClusterVersion::FIRST,
+            Self::Assets => ClusterVersion(8),
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
         }
@@ -110,6 +113,7 @@ impl Ledger {
         }
         let mut ledger = Self { cluster_version, ..Self::new(config, shard) };
         ledger.accounts.restore(&mut input, version)?;
+        ledger.accounts.later.has_system_accounts = cluster_version > ClusterVersion::FIRST;
         (ledger.outgoing, ledger.incoming, ledger.progress) = take_value(&mut input)?;
         ledger.audit = match version {
             ..=2 => AuditState::take_format_2(&mut input)?,
@@ -146,6 +150,7 @@ impl Ledger {
         match section {
             SnapshotSection::Payroll => self.payroll.encode(output),
             SnapshotSection::PayrollRuns => encode_value(&self.payroll.runs, output),
+            SnapshotSection::Assets => self.encode_assets(output),
             SnapshotSection::Holds => self.holds.encode(output),
             SnapshotSection::HoldMemos => self.holds.encode_memos(output),
             SnapshotSection::ReceiptDetails => {
@@ -176,6 +181,7 @@ impl Ledger {
             SnapshotSection::PayrollRuns => {
                 Arc::make_mut(&mut self.payroll).runs = take_value(input)?
             }
+            SnapshotSection::Assets => self.decode_assets(input)?,
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,
             SnapshotSection::HoldMemos => self.holds.decode_memos(input)?,
             SnapshotSection::ReceiptDetails => {

@@ -57,6 +57,7 @@ impl Ledger {
         let may_pay =
             !self.accounts.is_frozen(record.from) || self.closures.may_sweep_frozen(record.from);
         ensure!(may_pay, "{record:?} debits a frozen account");
+        ensure!(have_same_asset(record.from, record.to), "{record:?} mixes two assets");
         self.apply_postings(record)
     }
 

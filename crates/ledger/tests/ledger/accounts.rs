@@ -46,6 +46,7 @@ fn creation_is_idempotent() {
         freeze_version: 0,
         status: AccountStatus::Open,
         external_id,
+        group: None,
         height: 0,
     };
     assert_eq!(found, Response::Accounts(vec![Some(account)]));

@@ -435,7 +435,8 @@ impl Cluster {
     pub fn run_audit(&mut self, epoch: u64) -> Audit {
         let shards = 0..self.config.shard_count;
         let get_capture = |shard| match self.execute(shard, LedgerOperation::Audit { epoch }) {
-            Response::Audit { capture: Some(capture), .. } => capture,
+            Response::Audit { capture: Some(capture), .. }
+            | Response::AssetAudit { capture: Some(capture), .. } => capture,
             response => panic!("shard {shard} answered {response:?}"),
         };
         Audit::from_captures(&shards.map(get_capture).collect::<Vec<_>>())

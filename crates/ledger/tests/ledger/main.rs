@@ -4,6 +4,7 @@
 
 mod accounts;
 mod arrival;
+mod assets;
 mod closures;
 mod debts;
 mod details;

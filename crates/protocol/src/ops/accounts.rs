@@ -22,7 +22,8 @@ define_operations! {
         /// state, and otherwise fails with `FreezeVersionConflict`.
         SetFrozen { account: AccountId, frozen: bool, freeze_version: u64 } = 4 {
             is_write: true,
-            response: Vec<Option<Account>> = Response::Accounts(found) => found,
+            response: Vec<Option<Account>> =
+                Response::Accounts(found) | Response::GroupedAccounts(found) => found,
             authorize: |token| token.require_scope(Scope::Admin),
             cost: RequestCost::for_item(),
         }
@@ -53,7 +54,8 @@ define_operations! {
             accounts: Vec<AccountId>,
         } = 8 {
             is_write: false,
-            response: Vec<Option<Account>> = Response::Accounts(found) => found,
+            response: Vec<Option<Account>> =
+                Response::Accounts(found) | Response::GroupedAccounts(found) => found,
             authorize: |token| {
                 token.require_scope(Scope::Read)?;
                 token.require_accounts(accounts.iter().copied())
@@ -67,13 +69,14 @@ define_operations! {
             external_ids: Vec<String>,
         } = 9 {
             is_write: false,
-            response: Vec<Option<Account>> = Response::Accounts(found) => found,
+            response: Vec<Option<Account>> =
+                Response::Accounts(found) | Response::GroupedAccounts(found) => found,
             authorize: |token| token.require_whole_cluster(Scope::Read),
             cost: RequestCost::for_list(external_ids.len(), EXTERNAL_ID_BYTES, ACCOUNT_BYTES),
         }
 
-        /// Reads the shard's accounts in order of creation, which is by `id / shard_count` until a
-        /// recovery.
+        /// Reads the shard's accounts of the first asset in order of creation, which is by
+        /// `id / shard_count` until a recovery.
         GetBalances { first_index: u64, limit: u32 } = 10 {
             is_write: false,
             response: Vec<Amount> = Response::Balances(balances) => balances,
@@ -117,10 +120,11 @@ define_operations! {
     }
 
     history {
-        /// The page starts after the `skipped_count` oldest accounts.
+        /// The page starts after the `skipped_count` oldest accounts of the first asset.
         GetAccountPage { skipped_count: u64, limit: u32 } = 31 {
             is_write: false,
-            response: AccountPage = Response::AccountPage(page) => *page,
+            response: AccountPage =
+                Response::AccountPage(page) | Response::GroupedAccountPage(page) => *page,
             authorize: |token| token.require_whole_cluster(Scope::Read),
             cost: RequestCost::for_list(*limit as usize, 0, ACCOUNT_BYTES),
         }

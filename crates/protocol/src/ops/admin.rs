@@ -27,7 +27,8 @@ define_operations! {
         /// Raises the shard's audit epoch to at least `epoch`.
         Audit { epoch: u64 } = 13 {
             is_write: false,
-            response: AuditReply = Response::Audit { current_epoch, capture, last_recovery } => {
+            response: AuditReply = Response::Audit { current_epoch, capture, last_recovery }
+                | Response::AssetAudit { current_epoch, capture, last_recovery } => {
                 AuditReply { current_epoch, capture, last_recovery }
             },
             authorize: |token| token.require_whole_cluster(Scope::Read),

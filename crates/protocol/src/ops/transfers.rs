@@ -60,7 +60,7 @@ define_operations! {
             response: TransferResult = Response::Cancelled(result) => result,
             authorize: |token| match *from {
                 // An unused id has no payee yet, so it may belong to a mint to any account.
-                ISSUER_ACCOUNT => token.require_whole_cluster(Scope::Mint),
+                from if is_issuer_account(from) => token.require_whole_cluster(Scope::Mint),
                 from if is_system_account(from) => token.require_scope(Scope::Admin),
                 from => token.require_account(Scope::Transfer, from),
             },
@@ -144,8 +144,8 @@ fn estimate_details_cost(
 }
 
 fn authorize_lookup(token: &TokenInfo, payer: AccountId) -> Result<(), RequestError> {
-    match (payer, token.scope) {
-        (ISSUER_ACCOUNT, Scope::Mint) => token.require_whole_cluster(Scope::Mint),
+    match token.scope {
+        Scope::Mint if is_issuer_account(payer) => token.require_whole_cluster(Scope::Mint),
         _ => token.require_account(Scope::Read, payer),
     }
 }

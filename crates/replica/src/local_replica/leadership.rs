@@ -80,6 +80,11 @@ impl LocalReplica {
             && let Some(machine) = &self.machine
         {
             leader.set_cluster_version(context.get_committed_version(machine));
+            let committed = context.get_committed_map(machine);
+            let verified = context.node_map.get_verified();
+            leader.set_assets(
+                verified.filter(|it| it.version > committed.version).unwrap_or(committed),
+            );
             leader.set_disk_full(is_disk_full);
             leader.set_reopening_allowed(can_reopen);
         }

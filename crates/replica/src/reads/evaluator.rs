@@ -7,8 +7,8 @@ use std::time::Duration;
 use bursa_ledger::{Leader, ResultReader, UncertainCredit};
 use bursa_protocol::{
     ACCOUNT_PAGE_LENGTH_MAX, AccountId, BATCH_LENGTH_MAX, Caller, DetailedHold, Event,
-    FEED_HEAD_WAIT_MS_MAX, FeedHead, HOLD_PAGE_LENGTH_MAX, HistoryQuery, LedgerConfig, Operation,
-    PAGE_LENGTH_MAX, RequestError, Response, ShardId, TokenInfo, TransferId, get_shard,
+    FEED_HEAD_WAIT_MS_MAX, FIRST_ASSET, FeedHead, HOLD_PAGE_LENGTH_MAX, HistoryQuery, LedgerConfig,
+    Operation, PAGE_LENGTH_MAX, RequestError, Response, ShardId, TokenInfo, TransferId, get_shard,
 };
 use bursa_storage::{HistoryView, IdLookup, StorageError};
 
@@ -132,6 +132,11 @@ impl<'a> ReadEvaluator<'a> {
         let StateMachine { history, ledger, .. } = self.machine;
         let create_reader = |account| AccountReader::new(ledger, &self.context.map.ledger, account);
         let unknown_statement = Evaluation::Answer(Response::Statement(None));
+        let read_accounts = |asset, skipped_count, limit| {
+            let page =
+                ledger.get_account_page(asset, skipped_count, limit, history.get_event_count());
+            Evaluation::Answer(Response::from_account_page(page))
+        };
         match *query {
             GetTransfer { from, id } | GetLegs { from, id } => self.look_up_id(query, from, id),
             GetHold { from, id } | GetDetailedHold { from, id } => {
@@ -146,8 +151,10 @@ impl<'a> ReadEvaluator<'a> {
             }
             GetTransfers { from, ref ids } => self.plan_lookup(query, from, ids.clone()),
             GetAccountPage { skipped_count, limit } => {
-                let page = ledger.get_account_page(skipped_count, limit, history.get_event_count());
-                Evaluation::Answer(Response::AccountPage(Box::new(page)))
+                read_accounts(FIRST_ASSET, skipped_count, limit)
+            }
+            GetAssetAccountPage { asset, skipped_count, limit } => {
+                read_accounts(asset, skipped_count, limit)
             }
             GetEvents { first_index, limit } => self.plan_job(JobKind::Scan, limit, move |view| {
                 view.get_events(first_index, limit as usize).map(Response::Events)
@@ -329,7 +336,9 @@ fn validate_query(
         ListHolds { limit, .. } if !(1..=HOLD_PAGE_LENGTH_MAX + 1).contains(&limit) => {
             Err(format!("limit is {limit}, but must be from 1 to {}", HOLD_PAGE_LENGTH_MAX + 1))
         }
-        GetAccountPage { limit, .. } if limit > ACCOUNT_PAGE_LENGTH_MAX => {
+        GetAccountPage { limit, .. } | GetAssetAccountPage { limit, .. }
+            if limit > ACCOUNT_PAGE_LENGTH_MAX =>
+        {
             Err(format!("limit is {limit}, but must be at most {ACCOUNT_PAGE_LENGTH_MAX}"))
         }
         GetFeedHead { wait_ms, .. } if wait_ms > FEED_HEAD_WAIT_MS_MAX => {

@@ -42,7 +42,7 @@ impl Rewind {
             true => self.log_end,
             false => machine.get_end(),
         };
-        let intact_account_count = machine.ledger.get_summary().account_count;
+        let intact_account_counts = machine.ledger.get_account_counts();
         let was_reconciling = machine.ledger.get_recovery_phase().is_reconciling();
         self.later_entries.iter().try_for_each(|entry| machine.apply(entry))?;
         let end = machine.get_end();
@@ -55,7 +55,7 @@ impl Rewind {
         machine.ledger.mark_recovered(Some(intact_end).filter(|_| !self.is_forked));
         match self.is_lossless {
             true => machine.ledger.require_second_voter(),
-            false => machine.ledger.remove_uncertain_external_ids(intact_account_count),
+            false => machine.ledger.remove_uncertain_external_ids(&intact_account_counts),
         }
         if let Some(node_map) = &self.node_map {
             // An unreachable node may hold a map that this replica never saw. The jump keeps

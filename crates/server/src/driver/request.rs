@@ -126,12 +126,15 @@ pub fn measure_page(response: &Response) -> usize {
             statement.page.as_ref().map_or(0, |page| page.events.capacity().max(1))
                 * size_of::<Event>()
         }
-        Response::Accounts(accounts) => accounts.len() * ACCOUNT_BYTES,
+        Response::Accounts(accounts) | Response::GroupedAccounts(accounts) => {
+            accounts.len() * ACCOUNT_BYTES
+        }
         Response::TransferStatuses(statuses) => statuses.len() * TRANSFER_STATUS_BYTES,
         Response::AccountStatuses(statuses) => size_of_val(&statuses[..]),
         Response::Balances(balances) => size_of_val(&balances[..]),
         Response::Blocks(blocks) => size_of_val(&blocks[..]),
-        Response::Audit { capture: Some(capture), .. } => {
+        Response::Audit { capture: Some(capture), .. }
+        | Response::AssetAudit { capture: Some(capture), .. } => {
             let receipt_count: usize = capture.outboxes.iter().map(|it| it.amounts.len()).sum();
             (receipt_count + capture.next_expected.len()) * size_of::<Amount>()
         }

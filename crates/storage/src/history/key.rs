@@ -4,7 +4,8 @@ use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
 
 use bursa_protocol::{
-    AccountId, Details, Record, RecordBatch, RecordKind, ShardId, TransferId, get_fee_account,
+    AccountId, Details, Record, RecordBatch, RecordKind, ShardId, TransferId, get_asset,
+    get_asset_fee_account,
 };
 use serde::{Deserialize, Serialize};
 
@@ -238,7 +239,7 @@ pub fn get_changed_accounts(record: &Record, shard: ShardId) -> [(AccountId, boo
     [
         (record.from, is_debit),
         (record.to, record.kind.credits_payee()),
-        (get_fee_account(shard), is_debit & (record.fee > 0)),
+        (get_asset_fee_account(get_asset(record.from), shard), is_debit & (record.fee > 0)),
     ]
 }
 

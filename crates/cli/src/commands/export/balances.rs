@@ -112,7 +112,14 @@ impl ShardState {
         // Accounts are never deleted, so those at the cut are among the first `account_count`.
         let starts =
             (0..status.summary.account_count.max(1)).step_by(ACCOUNT_PAGE_LENGTH_MAX as usize);
-        let read_page = |start| client.get_account_page(shard, start, ACCOUNT_PAGE_LENGTH_MAX);
+        let read_page = |start| {
+            client.get_account_page(
+                shard,
+                bursa_protocol::FIRST_ASSET,
+                start,
+                ACCOUNT_PAGE_LENGTH_MAX,
+            )
+        };
         let mut pages = pin!(stream::iter(starts).map(read_page).buffered(PREFETCH_PAGE_COUNT));
         let mut state = Self {
             shard,

@@ -1,0 +1,49 @@
+//! The accounts of groups and of later assets.
+
+use super::{ACCOUNT_BYTES, EXTERNAL_ID_BYTES, RequestCost};
+use crate::bounded::decode_batch;
+use crate::*;
+
+define_operations! {
+    ledger {
+        /// Answered in request order. A key that has an account keeps it, whatever its asset is.
+        CreateGroupAccounts {
+            #[serde(deserialize_with = "decode_batch")]
+            accounts: Vec<NewAccount>,
+        } = 76 {
+            since: 8,
+            is_write: true,
+            response: Vec<CreatedAccount> = Response::AccountsCreated(created) => created,
+            authorize: |token| token.require_whole_cluster(Scope::Transfer),
+            cost: RequestCost::for_list(accounts.len(), 4 * EXTERNAL_ID_BYTES, 0),
+        }
+
+        /// Answered with the group's accounts by ascending external id, or with only the one that
+        /// has `external_id`.
+        GetGroup { group: AccountGroup, external_id: Option<String> } = 77 {
+            since: 8,
+            is_write: false,
+            response: Vec<Account> =
+                Response::Accounts(found) | Response::GroupedAccounts(found) => {
+                    found.into_iter().flatten().collect()
+                },
+            authorize: |token| token.require_whole_cluster(Scope::Read),
+            cost: RequestCost::for_page(
+                if external_id.is_some() { 1 } else { GROUP_ACCOUNTS_MAX as u32 + 1 },
+                ACCOUNT_BYTES + EXTERNAL_ID_BYTES,
+            ),
+        }
+    }
+
+    history {
+        /// Like `GetAccountPage`, which has only the first asset.
+        GetAssetAccountPage { asset: AssetId, skipped_count: u64, limit: u32 } = 78 {
+            since: 8,
+            is_write: false,
+            response: AccountPage =
+                Response::AccountPage(page) | Response::GroupedAccountPage(page) => *page,
+            authorize: |token| token.require_whole_cluster(Scope::Read),
+            cost: RequestCost::for_list(*limit as usize, 0, ACCOUNT_BYTES + EXTERNAL_ID_BYTES),
+        }
+    }
+}
