@@ -21,7 +21,7 @@ const CHARGED_RESPONSE_BYTES_MIN: usize = 16 << 10;
 const RECORD_BYTES: usize = 608;
 
 /// What details add to a JSON object, besides the text of the reference.
-const DETAIL_FIELD_BYTES: usize = 66;
+const DETAIL_FIELD_BYTES: usize = 112;
 
 /// JSON writes a control character as `\u0001`.
 const ESCAPE_BYTES: usize = 5;

@@ -13,6 +13,7 @@ mod feed_cache;
 mod json;
 mod lease;
 mod long_polls;
+mod memo_input;
 mod merger;
 mod monitor;
 mod openapi;

@@ -101,7 +101,9 @@ impl From<ClientError> for Problem {
                 return Self::for_field(StatusCode::CONFLICT, "map_version", error);
             }
             ClientError::Request(RequestError::VersionInactive { .. }) => StatusCode::CONFLICT,
-            ClientError::NotPayer(_) | ClientError::IssuerIsPayee(_) => {
+            ClientError::NotPayer(_)
+            | ClientError::NotFirstPayer { .. }
+            | ClientError::IssuerIsPayee(_) => {
                 return Self::for_field(StatusCode::CONFLICT, "id", error);
             }
             ClientError::PayeeCheckIncomplete { .. } => {

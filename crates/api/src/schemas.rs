@@ -1,7 +1,8 @@
 //! The JSON Schemas that no Rust type's derive can express, with the bounds that handlers enforce.
 
 use bursa_protocol::{
-    LEG_COUNT_MAX, RECOVERY_ACCOUNT, REFERENCE_BYTES_MAX, SHARD_COUNT_MAX, Scope, get_fee_account,
+    LEG_COUNT_MAX, RECOVERY_ACCOUNT, REFERENCE_BYTES_MAX, SHARD_COUNT_MAX, SOURCE_COUNT_MAX, Scope,
+    get_fee_account,
 };
 use serde_json::{Value, json};
 use utoipa::openapi::{Ref, RefOr, Schema};
@@ -67,21 +68,47 @@ define_schemas! {
             "format": "uuid",
         },
     })),
-    NewSplit => create_payment_schema(&["legs"], json!({
-        "legs": {
-            "description": "All are saved, or none.",
-            "type": "array",
-            "items": NewLeg::schema(),
-            "minItems": 1,
-            "maxItems": LEG_COUNT_MAX,
-        },
-        "refund_of": {"type": "null"},
-    })),
+    NewSplit => create_payment_schema(&["legs"], json!({"legs": NewLegs::schema(), "refund_of": {"type": "null"}})),
+    NewLegs => json!({
+        "description": "All are saved, or none.",
+        "type": "array",
+        "items": NewLeg::schema(),
+        "minItems": 1,
+        "maxItems": LEG_COUNT_MAX,
+    }),
     NewLeg => json!({
         "type": "object",
         "required": ["to", "amount"],
         "properties": {"to": OrdinaryAccount::schema(), "amount": MinorUnits::schema()},
         "additionalProperties": false,
+    }),
+    NewPosting => json!({"oneOf": [
+        create_posting_schema("from", json!(OrdinaryAccount::schema())),
+        create_posting_schema("sources", json!({
+            "description": "Distinct accounts. Each pays what it can before the next one is drawn on.",
+            "type": "array",
+            "items": NewSource::schema(),
+            "minItems": 1,
+            "maxItems": SOURCE_COUNT_MAX,
+        })),
+    ]}),
+    NewSource => json!({
+        "description": "An account, and the most that it pays of the posting.",
+        "type": "object",
+        "required": ["account"],
+        "properties": {"account": OrdinaryAccount::schema(), "max": MinorUnits::schema()},
+        "additionalProperties": false,
+    }),
+    MemoReference => json!({
+        "description": format!("Up to {REFERENCE_BYTES_MAX} bytes of UTF-8, shown on both statements."),
+        "type": ["string", "null"],
+        "maxLength": REFERENCE_BYTES_MAX,
+    }),
+    MemoCode => json!({
+        "description": "The caller's category, shown on both statements.",
+        "type": ["integer", "null"],
+        "minimum": 0,
+        "maximum": u16::MAX,
     }),
     WaitStage => create_enum(&["saved", "credited"]),
     TokenScope => create_enum(&Scope::ALL.map(Scope::get_name)),
@@ -100,13 +127,19 @@ fn create_payment_schema(required: &[&str], mut properties: Value) -> Value {
     properties["max_fee"] = json!(MinorUnits::schema());
     properties["max_fee"]["description"] =
         json!("The highest total congestion fee that the payer accepts. Defaults to 0.");
-    properties["reference"] = json!({
-        "description": format!("Up to {REFERENCE_BYTES_MAX} bytes of UTF-8, shown on both statements."),
-        "type": ["string", "null"],
-        "maxLength": REFERENCE_BYTES_MAX,
-    });
+    properties["reference"] = json!(MemoReference::schema());
+    properties["code"] = json!(MemoCode::schema());
     let required = [&["id", "from"], required].concat();
     json!({"type": "object", "required": required, "properties": properties, "additionalProperties": false})
+}
+
+fn create_posting_schema(payer_field: &str, payer_schema: Value) -> Value {
+    json!({
+        "type": "object",
+        "required": [payer_field, "to", "amount"],
+        "properties": {payer_field: payer_schema, "to": OrdinaryAccount::schema(), "amount": MinorUnits::schema()},
+        "additionalProperties": false,
+    })
 }
 
 fn create_enum(values: &[&str]) -> Value {

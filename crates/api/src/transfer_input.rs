@@ -2,9 +2,7 @@
 
 use std::borrow::Cow;
 
-use bursa_protocol::{
-    DetailedTransfer, LEG_COUNT_MAX, Leg, Transfer, TransferDetails, expand_legs,
-};
+use bursa_protocol::{DetailedTransfer, Transfer, expand_legs};
 use serde::Deserialize;
 use utoipa::ToSchema;
 use uuid::Uuid;
@@ -12,6 +10,7 @@ use uuid::Uuid;
 use crate::Problem;
 use crate::account_input::AccountField;
 use crate::json::{AmountInput, Batch, Object};
+use crate::memo_input::{LegsInput, validate_legs, validate_memo};
 use crate::routes::validate_ordinary_account;
 use crate::schemas::NewPayment;
 
@@ -35,16 +34,10 @@ struct TransferInput {
     #[serde(default)]
     max_fee: AmountInput,
     reference: Option<Box<str>>,
+    code: Option<u16>,
     refund_of: Option<Uuid>,
     #[serde(default, deserialize_with = "crate::json::deserialize_present")]
-    legs: Option<Batch<Object<LegInput>, LEG_COUNT_MAX>>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct LegInput {
-    to: AccountField,
-    amount: AmountInput,
+    legs: Option<LegsInput>,
 }
 
 #[derive(Debug)]
@@ -57,7 +50,10 @@ impl TransferBatch {
     pub fn validate(self) -> Result<ValidBatch, Problem> {
         let inputs = self.transfers.0;
         let is_plain = inputs.iter().all(|Object(input)| {
-            input.reference.is_none() && input.refund_of.is_none() && input.legs.is_none()
+            input.reference.is_none()
+                && input.code.is_none()
+                && input.refund_of.is_none()
+                && input.legs.is_none()
         });
         let inputs = inputs.into_iter().enumerate();
         Ok(match is_plain {
@@ -81,6 +77,15 @@ impl From<Vec<Transfer>> for ValidBatch {
     }
 }
 
+impl From<Vec<DetailedTransfer>> for ValidBatch {
+    fn from(transfers: Vec<DetailedTransfer>) -> Self {
+        match transfers.iter().all(|it| it.details.is_empty()) {
+            true => Self::Plain(transfers.iter().map(|it| it.transfer).collect()),
+            false => Self::Detailed(transfers),
+        }
+    }
+}
+
 impl ValidBatch {
     pub fn get_ids(&self) -> Vec<Uuid> {
         match self {
@@ -89,7 +94,7 @@ impl ValidBatch {
         }
     }
 
-    /// Returns one transfer per payee.
+    /// Returns one transfer for each payer of each payee.
     pub fn get_payments(&self) -> Cow<'_, [Transfer]> {
         match self {
             Self::Plain(transfers) => transfers.into(),
@@ -117,24 +122,18 @@ impl TransferInput {
     }
 
     fn validate_detailed(self, index: usize) -> Result<DetailedTransfer, Problem> {
-        // Many forms send an empty string for a field that was left blank.
-        let reference = self.reference.as_deref().filter(|text| !text.is_empty()).map(str::parse);
-        let reference = (reference.transpose()).map_err(|error| {
-            Problem::invalid(format_args!("transfers[{index}].reference"), error)
-        })?;
-        let Some(legs) = &self.legs else {
-            let details =
-                TransferDetails { reference, refund_of: self.refund_of, ..Default::default() };
-            return Ok(DetailedTransfer { transfer: self.validate_plain(index)?, details });
+        let prefix = format_args!("transfers[{index}].");
+        let memo = validate_memo(prefix, self.reference.as_deref(), self.code)?;
+        let transfer = match &self.legs {
+            Some(legs) => self.validate_split(index, legs)?,
+            None => {
+                DetailedTransfer::from(self.validate_plain(index)?).with_refund_of(self.refund_of)
+            }
         };
-        Ok(self.validate_split(index, &legs.0)?.with_reference(reference))
+        Ok(transfer.with_memo(memo))
     }
 
-    fn validate_split(
-        &self,
-        index: usize,
-        legs: &[Object<LegInput>],
-    ) -> Result<DetailedTransfer, Problem> {
+    fn validate_split(&self, index: usize, legs: &LegsInput) -> Result<DetailedTransfer, Problem> {
         let create_problem =
             |name, detail| Problem::invalid(format_args!("transfers[{index}].{name}"), detail);
         let excluded = [
@@ -146,16 +145,8 @@ impl TransferInput {
             return Err(create_problem(name, "not allowed together with legs"));
         }
         let from = validate_ordinary_account(format_args!("transfers[{index}].from"), self.from.0)?;
-        let validate_leg = |(position, Object(leg)): (usize, &Object<LegInput>)| {
-            let to = validate_ordinary_account(
-                format_args!("transfers[{index}].legs[{position}].to"),
-                leg.to.0,
-            )?;
-            Ok(Leg { to, amount: leg.amount.0 })
-        };
-        let legs = legs.iter().enumerate().map(validate_leg).collect::<Result<_, Problem>>()?;
-        DetailedTransfer::from_legs(self.id, from, legs, self.max_fee.0)
-            .ok_or_else(|| create_problem("legs", "must have at least one leg"))
+        let legs = validate_legs(format_args!("transfers[{index}]."), legs)?;
+        Ok(DetailedTransfer::from_legs(self.id, from, legs, self.max_fee.0).expect("it has a leg"))
     }
 }
 

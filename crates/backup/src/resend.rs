@@ -4,17 +4,21 @@
 //! second: its funds may come from another lost transfer, and its accounts may be gone. So a transfer
 //! is sent only while the ledger would accept it. No other client may debit its payers meanwhile.
 
+mod payments;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, Leg, RECOVERY_ACCOUNT,
-    RejectReason, RetryReason, Transfer, TransferDetails, TransferId, TransferResult, Wait,
-    is_system_account,
+    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, HoldAction,
+    RECOVERY_ACCOUNT, RejectReason, RetryReason, StatementPage, Transfer, TransferId,
+    TransferResult, Wait, expand_legs, is_system_account,
 };
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::{Instant, sleep, sleep_until};
+
+use self::payments::{get_required_balances, list_unpaid_payments};
 
 /// Transfers or accounts per call, so that the client's timeout does not limit their number.
 const CALL_LENGTH_MAX: usize = 1 << 15;
@@ -62,8 +66,8 @@ struct Resender<'a> {
     row_plans: &'a BTreeMap<usize, RowPlan<'a>>,
     /// The index of the original of each refund whose original is being resent too.
     originals: BTreeMap<usize, usize>,
-    /// By index, the unpaid legs of each split of which a recovery has restored the others.
-    missing_legs: BTreeMap<usize, Vec<Leg>>,
+    /// By index, the unpaid payments of each transaction of which a recovery has restored the others.
+    missing_legs: BTreeMap<usize, Vec<Transfer>>,
     outcomes: Vec<ResendOutcome>,
     /// By payer, the indexes of its unsent transfers, in order.
     queues: BTreeMap<AccountId, VecDeque<usize>>,
@@ -115,6 +119,8 @@ pub async fn resend_transfers(
     resender.find_originals().await?;
     resender.reserve_withheld_funds();
     resender.pay_funded().await?;
+    // A recovery may have restored only some legs of a capture.
+    resender.send_captures(Vec::from_iter(resender.missing_legs.keys().copied())).await?;
     Ok(resender.outcomes)
 }
 
@@ -131,8 +137,26 @@ async fn is_original_paid(
             let legs = client.get_legs(from, id).await?;
             legs.iter().flatten().any(|leg| leg.event.record.to == payee)
         }
-        status => status.is_some(),
+        Some(_) => true,
+        None => is_paid_by_later_payer(client, (from, id), payee).await?,
     })
+}
+
+/// The id of a transaction is scoped to its first payer, so only the statement of another one has it.
+async fn is_paid_by_later_payer(
+    client: &Client,
+    (from, id): (AccountId, TransferId),
+    payee: AccountId,
+) -> Result<bool, ClientError> {
+    if from == RECOVERY_ACCOUNT {
+        return Ok(false);
+    }
+    let pages = client.stream_statement(from, None).await?;
+    let has_payment = |page: StatementPage| {
+        let mut records = page.events.iter().map(|event| event.record);
+        future::ready(records.any(|it| (it.from, it.id, it.to) == (from, id, payee)))
+    };
+    pages.try_any(has_payment).await
 }
 
 impl Resender<'_> {
@@ -147,8 +171,9 @@ impl Resender<'_> {
                 let settled = indexes.iter().zip(statuses).filter_map(|(&index, status)| {
                     let (status, DetailedTransfer { transfer, details }) =
                         (status?, &transfers[index]);
-                    let may_be_capture = status.event.record.to == transfer.to
-                        && *details == TransferDetails::default();
+                    let may_be_capture = (status.event.record.to == transfer.to
+                        || !details.legs.is_empty())
+                        && details.refund_of.is_none();
                     let may_lack_legs = matches!(status.result, TransferResult::Unknown { .. });
                     Some(SettledId { index, may_be_capture, may_lack_legs })
                 });
@@ -162,22 +187,18 @@ impl Resender<'_> {
         settled.retain(|it| !self.missing_legs.contains_key(&it.index));
         self.retain_queued(|index| settled.binary_search_by_key(&index, |it| it.index).is_err());
         self.send_transfers(&Vec::from_iter(settled.iter().map(|it| (it.index, 0)))).await?;
-        let conflict =
-            TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false };
-        settled.retain(|it| {
-            it.may_be_capture && self.outcomes[it.index] == ResendOutcome::Sent(conflict)
-        });
-        self.send_captures(settled.iter().map(|it| it.index)).await
+        self.send_captures(settled.iter().filter(|it| it.may_be_capture).map(|it| it.index)).await
     }
 
-    /// A split that lacks legs needs funds for them, so it waits for its turn like an unused id.
+    /// A transaction that lacks legs needs funds for them, so it waits for its turn like an unused id.
     async fn find_missing_legs(&mut self, settled: &[SettledId]) -> Result<(), ClientError> {
         let (client, transfers) = (self.client, self.transfers);
         let lookups = settled.iter().filter(|it| it.may_lack_legs).map(|it| async move {
-            let DetailedTransfer { transfer, details } = &transfers[it.index];
-            let statuses = client.get_legs(transfer.from, transfer.id).await?;
-            let missing = details.legs.iter().zip(statuses).filter(|(_, status)| status.is_none());
-            Ok::<_, ClientError>((it.index, Vec::from_iter(missing.map(|(&leg, _)| leg))))
+            let Transfer { from, id, .. } = transfers[it.index].transfer;
+            let paid = client.get_legs(from, id).await?;
+            let missing =
+                paid.contains(&None).then(|| list_unpaid_payments(&transfers[it.index], &paid));
+            Ok::<_, ClientError>((it.index, missing.unwrap_or_default()))
         });
         self.missing_legs =
             stream::iter(lookups).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_collect().await?;
@@ -185,26 +206,41 @@ impl Resender<'_> {
         Ok(())
     }
 
-    /// The capture of an id that is not a hold's conflicts again.
+    /// Sends those of `indexes` that have conflicted as captures. An id that is not a hold's conflicts
+    /// again.
     async fn send_captures(
         &mut self,
-        indexes: impl Iterator<Item = usize>,
+        indexes: impl IntoIterator<Item = usize>,
     ) -> Result<(), ClientError> {
+        let conflict =
+            TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false };
         let create_capture = |index: usize| {
-            let Transfer { id, from, amount, max_fee, .. } = self.transfers[index].transfer;
-            (!is_system_account(from))
-                .then_some((index, Capture { id, from, amount: Some(amount), max_fee }))
+            let DetailedTransfer { transfer, details } = &self.transfers[index];
+            let Transfer { id, from, amount, max_fee, .. } = *transfer;
+            let may_be_capture = self.outcomes[index] == ResendOutcome::Sent(conflict)
+                && !is_system_account(from)
+                && details.sources.is_empty();
+            let capture = Capture { id, from, amount: Some(amount), max_fee };
+            may_be_capture.then(|| {
+                (index, capture.to_detailed_row(details.legs.clone()).with_memo(details.get_memo()))
+            })
         };
-        let mut pending = Vec::from_iter(indexes.filter_map(create_capture));
+        let mut pending = Vec::from_iter(indexes.into_iter().filter_map(create_capture));
         while !pending.is_empty() {
             let (mut refused, mut delay_ms) = (Vec::new(), u32::MAX);
             for attempts in pending.chunks(CALL_LENGTH_MAX) {
-                let captures = attempts.iter().map(|&(_, capture)| capture).collect();
-                let results = self.client.capture_holds(captures, Wait::Credited).await?;
-                for (&(index, capture), result) in attempts.iter().zip(results) {
+                let rows = attempts.iter().map(|(_, capture)| capture.clone()).collect();
+                let call = self.client.submit_detailed_rows(
+                    Some(HoldAction::Capture),
+                    rows,
+                    Wait::Credited,
+                );
+                for (&(index, ref capture), result) in attempts.iter().zip(call.await?.results) {
                     self.outcomes[index] = ResendOutcome::Sent(result);
                     match result {
-                        TransferResult::Unknown { .. } => self.postpone_payer(capture.from),
+                        TransferResult::Unknown { .. } => {
+                            self.postpone_payer(capture.transfer.from)
+                        }
                         TransferResult::RetryLater {
                             reason: RetryReason::AccountFrozen, ..
                         } => {
@@ -212,7 +248,7 @@ impl Resender<'_> {
                                 ResendOutcome::Withheld(RejectReason::AccountFrozen);
                         }
                         TransferResult::RetryLater { retry_after_ms, .. } => {
-                            refused.push((index, capture));
+                            refused.push((index, capture.clone()));
                             delay_ms = delay_ms.min(retry_after_ms);
                         }
                         _ => {}
@@ -239,21 +275,26 @@ impl Resender<'_> {
 
     async fn withhold_invalid(&mut self) -> Result<(), ClientError> {
         let queued = Vec::from_iter(self.queues.values().flatten().copied());
-        let payees = queued.iter().flat_map(|&index| self.get_payees(index));
-        let mut accounts =
-            self.fetch_accounts(payees.chain(self.queues.keys().copied()).collect()).await?;
+        let payments = queued.iter().flat_map(|&index| self.get_payments(index));
+        let ids = payments.flat_map(|it| [it.from, it.to]).chain(self.queues.keys().copied());
+        let mut accounts = self.fetch_accounts(ids.collect()).await?;
         // The client derives this account from an audit. The ledger rejects it as unknown.
         accounts.remove(&RECOVERY_ACCOUNT);
         let mut withheld = BTreeSet::new();
         for index in queued {
-            let ids =
-                [self.transfers[index].transfer.from].into_iter().chain(self.get_payees(index));
+            let payments = self.get_payments(index);
+            let ids = payments.iter().flat_map(|it| [it.from, it.to]);
             let reason = match ids.map(|id| accounts.get(&id)).collect::<Option<Vec<_>>>() {
+                _ if !accounts.contains_key(&self.transfers[index].transfer.from) => {
+                    RejectReason::UnknownAccount
+                }
                 None => RejectReason::UnknownAccount,
                 Some(parties) if parties.iter().any(|it| it.status != AccountStatus::Open) => {
                     RejectReason::AccountClosed
                 }
-                Some(parties) if parties[0].frozen => RejectReason::AccountFrozen,
+                Some(_) if payments.iter().any(|it| accounts[&it.from].frozen) => {
+                    RejectReason::AccountFrozen
+                }
                 Some(_) => continue,
             };
             self.outcomes[index] = ResendOutcome::Withheld(reason);
@@ -271,7 +312,9 @@ impl Resender<'_> {
         let refunds =
             Vec::from_iter(queued().filter_map(|(index, it)| Some((index, get_original(it)?))));
         let ids = BTreeSet::from_iter(refunds.iter().map(|&(_, id)| id));
-        let indexes = queued().map(|(index, it)| ((it.transfer.from, it.transfer.id), index));
+        let indexes = queued().flat_map(|(index, it)| {
+            expand_legs([(&it.transfer, &it.details)]).map(move |it| ((it.from, it.id), index))
+        });
         let indexes = BTreeMap::from_iter(indexes.filter(|(id, _)| ids.contains(id)));
         let unlisted = refunds.iter().filter(|(_, id)| !indexes.contains_key(id));
         let unlisted = unlisted.map(|&(index, id)| (id, transfers[index].transfer.from));
@@ -293,11 +336,10 @@ impl Resender<'_> {
         Ok(())
     }
 
-    /// Returns the payees that the ledger checks.
-    fn get_payees(&self, index: usize) -> impl Iterator<Item = AccountId> {
-        let DetailedTransfer { transfer, details } = &self.transfers[index];
-        let legs = self.missing_legs.get(&index).unwrap_or(&details.legs);
-        legs.iter().map(|leg| leg.to).chain(legs.is_empty().then_some(transfer.to))
+    /// Returns what the ledger has yet to pay of a transfer.
+    fn get_payments(&self, index: usize) -> Vec<Transfer> {
+        let missing = self.missing_legs.get(&index).cloned();
+        missing.unwrap_or_else(|| list_unpaid_payments(&self.transfers[index], &[]))
     }
 
     /// A later transfer may have been funded through a withheld one. If it took that one's funds,
@@ -310,10 +352,10 @@ impl Resender<'_> {
             )
             | ResendOutcome::Unidentified = outcome
             {
-                let payer = self.transfers[index].transfer.from;
-                let total =
-                    self.get_reserved_amount(payer, index).saturating_add(self.get_amount(index));
-                self.reserved_totals.insert((payer, index), total);
+                for (payer, amount) in get_required_balances(&self.get_payments(index)) {
+                    let total = self.get_reserved_amount(payer, index).saturating_add(amount);
+                    self.reserved_totals.insert((payer, index), total);
+                }
             }
         }
     }
@@ -322,14 +364,6 @@ impl Resender<'_> {
     fn get_reserved_amount(&self, payer: AccountId, index: usize) -> Amount {
         let mut totals = self.reserved_totals.range((payer, 0)..(payer, index));
         totals.next_back().map_or(0, |(_, &total)| total)
-    }
-
-    /// Returns the unpaid amount of a transfer.
-    fn get_amount(&self, index: usize) -> Amount {
-        match self.missing_legs.get(&index) {
-            Some(legs) => legs.iter().map(|leg| leg.amount).sum(),
-            None => self.transfers[index].transfer.amount,
-        }
     }
 
     async fn pay_funded(&mut self) -> Result<(), ClientError> {
@@ -353,12 +387,19 @@ impl Resender<'_> {
         let (mut payers, mut has_sent) = (BTreeSet::from_iter(self.queues.keys().copied()), false);
         while !payers.is_empty() {
             let mut funded = Vec::new();
-            for payer in self.fetch_accounts(payers).await?.values() {
-                self.take_funded(payer, order, &mut funded);
+            let queued = payers.iter().flat_map(|payer| &self.queues[payer]);
+            let sources = queued.flat_map(|&index| &self.transfers[index].details.sources);
+            let ids = sources.map(|(_, source)| source.account).chain(payers.iter().copied());
+            let accounts = self.fetch_accounts(ids.collect()).await?.into_iter();
+            let mut balances =
+                accounts.map(|(id, account)| (id, account.get_available())).collect();
+            for payer in payers {
+                self.take_funded(payer, order, &mut balances, &mut funded);
             }
             self.send_transfers(&funded).await?;
             let refused_payers = self.requeue_refused(&funded).await;
-            let payees = funded.iter().flat_map(|&(index, _)| self.get_payees(index));
+            let payees =
+                funded.iter().flat_map(|&(index, _)| self.get_payments(index)).map(|it| it.to);
             payers =
                 payees.chain(refused_payers).filter(|it| self.queues.contains_key(it)).collect();
             (order, has_sent) = (PayerOrder::Strict, has_sent || !funded.is_empty());
@@ -366,17 +407,24 @@ impl Resender<'_> {
         Ok(has_sent)
     }
 
-    fn take_funded(&mut self, payer: &Account, order: PayerOrder, funded: &mut Vec<Attempt>) {
-        let mut queue = self.queues.remove(&payer.id).expect("only queued payers are fetched");
+    /// Subtracts what it takes from `balances`, since a transaction also spends those of other payers.
+    fn take_funded(
+        &mut self,
+        payer: AccountId,
+        order: PayerOrder,
+        balances: &mut BTreeMap<AccountId, Amount>,
+        funded: &mut Vec<Attempt>,
+    ) {
+        let Some(&available) = balances.get(&payer) else { return };
+        let mut queue = self.queues.remove(&payer).expect("only queued payers are fetched");
+        let get_required = |index| get_required_balances(&self.get_payments(index));
         // Fees come only from what no unpaid transfer needs, so that they leave none unfunded.
-        let amounts = queue.iter().map(|&index| self.get_amount(index));
-        let amounts = amounts.chain([self.get_reserved_amount(payer.id, usize::MAX)]);
-        let fee_share =
-            amounts.fold(payer.get_available(), Amount::saturating_sub) / queue.len() as Amount;
-        let (mut balance, mut position) = (payer.get_available(), 0);
+        let amounts = queue.iter().filter_map(|&index| get_required(index).remove(&payer));
+        let amounts = amounts.chain([self.get_reserved_amount(payer, usize::MAX)]);
+        let fee_share = amounts.fold(available, Amount::saturating_sub) / queue.len() as Amount;
+        let mut position = 0;
         while let Some(&index) = queue.get(position) {
-            let (amount, max_fee) =
-                (self.get_amount(index), self.transfers[index].transfer.max_fee);
+            let max_fee = self.transfers[index].transfer.max_fee;
             let lacks_original = self.originals.get(&index).is_some_and(|&original| {
                 use TransferResult::{Credited, Saved};
                 !matches!(
@@ -384,10 +432,16 @@ impl Resender<'_> {
                     ResendOutcome::Sent(Saved { .. } | Credited { .. })
                 )
             });
-            let reserved = self.get_reserved_amount(payer.id, index);
-            match balance.checked_sub(amount).filter(|&it| it >= reserved && !lacks_original) {
-                Some(remainder) => {
-                    balance = remainder;
+            let get_remainder = |(account, amount)| {
+                let remainder = balances.get(&account)?.checked_sub(amount)?;
+                (remainder >= self.get_reserved_amount(account, index))
+                    .then_some((account, remainder))
+            };
+            let remainders: Option<Vec<_>> =
+                get_required(index).into_iter().map(get_remainder).collect();
+            match remainders.filter(|_| !lacks_original) {
+                Some(remainders) => {
+                    balances.extend(remainders);
                     queue.remove(position);
                     funded.push((index, max_fee.min(fee_share)));
                 }
@@ -396,7 +450,7 @@ impl Resender<'_> {
             }
         }
         if !queue.is_empty() {
-            self.queues.insert(payer.id, queue);
+            self.queues.insert(payer, queue);
         }
     }
 

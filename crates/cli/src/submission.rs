@@ -1,4 +1,4 @@
-//! Submitting one transfer and reporting its result, for `transfer`, `refund`, `mint` and `burn`.
+//! Submitting one transfer and reporting its result, for `transfer`, `transaction`, `refund`, `mint` and `burn`.
 
 use anyhow::ensure;
 use bursa_client::create_transfer_id;
@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use crate::account_argument::AccountArgument;
 use crate::context::{ClientOptions, Context, print_line};
+use crate::details::MemoArguments;
 use crate::exit::Exit;
 
 #[derive(clap::Args)]
@@ -32,6 +33,8 @@ pub struct SubmissionOptions {
     /// The stage to wait for
     #[arg(long, default_value = "credited", value_parser = ["saved", "credited"])]
     wait: String,
+    #[command(flatten)]
+    memo: MemoArguments,
     #[command(flatten)]
     pub client: ClientOptions,
 }
@@ -69,7 +72,8 @@ impl SubmissionOptions {
         create_transfer: impl FnOnce(TransferId, Amount) -> DetailedTransfer,
     ) -> anyhow::Result<Exit> {
         let max_fee = context.parse_amount("--max-fee", &self.max_fee)?;
-        let transfer = create_transfer(self.id.unwrap_or_else(create_transfer_id), max_fee);
+        let transfer = create_transfer(self.id.unwrap_or_else(create_transfer_id), max_fee)
+            .with_memo(self.memo.into());
         let Transfer { id, from, .. } = transfer.transfer;
         // If the process dies from here on, the id is the only way to learn the outcome.
         let mut announcement = format!("id {id}");

@@ -108,7 +108,11 @@ impl Client {
         };
         match outcome {
             Ok(()) => Ok(result),
-            Err(error @ (ClientError::NotPayer(_) | ClientError::IssuerIsPayee(_))) => Err(error),
+            Err(
+                error @ (ClientError::NotPayer(_)
+                | ClientError::NotFirstPayer { .. }
+                | ClientError::IssuerIsPayee(_)),
+            ) => Err(error),
             Err(error) => {
                 Err(ClientError::PayeeCheckIncomplete { account: from, id, cause: error.into() })
             }
@@ -327,6 +331,10 @@ impl PaymentSearch<'_> {
         if let Some(record) = records.find(|record| (record.id, record.to) == (id, payee)) {
             return Err(ClientError::NotPayer(record));
         }
+        let mut payments = events.iter().filter(|event| event.record.id == id);
+        if let Some(first_payer) = payments.find_map(|event| event.details.first_payer) {
+            return Err(ClientError::NotFirstPayer { account: payee, first_payer, id });
+        }
         let ends = events.first().zip(events.last());
         Ok(ends.map(|(&oldest, &newest)| SearchedLines { oldest, newest, count: events.len() }))
     }
@@ -343,7 +351,7 @@ async fn defer_read_error<T>(
     check: impl Future<Output = Result<T, ClientError>>,
 ) -> Result<Result<T, ClientError>, ClientError> {
     match check.await {
-        Err(error @ ClientError::NotPayer(_)) => Err(error),
+        Err(error @ (ClientError::NotPayer(_) | ClientError::NotFirstPayer { .. })) => Err(error),
         result => Ok(result),
     }
 }

@@ -32,6 +32,12 @@ pub enum ClientError {
         payee = format_account(.0.to)
     )]
     NotPayer(Record),
+    /// Like `NotPayer`, for an account that has paid a posting of another account's transaction.
+    #[error(
+        "the id {id} of account {account} is cancelled, but the account has paid a posting of \
+         transaction {id}, which stays paid; to cancel that one, name its first payer, {first_payer}"
+    )]
+    NotFirstPayer { account: AccountId, first_payer: AccountId, id: TransferId },
     /// Like `NotPayer`, for a `mint` token, which may not read the burn.
     #[error(
         "account issuer will never pay {0}, but is the payee of a burn with that id, which stays \

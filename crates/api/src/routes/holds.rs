@@ -1,23 +1,29 @@
 //! Creating, capturing, voiding and reading holds.
 
+use std::fmt::Display;
+
 use axum::body::HttpBody;
 use axum::extract::{FromRequest, Request, State};
 use axum::response::Response;
 use bursa_protocol::{
-    Capture, HOLD_LIFETIME_MS_MAX, Hold, HoldAction, HoldStatus, Transfer, Wait, create_void_row,
+    AccountId, Capture, DetailedHold, DetailedTransfer, Details, HOLD_LIFETIME_MS_MAX,
+    HOLD_PAGE_LENGTH_MAX, Hold, HoldAction, HoldStatus, Wait, create_void_row,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
+use super::accounts::AccountPath;
 use super::transfers::{
     ResultView, TransferResults, WaitQuery, submit_batch, validate_ordinary_account,
 };
 use crate::account_input::{AccountField, AccountParameter};
 use crate::auth::{ReadAccess, TransferAccess};
+use crate::details_view::DetailsView;
 use crate::extract::{Json, Path, Query};
 use crate::json::{AmountInput, Batch, Decimal, Object};
-use crate::schemas::{HoldState, MinorUnits, OrdinaryAccount};
+use crate::memo_input::{LegsInput, validate_legs, validate_memo};
+use crate::schemas::{HoldState, MemoCode, MemoReference, MinorUnits, NewLegs, OrdinaryAccount};
 use crate::{Gateway, Problem};
 
 #[derive(Deserialize, ToSchema)]
@@ -41,6 +47,10 @@ struct NewHold {
     /// At most 30 days.
     #[schema(minimum = 1, maximum = 2592000000_u64)]
     expires_in_ms: u64,
+    #[schema(value_type = MemoReference, required = false)]
+    reference: Option<Box<str>>,
+    #[schema(value_type = MemoCode, required = false)]
+    code: Option<u16>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -64,6 +74,13 @@ struct BatchCapture {
     #[serde(default)]
     #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
+    #[serde(default, deserialize_with = "crate::json::deserialize_present")]
+    #[schema(value_type = NewLegs)]
+    legs: Option<LegsInput>,
+    #[schema(value_type = MemoReference, required = false)]
+    reference: Option<Box<str>>,
+    #[schema(value_type = MemoCode, required = false)]
+    code: Option<u16>,
 }
 
 #[derive(Default, Deserialize, ToSchema)]
@@ -78,6 +95,35 @@ pub(super) struct SingleCapture {
     #[serde(default)]
     #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
+    #[serde(default, deserialize_with = "crate::json::deserialize_present")]
+    #[schema(value_type = NewLegs)]
+    legs: Option<LegsInput>,
+    #[schema(value_type = MemoReference, required = false)]
+    reference: Option<Box<str>>,
+    #[schema(value_type = MemoCode, required = false)]
+    code: Option<u16>,
+}
+
+impl SingleCapture {
+    /// `prefix` precedes the name of a field.
+    fn validate(
+        self,
+        prefix: impl Display,
+        from: AccountId,
+        id: Uuid,
+    ) -> Result<DetailedTransfer, Problem> {
+        let memo = validate_memo(&prefix, self.reference.as_deref(), self.code)?;
+        let legs = self.legs.map(|legs| validate_legs(&prefix, &legs)).transpose()?;
+        let (amount, has_legs) = (self.amount.map(|amount| amount.0), legs.is_some());
+        let capture = Capture { id, from, amount, max_fee: self.max_fee.0 };
+        let row = capture.to_detailed_row(legs.unwrap_or_default());
+        if has_legs && amount.is_some_and(|amount| amount != row.transfer.amount) {
+            let detail =
+                format!("must be absent, or {}, the total of the legs", row.transfer.amount);
+            return Err(Problem::invalid(format_args!("{prefix}amount"), detail));
+        }
+        Ok(row.with_memo(memo))
+    }
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -124,6 +170,47 @@ pub(super) struct HoldView {
     /// For `captured`: the current result of the payment.
     #[serde(skip_serializing_if = "Option::is_none")]
     capture: Option<ResultView>,
+    #[serde(flatten)]
+    #[schema(inline)]
+    details: DetailsView,
+}
+
+impl From<DetailedHold> for HoldView {
+    fn from(DetailedHold { id, from, status, memo }: DetailedHold) -> Self {
+        let HoldStatus { to, amount, state, expires_at_ms, capture } = status;
+        Self {
+            id,
+            from,
+            to,
+            amount: amount.into(),
+            state: state.get_name(),
+            expires_at_ms,
+            captured_amount: capture.map(|(amount, _)| amount.into()),
+            capture: capture.map(|(_, result)| ResultView::new(id, result)),
+            details: Details::NONE.with_memo(memo).into(),
+        }
+    }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(super) struct HoldListQuery {
+    /// The `next_cursor` of the previous page. Absent or empty for the first page.
+    #[serde(default)]
+    cursor: String,
+    /// The most holds in the page. Defaults to 1000.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<u32>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct HoldPage {
+    /// By ascending id.
+    holds: Vec<HoldView>,
+    /// Null on the last page.
+    #[schema(required)]
+    next_cursor: Option<Uuid>,
 }
 
 /// Reserve funds
@@ -141,10 +228,10 @@ pub(super) async fn create_holds(
     submit_batch(&access, &gateway, Some(HoldAction::Create), wait, request, validate_holds).await
 }
 
-fn validate_holds(batch: HoldBatch) -> Result<Vec<Transfer>, Problem> {
+fn validate_holds(batch: HoldBatch) -> Result<Vec<DetailedTransfer>, Problem> {
     let holds = batch.holds.0.into_iter().enumerate();
     holds
-        .map(|(index, Object(NewHold { id, from, to, amount, expires_in_ms }))| {
+        .map(|(index, Object(NewHold { id, from, to, amount, expires_in_ms, reference, code }))| {
             let from = validate_ordinary_account(format_args!("holds[{index}].from"), from.0)?;
             let to = validate_ordinary_account(format_args!("holds[{index}].to"), to.0)?;
             if !(1..=HOLD_LIFETIME_MS_MAX).contains(&expires_in_ms) {
@@ -153,7 +240,9 @@ fn validate_holds(batch: HoldBatch) -> Result<Vec<Transfer>, Problem> {
                     format!("{expires_in_ms} is not from 1 to {HOLD_LIFETIME_MS_MAX} (30 days)"),
                 ));
             }
-            Ok(Hold { id, from, to, amount: amount.0, expires_in_ms }.to_row())
+            let memo = validate_memo(format_args!("holds[{index}]."), reference.as_deref(), code)?;
+            let row = Hold { id, from, to, amount: amount.0, expires_in_ms }.to_row();
+            Ok(DetailedTransfer::from(row).with_memo(memo))
         })
         .collect()
 }
@@ -168,10 +257,15 @@ pub(super) async fn capture_holds(
     Query(WaitQuery { wait }): Query<WaitQuery>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let create_row = |(index, Object(BatchCapture { id, from, amount, max_fee }))| {
-        let from = validate_ordinary_account(format_args!("captures[{index}].from"), from.0)?;
-        Ok(Capture { id, from, amount: amount.map(|it| it.0), max_fee: max_fee.0 }.to_row())
-    };
+    let create_row =
+        |(index, Object(BatchCapture { id, from, amount, max_fee, legs, reference, code }))| {
+            let from = validate_ordinary_account(format_args!("captures[{index}].from"), from.0)?;
+            SingleCapture { amount, max_fee, legs, reference, code }.validate(
+                format_args!("captures[{index}]."),
+                from,
+                id,
+            )
+        };
     let validate = |batch: CaptureBatch| {
         batch.captures.0.into_iter().enumerate().map(create_row).collect::<Result<Vec<_>, _>>()
     };
@@ -200,7 +294,8 @@ pub(super) async fn void_holds(
 
 /// Capture a hold
 ///
-/// Pays up to the held amount to the hold's payee, and releases the rest. Unless the status is
+/// Pays up to the held amount to the hold's payee, or to `legs`, and releases the rest. The payment
+/// has the hold's `reference` and `code` unless the capture gives its own. Unless the status is
 /// `saved`, `credited` or `unknown`, the hold stays as it was.
 #[utoipa::path(post, path = "/v1/accounts/{id}/holds/{uuid}/capture", tag = "holds",
     security(("token" = ["transfer"])), params(HoldPath, WaitQuery),
@@ -213,12 +308,11 @@ pub(super) async fn capture_hold(
     request: Request,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let from = validate_ordinary_account("id", payer.0)?;
-    let SingleCapture { amount, max_fee } = match request.body().is_end_stream() {
+    let capture = match request.body().is_end_stream() {
         true => SingleCapture::default(),
         false => Json::from_request(request, &()).await?.0,
     };
-    let capture = Capture { id, from, amount: amount.map(|it| it.0), max_fee: max_fee.0 };
-    submit_row(&access, HoldAction::Capture, capture.to_row(), wait).await
+    submit_row(&access, HoldAction::Capture, capture.validate("", from, id)?, wait).await
 }
 
 /// Void a hold
@@ -233,22 +327,24 @@ pub(super) async fn void_hold(
     Query(WaitQuery { wait }): Query<WaitQuery>,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let row = create_void_row(validate_ordinary_account("id", payer.0)?, id);
-    submit_row(&access, HoldAction::Void, row, wait).await
+    submit_row(&access, HoldAction::Void, row.into(), wait).await
 }
 
 async fn submit_row(
     access: &TransferAccess,
     action: HoldAction,
-    row: Transfer,
+    row: DetailedTransfer,
     wait: Wait,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let outcomes = access.client.submit_hold_rows(action, vec![row], wait).await?;
-    Ok(axum::Json(ResultView::from_row_outcomes(row.id, Some(action), &outcomes, 0)))
+    let id = row.transfer.id;
+    let outcomes = access.client.submit_detailed_rows(Some(action), vec![row], wait).await?;
+    Ok(axum::Json(ResultView::from_row_outcomes(id, Some(action), &outcomes, 0)))
 }
 
 /// Get a hold
 ///
-/// A 404 is not final: an attempt in progress may still create the hold.
+/// A 404 is not final: an attempt in progress may still create the hold. A token that is limited to
+/// the hold's payee may read it too.
 #[utoipa::path(get, path = "/v1/accounts/{id}/holds/{uuid}", tag = "holds",
     security(("token" = ["read"])), params(HoldPath),
     responses((status = OK, description = "The hold and its state.", body = HoldView)))]
@@ -257,18 +353,30 @@ pub(super) async fn get_hold(
     Path(HoldPath { id: payer, uuid: id }): Path<HoldPath>,
 ) -> Result<axum::Json<HoldView>, Problem> {
     let from = validate_ordinary_account("id", payer.0)?;
-    let HoldStatus { to, amount, state, expires_at_ms, capture } =
-        (access.client.get_hold(from, id).await?).ok_or_else(|| {
-            Problem::not_found("uuid", format!("account {from} has no hold {id}"))
-        })?;
-    Ok(axum::Json(HoldView {
-        id,
-        from,
-        to,
-        amount: amount.into(),
-        state: state.get_name(),
-        expires_at_ms,
-        captured_amount: capture.map(|(amount, _)| amount.into()),
-        capture: capture.map(|(_, result)| ResultView::new(id, result)),
-    }))
+    let hold = access.client.get_detailed_hold(from, id).await?;
+    access.get_token().authorize_hold(from, hold.as_ref())?;
+    let hold =
+        hold.ok_or_else(|| Problem::not_found("uuid", format!("account {from} has no hold {id}")))?;
+    Ok(axum::Json(hold.into()))
+}
+
+/// List the open holds of a payer
+#[utoipa::path(get, path = "/v1/accounts/{id}/holds", tag = "holds",
+    security(("token" = ["read"])), params(AccountPath, HoldListQuery),
+    responses((status = OK, description = "One page of holds.", body = HoldPage)))]
+pub(super) async fn list_holds(
+    access: ReadAccess,
+    Path(AccountPath { id: AccountParameter(from) }): Path<AccountPath>,
+    Query(HoldListQuery { cursor, limit }): Query<HoldListQuery>,
+) -> Result<axum::Json<HoldPage>, Problem> {
+    let first_id = match cursor.as_str() {
+        "" => Uuid::nil(),
+        text => {
+            text.parse().map_err(|_| Problem::invalid("cursor", "not a next_cursor of holds"))?
+        }
+    };
+    let page =
+        access.client.list_holds(from, first_id, limit.unwrap_or(HOLD_PAGE_LENGTH_MAX)).await;
+    let (holds, next_cursor) = page.map_err(|error| Problem::from_client_error("limit", error))?;
+    Ok(axum::Json(HoldPage { holds: holds.into_iter().map(HoldView::from).collect(), next_cursor }))
 }

@@ -12,6 +12,7 @@ mod shards;
 mod statements;
 mod supply;
 mod tokens;
+mod transactions;
 mod transfers;
 
 use bursa_client::Client;
@@ -30,6 +31,7 @@ const DEFAULT_PAGE_LENGTH: u32 = 1000;
 pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
     OpenApiRouter::new()
         .routes(routes!(transfers::submit_transfers))
+        .routes(routes!(transactions::submit_transactions))
         .routes(routes!(transfers::get_transfer))
         .routes(routes!(transfers::cancel_transfer))
         .routes(routes!(transfers::trace_transfer))
@@ -40,6 +42,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(holds::capture_hold))
         .routes(routes!(holds::void_hold))
         .routes(routes!(holds::get_hold))
+        .routes(routes!(holds::list_holds))
         .routes(routes!(accounts::create_account, accounts::find_account))
         .routes(routes!(accounts::create_accounts))
         .routes(routes!(accounts::find_accounts))

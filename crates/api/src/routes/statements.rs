@@ -8,9 +8,12 @@ use axum::extract::State;
 use axum::http::Version;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::{IntoResponse, Response};
-use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period, format_csv_cell};
+use bursa_client::{
+    LineKind, Page, SEARCH_PAGE_LENGTH, StatementLine, StatementSearch, Timestamp, create_period,
+    format_csv_cell,
+};
 use bursa_protocol::{
-    AccountId, Event, Period, RECOVERY_ACCOUNT, Scope, ShardId, StatementOrder, StatementPage,
+    AccountId, Event, Memo, RECOVERY_ACCOUNT, Scope, ShardId, StatementOrder, StatementPage,
     get_account_name,
 };
 use bytes::Bytes;
@@ -31,8 +34,6 @@ use crate::extract::{Path, Query};
 use crate::json::Decimal;
 use crate::long_polls::validate_wait;
 use crate::{Gateway, Problem};
-
-const EXPORT_PAGE_LENGTH: u32 = 16_384;
 
 const IS_FINAL_HEADER: HeaderName = HeaderName::from_static("bursa-is-final");
 
@@ -61,6 +62,12 @@ pub(super) struct StatementQuery {
     /// Only the lines before this time.
     #[param(value_type = Option<String>, format = DateTime)]
     to: Option<Timestamp>,
+    /// Only the lines with this code.
+    #[param(maximum = 65535)]
+    code: Option<u16>,
+    /// Only the lines with exactly this reference.
+    #[param(min_length = 1, max_length = 64)]
+    reference: Option<String>,
     /// How long to wait for a line if there is none. Only with `asc`. Defaults to 0.
     #[serde(default)]
     #[param(maximum = 60000)]
@@ -81,6 +88,12 @@ pub(super) struct ExportQuery {
     /// Only the lines before this time.
     #[param(value_type = Option<String>, format = DateTime)]
     to: Option<Timestamp>,
+    /// Only the lines with this code.
+    #[param(maximum = 65535)]
+    code: Option<u16>,
+    /// Only the lines with exactly this reference.
+    #[param(min_length = 1, max_length = 64)]
+    reference: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -96,6 +109,11 @@ pub(super) struct Statement {
     /// In the requested order. An empty page means caught up, or with `desc`, past the oldest line.
     lines: Vec<NamedLine>,
     next_cursor: String,
+    /// Present if the page is empty only because the search for `code` or `reference` has read a
+    /// million lines without a match. Continue at `next_cursor`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    has_more: bool,
     /// The shard's committed time has reached `to`, so the period can gain no line. With `desc`, that
     /// was so at the first page. False without `to`.
     is_final: bool,
@@ -184,12 +202,16 @@ pub(super) async fn get_statement(
     let period =
         create_period(query.from, query.to).map_err(|error| Problem::invalid("to", error))?;
     let (client, order, cursor) = (&access.client, query.order, &query.cursor);
-    let read = |limit| async move {
-        let page = client.get_ordered_statement_page(id, period, order, cursor, limit).await;
+    let memo = validate_filter(query.reference.as_deref(), query.code)?;
+    let search = StatementSearch { account: id, period, order, memo };
+    let page_length = if memo.is_empty() { limit } else { limit.max(SEARCH_PAGE_LENGTH) };
+    let read = |page_length| async move {
+        let page = client.search_statement(&search, cursor, limit, page_length).await;
         require_account(id, page.map_err(|error| Problem::from_client_error("cursor", error))?)
     };
-    let read_once =
-        || read_page(&access.memory, limit, read, |page| measure_events(&page.content.events));
+    let read_once = || {
+        read_page(&access.memory, page_length, read, |page| measure_events(&page.content.events))
+    };
     let page = match query.wait_ms {
         0 => read_once().await?,
         _ if order == StatementOrder::NewestFirst => {
@@ -198,18 +220,25 @@ pub(super) async fn get_statement(
         wait_ms => Box::pin(wait_for_lines(&access, &gateway, id, wait_ms, read_once)).await?,
     };
     let shard = client.get_shard(id);
-    let create_view = move |page: Page<StatementPage>| Statement {
-        account: id,
-        account_name: get_account_name(id),
-        opening_balance: page.content.opening_balance.into(),
-        closing_balance: page.content.next_cursor.balance.into(),
-        lines: Vec::from_iter(
-            page.create_lines(id, order).iter().map(|it| NamedLine::new(shard, it)),
-        ),
-        next_cursor: page.next_cursor,
-        is_final: page.is_final,
+    let create_view = move |page: Page<StatementPage>| {
+        let lines = search.select_lines(&page);
+        Statement {
+            account: id,
+            account_name: get_account_name(id),
+            opening_balance: page.content.opening_balance.into(),
+            closing_balance: page.content.next_cursor.balance.into(),
+            has_more: lines.is_empty() && !page.content.events.is_empty(),
+            lines: Vec::from_iter(lines.iter().map(|it| NamedLine::new(shard, it))),
+            next_cursor: page.next_cursor,
+            is_final: page.is_final,
+        }
     };
     Ok(page.encode_json(&gateway.encoders, create_view).await)
+}
+
+fn validate_filter(reference: Option<&str>, code: Option<u16>) -> Result<Memo, Problem> {
+    let reference = reference.map(str::parse).transpose();
+    Ok(Memo { reference: reference.map_err(|error| Problem::invalid("reference", error))?, code })
 }
 
 /// Returns the first page that has lines or is final, or else one that was read after `wait_ms`.
@@ -252,16 +281,18 @@ pub(super) async fn export_statement(
     access: ReadAccess,
     State(gateway): State<Gateway>,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
-    Query(ExportQuery { order, from, to }): Query<ExportQuery>,
+    Query(ExportQuery { order, from, to, code, reference }): Query<ExportQuery>,
 ) -> Result<Response, Problem> {
     // Once the stream has begun, an error can only close the connection.
     require_statement(id)?;
     let period = create_period(from, to).map_err(|error| Problem::invalid("to", error))?;
+    let memo = validate_filter(reference.as_deref(), code)?;
     let first_page = access.client.get_ordered_statement_page(id, period, order, "", 1).await?;
     // This precedes `end_index`, which therefore covers every line of a final period.
     let is_final = require_account(id, first_page)?.is_final;
     let end_index = access.client.get_shard_status(access.client.get_shard(id)).await?.event_count;
-    let export = Arc::new(Export { access, gateway, account: id, period, order, end_index });
+    let search = StatementSearch { account: id, period, order, memo };
+    let export = Arc::new(Export { access, gateway, search, end_index });
     let length = match version < Version::HTTP_11 {
         true => {
             let add_length = |length, bytes: Bytes| future::ok(length + bytes.len() as u64);
@@ -289,9 +320,7 @@ pub(super) async fn export_statement(
 struct Export {
     access: ReadAccess,
     gateway: Gateway,
-    account: AccountId,
-    period: Period,
-    order: StatementOrder,
+    search: StatementSearch,
     /// Later events are left out, so that each pass gives the same file.
     end_index: u64,
 }
@@ -310,13 +339,14 @@ impl Export {
 
     /// Returns the rows of the page at `cursor`, and the next cursor unless that page is the last.
     async fn read_rows(&self, cursor: &str) -> Result<(Bytes, Option<String>), Problem> {
-        let Self { ref access, ref gateway, account, period, order, end_index } = *self;
+        let Self { ref access, ref gateway, search, end_index } = *self;
+        let StatementSearch { account, period, order, .. } = search;
         let read = |limit| async move {
             let page =
                 access.client.get_ordered_statement_page(account, period, order, cursor, limit);
             require_account(account, page.await?)
         };
-        let page = read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| {
+        let page = read_page(&access.memory, SEARCH_PAGE_LENGTH, read, |page| {
             measure_events(&page.content.events)
         })
         .await?;
@@ -324,7 +354,7 @@ impl Export {
         let next_cursor = has_next.then(|| page.get_content().next_cursor.clone());
         let rows = page.encode_bytes(&gateway.encoders, move |mut page, output| {
             page.content.events.retain(|event| event.index < end_index);
-            encode_rows(account, order, &page, output)
+            encode_rows(&search, &page, output)
         });
         Ok((rows.await, next_cursor))
     }
@@ -335,18 +365,13 @@ pub(super) fn require_statement(account: AccountId) -> Result<(), Problem> {
     if account == RECOVERY_ACCOUNT { Err(Problem::not_found("id", detail)) } else { Ok(()) }
 }
 
-fn encode_rows(
-    account: AccountId,
-    order: StatementOrder,
-    page: &Page<StatementPage>,
-    output: &mut Vec<u8>,
-) {
+fn encode_rows(search: &StatementSearch, page: &Page<StatementPage>, output: &mut Vec<u8>) {
     let mut writer = csv::WriterBuilder::new()
         .has_headers(false)
         .quote_style(csv::QuoteStyle::Never)
         .from_writer(output);
     for (line, DetailsView { reference, refund_of, leg_index, .. }) in
-        page.create_lines(account, order).iter().map(create_view)
+        search.select_lines(page).iter().map(create_view)
     {
         let reference = reference.as_ref().map(|reference| format_csv_cell(reference.as_str()));
         writer

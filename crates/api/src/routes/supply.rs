@@ -2,7 +2,9 @@
 //! system account, so they are idempotent by id like any other.
 
 use bursa_client::Client;
-use bursa_protocol::{Audit, ISSUER_ACCOUNT, ShardId, Transfer, Wait, get_fee_account};
+use bursa_protocol::{
+    Audit, DetailedTransfer, ISSUER_ACCOUNT, Memo, ShardId, Transfer, Wait, get_fee_account,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use uuid::Uuid;
@@ -14,7 +16,8 @@ use crate::account_input::AccountField;
 use crate::auth::{AdminAccess, MintAccess, ReadAccess};
 use crate::extract::{Json, Query};
 use crate::json::{AmountInput, Decimal};
-use crate::schemas::{AnyAccount, MinorUnits, OrdinaryAccount};
+use crate::memo_input::validate_memo;
+use crate::schemas::{AnyAccount, MemoCode, MemoReference, MinorUnits, OrdinaryAccount};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +30,10 @@ pub(super) struct Mint {
     #[serde(default)]
     #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
+    #[schema(value_type = MemoReference, required = false)]
+    reference: Option<Box<str>>,
+    #[schema(value_type = MemoCode, required = false)]
+    code: Option<u16>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -41,6 +48,10 @@ pub(super) struct Burn {
     #[serde(default)]
     #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
+    #[schema(value_type = MemoReference, required = false)]
+    reference: Option<Box<str>>,
+    #[schema(value_type = MemoCode, required = false)]
+    code: Option<u16>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -56,6 +67,10 @@ pub(super) struct FeeCollection {
     #[serde(default)]
     #[schema(value_type = MinorUnits)]
     max_fee: AmountInput,
+    #[schema(value_type = MemoReference, required = false)]
+    reference: Option<Box<str>>,
+    #[schema(value_type = MemoCode, required = false)]
+    code: Option<u16>,
 }
 
 /// Create money in an account
@@ -65,12 +80,13 @@ pub(super) struct FeeCollection {
 pub(super) async fn mint_money(
     access: MintAccess,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(Mint { id, to, amount, max_fee }, _reservation): Json<Mint>,
+    Json(Mint { id, to, amount, max_fee, reference, code }, _reservation): Json<Mint>,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let (from, to) = (ISSUER_ACCOUNT, validate_ordinary_account("to", to.0)?);
     submit_transfer(
         &access.client,
         Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
+        validate_memo("", reference.as_deref(), code)?,
         wait,
     )
     .await
@@ -83,12 +99,13 @@ pub(super) async fn mint_money(
 pub(super) async fn burn_money(
     access: AdminAccess,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(Burn { id, from, amount, max_fee }, _reservation): Json<Burn>,
+    Json(Burn { id, from, amount, max_fee, reference, code }, _reservation): Json<Burn>,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let (from, to) = (from.0, ISSUER_ACCOUNT);
     submit_transfer(
         &access.client,
         Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
+        validate_memo("", reference.as_deref(), code)?,
         wait,
     )
     .await
@@ -101,13 +118,16 @@ pub(super) async fn burn_money(
 pub(super) async fn collect_fees(
     access: AdminAccess,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    Json(FeeCollection { id, shard, to, amount, max_fee }, _reservation): Json<FeeCollection>,
+    Json(FeeCollection { id, shard, to, amount, max_fee, reference, code }, _reservation): Json<
+        FeeCollection,
+    >,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let from = get_fee_account(validate_shard(&access.client, "shard", shard)?);
     let to = validate_ordinary_account("to", to.0)?;
     submit_transfer(
         &access.client,
         Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
+        validate_memo("", reference.as_deref(), code)?,
         wait,
     )
     .await
@@ -116,9 +136,12 @@ pub(super) async fn collect_fees(
 async fn submit_transfer(
     client: &Client,
     transfer: Transfer,
+    memo: Memo,
     wait: Wait,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let outcomes = client.submit_transfers(vec![transfer], wait).await?;
+    let outcomes = client
+        .submit_detailed_transfers(vec![DetailedTransfer::from(transfer).with_memo(memo)], wait)
+        .await?;
     Ok(axum::Json(ResultView::from_outcomes(transfer.id, &outcomes, 0)))
 }
 

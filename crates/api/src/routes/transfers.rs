@@ -229,7 +229,7 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
             gateway.merger.submit_transfers(&client, key, transfers, &reservation).await
         }
         ValidBatch::Detailed(transfers) => {
-            Box::pin(client.submit_detailed_transfers(transfers, wait)).await
+            Box::pin(client.submit_detailed_rows(action, transfers, wait)).await
         }
     };
     let outcomes = outcomes.map_err(|error| match error {
@@ -352,7 +352,7 @@ pub(super) struct TraceView {
     #[serde(flatten)]
     #[schema(inline)]
     details: DetailsView,
-    /// For a paid split. Its own `to` is the first leg's, its `amount` is the total, and its `stage`
+    /// For a paid split or transaction. Its own `to` is the first leg's, its `amount` is the total, and its `stage`
     /// is that of the leg that is furthest from its credit.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(no_recursion, required = false)]
@@ -369,6 +369,7 @@ pub(super) async fn trace_transfer(
 ) -> Result<axum::Json<TraceView>, Problem> {
     let trace = access.client.trace(path.id.0, path.uuid).await?;
     let trace = trace.ok_or_else(|| path.create_not_found())?;
+    access.get_token().authorize_records(trace.legs.iter().map(|leg| &leg.status))?;
     Ok(axum::Json(TraceView::new(&trace)))
 }
 

@@ -33,6 +33,12 @@ pub async fn run(Arguments { account, id, as_payer, client }: Arguments) -> anyh
     };
     let result = match result {
         Err(ClientError::NotPayer(record)) => return report_incoming_transfer(&context, &record),
+        Err(error @ ClientError::NotFirstPayer { first_payer, .. }) => {
+            context.print_result(&json!({"id": id, "first_payer": first_payer}), || {
+                error.to_string()
+            })?;
+            return Ok(Exit::Failed);
+        }
         Err(error @ ClientError::IssuerIsPayee(_)) => {
             let json = json!({"id": id, "incoming_transfer": {"from": null, "amount": null}});
             context.print_result(&json, || error.to_string())?;

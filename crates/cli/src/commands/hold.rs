@@ -3,16 +3,19 @@ use std::time::Duration;
 use anyhow::ensure;
 use bursa_client::create_transfer_id;
 use bursa_protocol::{
-    AccountId, Amount, Capture, HOLD_LIFETIME_MS_MAX, Hold, HoldResult, HoldStatus, RetryReason,
-    TransferId, TransferResult, Wait,
+    AccountId, Amount, Capture, DetailedHold, DetailedTransfer, Details, HOLD_LIFETIME_MS_MAX,
+    HOLD_PAGE_LENGTH_MAX, Hold, HoldAction, HoldResult, HoldStatus, RetryReason, TransferId,
+    TransferResult, Wait,
 };
-use serde_json::json;
+use serde_json::{Value, json};
 
+use super::transfer::{LegArgument, check_leg_count, resolve_legs};
 use crate::account_argument::AccountArgument;
 use crate::context::{ClientOptions, Context, format_time, parse_duration, print_line};
+use crate::details::{MemoArguments, add_details};
 use crate::exit::{Exit, NoOutcome};
 use crate::submission::{create_result_json, format_cancel_command, format_result, report_result};
-use crate::table::format_fields;
+use crate::table::{format_fields, format_table};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,6 +36,11 @@ enum Action {
         /// The amount in major units [default: the whole hold]
         #[arg(long, allow_negative_numbers = true)]
         amount: Option<String>,
+        /// One payee, up to 16 times, in place of the hold's. All are paid, or none
+        #[arg(long = "leg", value_name = "ACCOUNT=AMOUNT", conflicts_with = "amount")]
+        legs: Vec<LegArgument>,
+        #[command(flatten)]
+        memo: MemoArguments,
         /// The highest congestion fee to pay, in major units
         #[arg(long, value_name = "AMOUNT", default_value = "0")]
         max_fee: String,
@@ -44,6 +52,11 @@ enum Action {
     Void(HoldName),
     /// Show a hold and its state
     Show(HoldName),
+    /// List the open holds of a payer
+    List {
+        /// An account id or @EXTERNAL_ID
+        account: AccountArgument,
+    },
 }
 
 #[derive(clap::Args)]
@@ -63,6 +76,8 @@ struct Creation {
     /// The hold's id. Repeating a command with the same id never reserves twice [default: new]
     #[arg(long, value_name = "UUID")]
     id: Option<TransferId>,
+    #[command(flatten)]
+    memo: MemoArguments,
 }
 
 #[derive(clap::Args)]
@@ -78,18 +93,25 @@ pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit
     let client = &context.client;
     match action {
         Action::Create(creation) => create_hold(context, creation).await,
-        Action::Capture { hold: HoldName { account, id }, amount, max_fee, wait } => {
+        Action::Capture { hold: HoldName { account, id }, amount, legs, memo, max_fee, wait } => {
+            check_leg_count(&legs)?;
             let amount = amount.map(|text| parse_positive_amount(context, &text)).transpose()?;
             let max_fee = context.parse_amount("--max-fee", &max_fee)?;
             let capture = Capture { id, from: account.resolve_id(client).await?, amount, max_fee };
             let wait = if wait == "saved" { Wait::Saved } else { Wait::Credited };
-            let result = client.capture_holds(vec![capture], wait).await?[0];
+            let row =
+                capture.to_detailed_row(resolve_legs(context, &legs).await?).with_memo(memo.into());
+            let result = client
+                .submit_detailed_rows(Some(HoldAction::Capture), vec![row], wait)
+                .await?
+                .results[0];
             report_hold_result(context, id, HoldResult::Other(result))
         }
         Action::Void(HoldName { account, id }) => {
             let from = account.resolve_id(client).await?;
             report_hold_result(context, id, client.void_holds(vec![(from, id)]).await?[0])
         }
+        Action::List { account } => list_holds(context, account.resolve_id(client).await?).await,
         Action::Show(HoldName { account, id }) => {
             show_hold(context, account.resolve_id(client).await?, id).await
         }
@@ -97,7 +119,7 @@ pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit
 }
 
 async fn create_hold(context: &Context, creation: Creation) -> anyhow::Result<Exit> {
-    let Creation { from, to, amount, expires_in: expires_in_ms, id } = creation;
+    let Creation { from, to, amount, expires_in: expires_in_ms, id, memo } = creation;
     let (client, amount) = (&context.client, parse_positive_amount(context, &amount)?);
     let (from, to) = tokio::try_join!(from.resolve_id(client), to.resolve_id(client))?;
     // If the process dies from here on, the id is the only way to end the hold early.
@@ -106,8 +128,10 @@ async fn create_hold(context: &Context, creation: Creation) -> anyhow::Result<Ex
         true => eprintln!("id {id}"),
         false => print_line(&format!("id {id}"))?,
     }
-    let results = client.create_holds(vec![Hold { id, from, to, amount, expires_in_ms }]).await?;
-    match results[0] {
+    let row = DetailedTransfer::from(Hold { id, from, to, amount, expires_in_ms }.to_row());
+    let (action, rows) = (HoldAction::Create, vec![row.with_memo(memo.into())]);
+    let results = client.submit_detailed_rows(Some(action), rows, Wait::Saved).await?.results;
+    match HoldResult::from_row_result(action, results[0]) {
         HoldResult::Other(result) => report_result(context, from, id, &result),
         result => report_hold_result(context, id, result),
     }
@@ -158,41 +182,79 @@ fn report_hold_result(
 
 async fn show_hold(context: &Context, from: AccountId, id: TransferId) -> anyhow::Result<Exit> {
     let (subject, mut status) =
-        (format!("hold {id} of account {from}"), context.client.get_hold(from, id).await?);
+        (format!("hold {id} of account {from}"), context.client.get_detailed_hold(from, id).await?);
     if status.is_none()
         && let Some(outcome) = context.client.get_transfer(from, id).await?
         && outcome.event.record.from == from
     {
         // The outcome may be the capture of a hold that was created since the first read.
-        status = context.client.get_hold(from, id).await?;
+        status = context.client.get_detailed_hold(from, id).await?;
         if status.is_none() {
             let result = format_result(context, &outcome.result);
             eprintln!("error: {subject} does not exist; the outcome of that id is {result}");
             return Ok(Exit::Failed);
         }
     }
-    let HoldStatus { to, amount, state, expires_at_ms, capture } =
-        status.ok_or_else(|| NoOutcome(subject, format_cancel_command(from, id)))?;
-    let mut json = json!({"id": id, "from": from, "to": to, "amount": amount.to_string(),
-        "state": state.get_name()});
+    let hold = status.ok_or_else(|| NoOutcome(subject, format_cancel_command(from, id)))?;
+    let HoldStatus { to, amount, state, expires_at_ms, capture } = hold.status;
     let mut fields = vec![
         ("from", from.to_string()),
         ("to", to.to_string()),
         ("amount", context.format_amount(amount)),
         ("state", state.get_name().into()),
     ];
-    if let Some(unix_ms) = expires_at_ms {
-        json["expires_at_ms"] = json!(unix_ms);
-        fields.push(("expires", format_time(unix_ms)));
-    }
+    fields.extend(expires_at_ms.map(|unix_ms| ("expires", format_time(unix_ms))));
     if let Some((amount, result)) = capture {
-        json["captured_amount"] = json!(amount.to_string());
-        json["capture"] = create_result_json(id, &result);
         fields.push(("captured", context.format_amount(amount)));
         fields.push(("payment", format_result(context, &result)));
     }
-    context.print_result(&json, || format_fields(fields))?;
+    fields.extend(hold.memo.code.map(|code| ("code", code.to_string())));
+    fields.extend(hold.memo.reference.map(|reference| ("reference", reference.as_str().into())));
+    context.print_result(&create_hold_json(&hold), || format_fields(fields))?;
     Ok(Exit::Done)
+}
+
+async fn list_holds(context: &Context, from: AccountId) -> anyhow::Result<Exit> {
+    let (mut holds, mut next_id) = (Vec::new(), Some(TransferId::nil()));
+    while let Some(first_id) = next_id {
+        let page;
+        (page, next_id) = context.client.list_holds(from, first_id, HOLD_PAGE_LENGTH_MAX).await?;
+        holds.extend(page);
+    }
+    let create_row = |DetailedHold { id, status, memo, .. }: &DetailedHold| {
+        [
+            id.to_string(),
+            status.to.to_string(),
+            context.format_amount(status.amount),
+            status.expires_at_ms.map(format_time).unwrap_or_default(),
+            memo.code.map(|code| code.to_string()).unwrap_or_default(),
+            memo.reference.map(|reference| reference.as_str().into()).unwrap_or_default(),
+        ]
+    };
+    context.print_result(
+        &json!({"holds": Vec::from_iter(holds.iter().map(create_hold_json))}),
+        || {
+            format_table(
+                ["id", "to", "amount", "expires", "code", "reference"],
+                holds.iter().map(create_row),
+            )
+        },
+    )?;
+    Ok(Exit::Done)
+}
+
+fn create_hold_json(&DetailedHold { id, from, status, memo }: &DetailedHold) -> Value {
+    let mut json = json!({"id": id, "from": from, "to": status.to, "amount": status.amount.to_string(),
+        "state": status.state.get_name()});
+    if let Some(unix_ms) = status.expires_at_ms {
+        json["expires_at_ms"] = json!(unix_ms);
+    }
+    if let Some((amount, result)) = status.capture {
+        json["captured_amount"] = json!(amount.to_string());
+        json["capture"] = create_result_json(id, &result);
+    }
+    add_details(&mut json, &Details::NONE.with_memo(memo));
+    json
 }
 
 fn parse_positive_amount(context: &Context, text: &str) -> anyhow::Result<Amount> {

@@ -30,6 +30,7 @@ mod status;
 mod token;
 mod top;
 mod trace;
+mod transaction;
 mod transfer;
 mod up;
 
@@ -49,6 +50,8 @@ pub enum Command {
     Up(up::Arguments),
     /// Move money between two accounts, or from one account to several
     Transfer(transfer::Arguments),
+    /// Save several postings of one customer together, or none
+    Transaction(transaction::Arguments),
     /// Pay back all or part of a transfer
     Refund(refund::Arguments),
     /// Reserve funds, and then capture or void them
@@ -112,6 +115,7 @@ impl Command {
             Self::Node(arguments) => node::run(arguments),
             Self::Up(arguments) => run_async(up::run(arguments)),
             Self::Transfer(arguments) => run_async(transfer::run(arguments)),
+            Self::Transaction(arguments) => run_async(transaction::run(arguments)),
             Self::Hold(arguments) => run_async(hold::run(arguments)),
             Self::Refund(arguments) => run_async(refund::run(arguments)),
             Self::Cancel(arguments) => run_async(cancel::run(arguments)),

@@ -1,4 +1,4 @@
-use bursa_protocol::{DetailedTransfer, Reference, TransferId};
+use bursa_protocol::{DetailedTransfer, TransferId};
 
 use crate::account_argument::AccountArgument;
 use crate::exit::Exit;
@@ -12,19 +12,15 @@ pub struct Arguments {
     /// The payer of the original, who gets the refund: an account id or @EXTERNAL_ID
     #[arg(long, value_name = "ACCOUNT")]
     to: AccountArgument,
-    /// The id of the original: a transfer, a split or a captured hold
+    /// The id of the original: a transfer, a transaction or a captured hold
     #[arg(long, value_name = "UUID")]
     refund_of: TransferId,
-    /// Up to 64 bytes of text, shown on both statements
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
-    reference: Option<Reference>,
     #[command(flatten)]
     submission: Submission,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let Arguments { from, to, refund_of, reference, submission } = arguments;
-    let add_details =
-        |it: DetailedTransfer| it.with_refund_of(Some(refund_of)).with_reference(reference);
+    let Arguments { from, to, refund_of, submission } = arguments;
+    let add_details = |it: DetailedTransfer| it.with_refund_of(Some(refund_of));
     submission.submit_detailed(from, to, add_details).await
 }

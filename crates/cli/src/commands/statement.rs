@@ -1,8 +1,11 @@
 use std::io::{self, IsTerminal};
 
-use bursa_client::{LineKind, Page, StatementLine, Timestamp, create_period};
+use bursa_api::EventId;
+use bursa_client::{
+    LineKind, Page, SEARCH_PAGE_LENGTH, StatementLine, StatementSearch, Timestamp, create_period,
+};
 use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
-use bursa_protocol::{AccountId, Event, PAGE_LENGTH_MAX, Period, StatementOrder};
+use bursa_protocol::{Event, Memo, PAGE_LENGTH_MAX, Period, Reference, ShardId, StatementOrder};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde_json::{Value, json};
 
@@ -29,8 +32,6 @@ const COLUMNS: [&str; 11] = [
     "reference",
 ];
 
-const EXPORT_PAGE_LENGTH: u32 = 16_384;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// An account id, @EXTERNAL_ID, issuer or fees:SHARD
@@ -45,6 +46,12 @@ pub struct Arguments {
     /// Only the lines before this RFC 3339 time
     #[arg(long, value_name = "TIME")]
     to: Option<Timestamp>,
+    /// Only the lines with this code
+    #[arg(long, value_name = "NUMBER")]
+    code: Option<u16>,
+    /// Only the lines with exactly this reference
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    reference: Option<Reference>,
     /// Continue after an earlier page of the same order and times
     #[arg(long)]
     cursor: Option<String>,
@@ -68,40 +75,50 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let account = arguments.account.resolve_id(&context.client).await?;
     let cursor = arguments.cursor.as_deref().unwrap_or_default();
+    let memo = Memo { reference: arguments.reference, code: arguments.code };
+    let search = StatementSearch { account, period, order: arguments.order, memo };
     match arguments.csv {
-        true => export_lines(&context, account, period, arguments.order, cursor).await?,
-        false => {
-            print_page(&context, account, period, arguments.order, cursor, arguments.limit).await?
-        }
+        true => export_lines(&context, &search, cursor).await?,
+        false => print_page(&context, &search, cursor, arguments.limit).await?,
     }
     Ok(Exit::Done)
 }
 
 async fn print_page(
     context: &Context,
-    account: AccountId,
-    period: Period,
-    order: StatementOrder,
+    search: &StatementSearch,
     cursor: &str,
     limit: u32,
 ) -> anyhow::Result<()> {
-    let page =
-        context.client.get_ordered_statement_page(account, period, order, cursor, limit).await?;
-    let page = page.ok_or_else(|| create_not_found(account))?;
-    let lines = page.create_lines(account, order);
+    let (StatementSearch { account, period, order, memo }, mut cursor) =
+        (*search, cursor.to_owned());
+    let (page, lines) = loop {
+        let page = context
+            .client
+            .search_statement(search, &cursor, limit, SEARCH_PAGE_LENGTH.max(limit))
+            .await?;
+        let page = page.ok_or_else(|| create_not_found(account))?;
+        let lines = search.select_lines(&page);
+        if !lines.is_empty() || page.content.events.is_empty() {
+            break (page, lines);
+        }
+        cursor = page.next_cursor;
+    };
     let Page { content: page, next_cursor, is_final } = page;
     warn_if_open(period, is_final);
+    let shard = context.client.get_shard(account);
     let mut json = json!({
         "account": account,
         "opening_balance": page.opening_balance.to_string(),
         "closing_balance": page.next_cursor.balance.to_string(),
-        "lines": Vec::from_iter(lines.iter().map(create_line_json)),
+        "lines": Vec::from_iter(lines.iter().map(|line| create_line_json(shard, line))),
         "next_cursor": next_cursor,
         "is_final": is_final,
     });
     add_account_name(&mut json, "account_name", account);
     Ok(context.print_result(&json, || {
-        let table = format_table(COLUMNS, lines.iter().map(|line| format_line(context, line)));
+        let table = format_lines(context, &lines);
+        let filter_note = if memo.is_empty() { "" } else { ", with the same filters" };
         let order_flag = if order == StatementOrder::NewestFirst { "--order desc " } else { "" };
         let format_flag = |name, unix_ms: Option<u64>| {
             unix_ms.map_or(String::new(), |unix_ms| format!("--{name} {} ", format_time(unix_ms)))
@@ -111,23 +128,39 @@ async fn print_page(
         let totals = format_fields([
             ("opening balance", context.format_amount(page.opening_balance)),
             ("closing balance", context.format_amount(page.next_cursor.balance)),
-            ("next page", format!("{period_flags}{order_flag}--cursor {next_cursor}")),
+            ("next page", format!("{period_flags}{order_flag}--cursor {next_cursor}{filter_note}")),
         ]);
         format!("{table}\n{totals}")
     })?)
 }
 
+/// The table has a column for codes only if a line has one.
+fn format_lines(context: &Context, lines: &[StatementLine]) -> String {
+    fn insert_code<T>(cells: [T; COLUMNS.len()], code: T) -> [T; COLUMNS.len() + 1] {
+        let mut cells = Vec::from(cells);
+        cells.insert(COLUMNS.len() - 1, code);
+        cells.try_into().ok().expect("one cell was inserted")
+    }
+    if lines.iter().all(|line| line.event.details.code.is_none()) {
+        return format_table(COLUMNS, lines.iter().map(|line| format_line(context, line)));
+    }
+    let rows = lines.iter().map(|line| {
+        let code = line.event.details.code.map(|code| code.to_string()).unwrap_or_default();
+        insert_code(format_line(context, line), code)
+    });
+    format_table(insert_code(COLUMNS, "code"), rows)
+}
+
 async fn export_lines(
     context: &Context,
-    account: AccountId,
-    period: Period,
-    order: StatementOrder,
+    search: &StatementSearch,
     cursor: &str,
 ) -> anyhow::Result<()> {
+    let StatementSearch { account, period, order, .. } = *search;
     let client = &context.client;
     let fetch_page = async |cursor: &str| {
         let page =
-            client.get_ordered_statement_page(account, period, order, cursor, EXPORT_PAGE_LENGTH);
+            client.get_ordered_statement_page(account, period, order, cursor, SEARCH_PAGE_LENGTH);
         anyhow::Ok(page.await?.ok_or_else(|| create_not_found(account))?)
     };
     // The first page waits for the end of `period`, so `event_count` then covers all of its lines.
@@ -138,7 +171,7 @@ async fn export_lines(
     let is_terminal = io::stdout().is_terminal();
     writer.write_record(COLUMNS)?;
     loop {
-        for line in page.create_lines(account, order) {
+        for line in search.select_lines(&page) {
             let mut cells = format_line(context, &line);
             let [.., reference] = &mut cells;
             if is_terminal {
@@ -183,9 +216,10 @@ fn format_line(context: &Context, line: &StatementLine) -> [String; COLUMNS.len(
     ]
 }
 
-fn create_line_json(line: &StatementLine) -> Value {
+fn create_line_json(shard: ShardId, line: &StatementLine) -> Value {
     let Event { stamp, record, .. } = line.event;
     let mut json = json!({
+        "event_id": EventId::for_posting(shard, &line.event, line.kind),
         "kind": line.kind,
         "height": stamp.height,
         "unix_ms": stamp.unix_ms,

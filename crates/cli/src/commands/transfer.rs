@@ -1,10 +1,11 @@
 use std::str::FromStr;
 
 use anyhow::ensure;
-use bursa_protocol::{DetailedTransfer, LEG_COUNT_MAX, Leg, Reference, is_system_account};
+use bursa_protocol::{DetailedTransfer, LEG_COUNT_MAX, Leg, is_system_account};
 use futures::future::try_join_all;
 
 use crate::account_argument::AccountArgument;
+use crate::context::Context;
 use crate::exit::Exit;
 use crate::submission::{Submission, SubmissionOptions, parse_positive_amount};
 
@@ -22,15 +23,12 @@ pub struct Arguments {
     /// One payee of a split, up to 16 times, in place of --to and --amount. All are paid, or none
     #[arg(long = "leg", value_name = "ACCOUNT=AMOUNT", conflicts_with_all = ["to", "amount"])]
     legs: Vec<LegArgument>,
-    /// Up to 64 bytes of text, shown on both statements
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
-    reference: Option<Reference>,
     #[command(flatten)]
     options: SubmissionOptions,
 }
 
 #[derive(Clone)]
-struct LegArgument {
+pub struct LegArgument {
     to: AccountArgument,
     amount: String,
 }
@@ -52,29 +50,34 @@ impl FromStr for LegArgument {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let Arguments { from, to, amount, legs, reference, options } = arguments;
+    let Arguments { from, to, amount, legs, options } = arguments;
     if let Some((to, amount)) = to.zip(amount) {
         let submission = Submission { amount, options };
-        return submission.submit_detailed(from, to, |it| it.with_reference(reference)).await;
+        return submission.submit_transfer(from, to).await;
     }
+    check_leg_count(&legs)?;
+    let context = &options.client.connect().await?;
+    let (from, legs) =
+        tokio::try_join!(from.resolve_id(&context.client), resolve_legs(context, &legs))?;
+    let create_split = |id, max_fee| {
+        DetailedTransfer::from_legs(id, from, legs, max_fee).expect("clap requires --to or --leg")
+    };
+    options.send_transfer(context, create_split).await
+}
+
+pub fn check_leg_count(legs: &[LegArgument]) -> anyhow::Result<()> {
     ensure!(
         legs.len() <= LEG_COUNT_MAX,
         "--leg is given {} times, but a split has at most {LEG_COUNT_MAX} legs",
         legs.len()
     );
-    let context = &options.client.connect().await?;
+    Ok(())
+}
+
+pub async fn resolve_legs(context: &Context, legs: &[LegArgument]) -> anyhow::Result<Vec<Leg>> {
     let resolve_leg = async |leg: &LegArgument| {
         let amount = parse_positive_amount(context, "--leg", &leg.amount)?;
         anyhow::Ok(Leg { to: leg.to.resolve_id(&context.client).await?, amount })
     };
-    let (from, legs) = tokio::try_join!(
-        from.resolve_id(&context.client),
-        try_join_all(legs.iter().map(resolve_leg))
-    )?;
-    options
-        .send_transfer(context, |id, max_fee| {
-            let split = DetailedTransfer::from_legs(id, from, legs, max_fee);
-            split.expect("clap requires --to or --leg").with_reference(reference)
-        })
-        .await
+    try_join_all(legs.iter().map(resolve_leg)).await
 }

@@ -149,27 +149,29 @@ async fn check_payments(
     payments: Vec<Event>,
 ) -> Result<Vec<(Event, bool)>, ClientError> {
     let mut payments_by_payer = BTreeMap::<_, Vec<_>>::new();
-    payments
-        .into_iter()
-        .for_each(|it| payments_by_payer.entry(it.record.from).or_default().push(it));
+    payments.into_iter().for_each(|it| {
+        payments_by_payer.entry(it.details.get_id_owner(it.record.from)).or_default().push(it)
+    });
     let mut results = Vec::new();
     for (payer, payments) in payments_by_payer {
         let ids = payments.iter().map(|payment| payment.record.id).collect();
         for (payment, status) in payments.into_iter().zip(client.get_transfers(payer, ids).await?) {
-            let status = match payment.details.leg {
-                Some(leg) => client
-                    .get_legs(payer, payment.record.id)
-                    .await?
-                    .get(usize::from(leg.index))
-                    .copied()
-                    .flatten(),
-                None => status,
+            let statuses = match payment.details.leg {
+                Some(_) => client.get_legs(payer, payment.record.id).await?,
+                None => vec![status],
             };
-            let is_same = |TransferStatus { event: Event { record, .. }, .. }| {
+            let is_same = |&TransferStatus { event: Event { record, details, .. }, .. }: &_| {
+                let has_same_amount =
+                    (record.from, record.amount) == (payment.record.from, payment.record.amount);
+                // A resend may have drawn the posting from its sources in other parts.
+                let has_sources = [details, payment.details]
+                    .iter()
+                    .any(|it| it.is_partial || it.first_payer.is_some());
                 is_payment(&record)
-                    && (record.to, record.amount) == (payment.record.to, payment.record.amount)
+                    && (record.to, details.leg) == (payment.record.to, payment.details.leg)
+                    && (has_same_amount || has_sources && !details.is_partial)
             };
-            results.push((payment, status.is_some_and(is_same)));
+            results.push((payment, statuses.iter().flatten().any(is_same)));
         }
     }
     results.sort_by_key(|(payment, _)| payment.index);

@@ -13,7 +13,7 @@ use super::directory::ExportDirectory;
 use super::table::{Batch, Cell, Column, ColumnType, EncodedBatch};
 
 /// `from` and `to` would have to be quoted in SQL.
-const COLUMNS: [Column; 18] = [
+const COLUMNS: [Column; 21] = [
     ("shard", ColumnType::Integer),
     ("index", ColumnType::Integer),
     ("kind", ColumnType::Text),
@@ -32,6 +32,9 @@ const COLUMNS: [Column; 18] = [
     ("refund_of", ColumnType::Uuid),
     ("leg_index", ColumnType::Integer),
     ("leg_count", ColumnType::Integer),
+    ("code", ColumnType::Integer),
+    ("first_payer", ColumnType::Integer),
+    ("is_partial", ColumnType::Integer),
 ];
 
 /// These make one Parquet row group.
@@ -101,5 +104,8 @@ fn create_row<'a>(
         details.refund_of.map_or(Cell::Null, Cell::Uuid),
         details.leg.map_or(Cell::Null, |leg| Cell::from_integer(leg.index)),
         details.leg.map_or(Cell::Null, |leg| Cell::from_integer(leg.count)),
+        details.code.map_or(Cell::Null, Cell::from_integer),
+        details.first_payer.map_or(Cell::Null, Cell::from_integer),
+        details.leg.map_or(Cell::Null, |_| Cell::from_integer(u8::from(details.is_partial))),
     ]
 }

@@ -7,8 +7,9 @@ use anyhow::{Context as _, ensure};
 use bursa_client::unescape_cell;
 use bursa_payroll::RowId;
 use bursa_protocol::{
-    AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, Leg, LegPosition, RecordKind,
-    Transfer, TransferId, is_payroll_id, is_system_account, parse_account,
+    AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, LegPosition, PostingSource,
+    RecordKind, TransactionPosting, Transfer, TransferId, is_payroll_id, is_system_account,
+    parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -34,6 +35,9 @@ struct TransferRow {
     refund_of: Option<TransferId>,
     leg_index: Option<u8>,
     leg_count: Option<u8>,
+    code: Option<u16>,
+    first_payer: Option<AccountId>,
+    is_partial: Option<String>,
 }
 
 #[derive(Default)]
@@ -44,7 +48,7 @@ pub struct ListedTransfers {
     pub declarations: Declarations,
 }
 
-/// The rows of one id: one per leg of a split, or else one.
+/// The rows of one id: one for each source of each leg, or else one.
 type TransferRows = Vec<(Transfer, Details)>;
 
 #[derive(Deserialize)]
@@ -53,7 +57,7 @@ struct AccountRow {
     account: String,
 }
 
-const OPTIONAL_COLUMNS: [&str; 8] = [
+const OPTIONAL_COLUMNS: [&str; 11] = [
     "kind",
     "reference",
     "refund_of",
@@ -62,6 +66,9 @@ const OPTIONAL_COLUMNS: [&str; 8] = [
     "is_payroll",
     "batch",
     "row_reference",
+    "code",
+    "first_payer",
+    "is_partial",
 ];
 
 /// The `statement.csv` of the HTTP API has these, besides all that `resend` requires.
@@ -121,10 +128,10 @@ pub fn read_transfers(
         )?;
     }
     for rows in group_rows(transfers.into_iter().chain(credits))? {
-        let (Transfer { id, from, .. }, _) = rows[0];
+        let (Transfer { id, from, .. }, details) = rows[0];
         match join_rows(rows) {
             Some(transfer) => listed.complete.push(transfer),
-            None => listed.incomplete_splits.push((from, id)),
+            None => listed.incomplete_splits.push((details.get_id_owner(from), id)),
         }
     }
     Ok(listed)
@@ -141,10 +148,14 @@ impl TransferRow {
             let is_own_list = self.shard.is_none() && self.event.is_none();
             return Ok((is_own_list && self.kind.as_deref() == Some("transfer")).then_some(false));
         };
-        // A spreadsheet saves booleans in upper case.
-        let is_payroll = cell.to_ascii_lowercase().parse().map(Some);
-        is_payroll.with_context(|| format!("is_payroll is {cell:?}, but must be true or false"))
+        parse_boolean("is_payroll", cell).map(Some)
     }
+}
+
+fn parse_boolean(column: &str, cell: &str) -> anyhow::Result<bool> {
+    // A spreadsheet saves booleans in upper case.
+    let value = cell.to_ascii_lowercase().parse();
+    value.with_context(|| format!("{column} is {cell:?}, but must be true or false"))
 }
 
 /// Returns what `row` says about a payroll id.
@@ -191,24 +202,34 @@ fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
         _ => anyhow::bail!("a leg needs leg_index < leg_count <= {LEG_COUNT_MAX}"),
     };
     ensure!(leg.is_none() || row.refund_of.is_none(), "a leg cannot have refund_of");
-    Ok(Details { reference, refund_of: row.refund_of, leg, ..Details::NONE })
+    let is_partial =
+        row.is_partial.as_deref().map_or(Ok(false), |it| parse_boolean("is_partial", it))?;
+    let TransferRow { refund_of, code, first_payer, .. } = *row;
+    ensure!(
+        leg.is_some() || first_payer.is_none() && !is_partial,
+        "first_payer and is_partial need leg_index"
+    );
+    Ok(Details { reference, refund_of, leg, code, first_payer, is_partial, ..Details::NONE })
 }
 
-/// Groups `rows` by payer and id, in order of appearance and without repetitions.
+/// Groups `rows` by first payer and id, in order of appearance and without repetitions.
 fn group_rows(
     rows: impl Iterator<Item = (Transfer, Details)>,
 ) -> anyhow::Result<Vec<TransferRows>> {
     let (mut indexes, mut groups) = (HashMap::new(), Vec::<TransferRows>::new());
     for row @ (Transfer { id, from, .. }, details) in rows {
-        let index = *indexes.entry((from, id)).or_insert(groups.len());
+        let index = *indexes.entry((details.get_id_owner(from), id)).or_insert(groups.len());
         let Some(group) = groups.get_mut(index) else {
             groups.push(vec![row]);
             continue;
         };
-        let is_other_leg = |(_, other): &(Transfer, Details)| {
-            other.reference == details.reference
+        let is_other_leg = |(other_transfer, other): &(Transfer, Details)| {
+            let is_other_source = (other.is_partial || details.is_partial)
+                && other_transfer.to == row.0.to
+                && other_transfer.from != from;
+            other.get_memo() == details.get_memo()
                 && other.leg.zip(details.leg).is_some_and(|(left, right)| {
-                    left.count == right.count && left.index != right.index
+                    left.count == right.count && (left.index != right.index || is_other_source)
                 })
         };
         if !group.contains(&row) {
@@ -222,20 +243,38 @@ fn group_rows(
     Ok(groups)
 }
 
-/// Returns `None` for a split that lacks a leg.
+/// Returns `None` for a transaction that lacks a leg, or the last source of one.
 fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
-    let (first @ Transfer { id, from, max_fee, .. }, Details { reference, refund_of, leg, .. }) =
-        rows[0];
-    let transfer = match leg {
-        None => DetailedTransfer::from(first).with_refund_of(refund_of),
-        Some(leg) if rows.len() < leg.count.into() => return None,
-        Some(_) => {
-            rows.sort_by_key(|(_, details)| details.leg.map(|leg| leg.index));
-            let legs = rows.iter().map(|&(Transfer { to, amount, .. }, _)| Leg { to, amount });
-            DetailedTransfer::from_legs(id, from, legs.collect(), max_fee)?
-        }
+    let (first @ Transfer { id, from, max_fee, .. }, details) = rows[0];
+    let Some(leg) = details.leg else {
+        let transfer = DetailedTransfer::from(first).with_refund_of(details.refund_of);
+        return Some(transfer.with_memo(details.get_memo()));
     };
-    Some(transfer.with_reference(reference))
+    rows.sort_by_key(|(_, details)| (details.leg.map(|leg| leg.index), !details.is_partial));
+    let join_sources = |rows: &[(Transfer, Details)]| {
+        let create_source = |(row, _): &(Transfer, Details)| PostingSource {
+            account: row.from,
+            max: (rows.len() > 1).then_some(row.amount),
+        };
+        let (&(Transfer { to, .. }, _), amounts) = (
+            rows.last().filter(|(_, last)| !last.is_partial)?,
+            rows.iter().map(|(row, _)| row.amount),
+        );
+        let sources = rows.iter().map(create_source).collect();
+        Some(TransactionPosting { sources, to, amount: amounts.fold(0, Amount::saturating_add) })
+    };
+    let legs = rows.chunk_by(|left, right| left.1.leg == right.1.leg);
+    let mut postings = legs.map(join_sources).collect::<Option<Vec<_>>>()?;
+    if postings.len() < leg.count.into() {
+        return None;
+    }
+    // The id is scoped to the first source, also if that paid nothing.
+    let (first_payer, sources) = (details.get_id_owner(from), &mut postings[0].sources);
+    match sources.iter().position(|source| source.account == first_payer) {
+        Some(position) => sources[..=position].rotate_right(1),
+        None => sources.insert(0, PostingSource { account: first_payer, max: Some(0) }),
+    }
+    Some(DetailedTransfer::from_postings(id, &postings, max_fee)?.with_memo(details.get_memo()))
 }
 
 /// Returns the external id of each former account id.

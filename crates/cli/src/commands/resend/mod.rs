@@ -57,7 +57,7 @@ const ADVICE: [(&str, &str); 4] = [
 #[derive(clap::Args)]
 pub struct Arguments {
     /// CSV files with the columns id, from, to and amount (in major units), oldest row first.
-    /// The columns reference, refund_of, leg_index and leg_count are optional. A version 8 id
+    /// The columns reference, code, refund_of, leg_index, leg_count, first_payer and is_partial are optional. A version 8 id
     /// needs is_payroll=false, or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -108,7 +108,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
     for DetailedTransfer { transfer, details } in &mut transfers {
         let payees = details.legs.iter_mut().map(|leg| &mut leg.to);
-        payees.chain([&mut transfer.from, &mut transfer.to]).for_each(|it| *it = get_new_id(*it));
+        let sources = details.sources.iter_mut().map(|(_, source)| &mut source.account);
+        payees
+            .chain(sources)
+            .chain([&mut transfer.from, &mut transfer.to])
+            .for_each(|it| *it = get_new_id(*it));
     }
 
     let declarations = declarations.into_iter();

@@ -94,6 +94,9 @@ pub fn export_events(
         "leg_count",
         "reference",
         "is_payroll",
+        "code",
+        "first_payer",
+        "is_partial",
     ])?;
     history.visit_events(|shard, Event { index, stamp, record, details }| {
         let (time, kind) = (format_time(stamp.unix_ms), get_kind_name(record.kind));
@@ -110,7 +113,16 @@ pub fn export_events(
         let is_payroll = is_payroll_id(record.id)
             .then_some(!details.is_non_payroll && details.refund_of.is_none() && leg.is_none());
         let fields = (shard, index, time, kind, record.id, from, to, amount, fee, reason);
-        Ok(writer.serialize((fields, details.refund_of, leg, leg_count, reference, is_payroll))?)
+        let posting = (details.code, details.first_payer, details.is_partial.then_some(true));
+        Ok(writer.serialize((
+            fields,
+            details.refund_of,
+            leg,
+            leg_count,
+            reference,
+            is_payroll,
+            posting,
+        ))?)
     })?;
     writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
     Ok(file)

@@ -31,7 +31,8 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
         LedgerOperation::Cancel { from, id } if is_system_account(from) => {
             Some(format!("cancel transfer {id} from {}", format_account(from)))
         }
-        LedgerOperation::DetailedTransfer { ref transfers, ref details, .. } => {
+        LedgerOperation::DetailedTransfer { ref transfers, ref details, .. }
+        | LedgerOperation::Movements { ref transfers, ref details, .. } => {
             describe_system_transfers(expand_legs(transfers.iter().zip(details)))
         }
         _ => describe_system_transfers(operation.get_transfers()?.iter().copied()),
