@@ -9,6 +9,17 @@ from schemathesis.core.failures import Failure
 from schemathesis.openapi.checks import RejectedPositiveData
 
 EXTERNAL_ID_BYTES_MAX = 128
+WAIT_MS_MAX = 60_000
+
+
+@schemathesis.hook
+def before_call(
+    context: schemathesis.HookContext, case: schemathesis.Case[Any], kwargs: dict[str, Any]
+) -> None:
+    """Shortens a valid long poll, which would outlast the request's timeout."""
+    wait_ms = str(case.query.get("wait_ms")) if isinstance(case.query, dict) else ""
+    if re.fullmatch("[0-9]{2,5}", wait_ms) and int(wait_ms) <= WAIT_MS_MAX:
+        case.query["wait_ms"] = 9
 
 
 @schemathesis.hook
@@ -30,6 +41,7 @@ def filter_failure(
         or re.search(r"invalid type: floating point `\d+\.0`", detail)
         or detail.startswith("cursor: the cursor is not a next_cursor")
         or re.match(r"as_of: \S+ is in the future|to: the period ends", detail)
+        or re.match(r"shards: (expected shard|shard \d+ is)|wait_ms: must be 0 with order", detail)
         or re.fullmatch(r"sweep_to: .* account \d+ itself", detail)
         or re.fullmatch("name: .*a token named .* already exists", detail)
     )

@@ -149,6 +149,24 @@ impl ShardSummary {
     pub fn has_overdue_receipt(&self) -> bool {
         self.oldest_receipt_age_blocks > 2 * self.delay_bound_blocks
     }
+
+    pub fn count_debited(&self) -> u64 {
+        self.local_count + self.debit_count
+    }
+
+    pub fn count_credited(&self) -> u64 {
+        self.local_count + self.credit_count
+    }
+
+    pub fn count_transfer_records(&self) -> u64 {
+        self.local_count + self.debit_count + self.credit_count + self.rejected_count
+    }
+
+    /// At most 100, although an interval between two polls can cover the credits of an extra block.
+    pub fn get_quota_percent(&self, receipts_per_second: f64, block_interval_ms: u32) -> f64 {
+        let receipts_per_block = receipts_per_second * f64::from(block_interval_ms) / 1000.0;
+        (100.0 * receipts_per_block / self.receipt_quota as f64).round().min(100.0)
+    }
 }
 
 impl<'a> Group<'a> {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, ClusterVersion, Extensions, LogEnd, NodeId, NodeVersions, PairStatus, RetainedId,
-    ShardId, ShardSummary,
+    Amount, ClusterVersion, Extension, Extensions, LogEnd, NodeId, NodeVersions, PairStatus,
+    RetainedId, ShardId, ShardSummary,
 };
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,6 +178,20 @@ pub struct ProcessUsage {
     pub written_bytes: u64,
     /// Size of the node's state directory.
     pub disk_bytes: u64,
+}
+
+/// The cores that the process may use, within its affinity mask and its cgroup's quota.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CoreCount(pub u32);
+
+impl Extension for CoreCount {
+    const TAG: u32 = 100;
+}
+
+impl NodeStatus {
+    pub fn get_core_count(&self) -> Option<u32> {
+        self.extensions.get().ok().flatten().map(|CoreCount(count)| count)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use bursa_protocol::ProcessUsage;
+use bursa_protocol::{CoreCount, ProcessUsage};
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Scanning the state directory takes a system call per file.
@@ -17,11 +17,19 @@ pub struct UsageMonitor {
     started_at: Instant,
     state_directory: PathBuf,
     disk_bytes: AtomicU64,
+    pub core_count: CoreCount,
 }
 
 impl UsageMonitor {
     pub fn new(state_directory: PathBuf) -> Self {
-        Self { started_at: Instant::now(), state_directory, disk_bytes: AtomicU64::new(0) }
+        let core_count =
+            CoreCount(std::thread::available_parallelism().map_or(1, |it| it.get() as u32));
+        Self {
+            started_at: Instant::now(),
+            core_count,
+            state_directory,
+            disk_bytes: AtomicU64::new(0),
+        }
     }
 
     /// Runs on its own thread, so that a stalled disk does not delay status requests.

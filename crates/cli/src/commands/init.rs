@@ -28,7 +28,7 @@ pub struct NodeArguments {
     /// The replicas of each shard. 3 survive the loss of any node, and 5 that of any two
     #[arg(long, value_name = "3|5", default_value_t)]
     pub replica_count: ReplicaCount,
-    /// The first port. Each node uses one for clients and one for its peers
+    /// The first port, or 0 for free ones of this machine. Each node uses one for clients and one for its peers
     #[arg(long, value_name = "PORT", default_value_t = 7400)]
     pub base_port: u16,
     /// Serve clients over TLS even if every host is a loopback address

@@ -204,6 +204,7 @@ impl Sessions {
             && status.process == ProcessUsage::default()
         {
             status.process = self.usage.get_usage();
+            status.extensions.insert(&self.usage.core_count);
             self.shard_queues.complete_status(status);
             if let Some(gateway) = self.gateway.get() {
                 status.extensions.insert(&gateway.get_shedding());

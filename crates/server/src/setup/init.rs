@@ -154,6 +154,8 @@ fn create_nodes(hosts: &[Host], base_port: u16) -> anyhow::Result<Vec<NodeInfo>>
         "the node count is {}, but must be from 1 to {NODE_COUNT_MAX}",
         hosts.len()
     );
+    let base_port =
+        if base_port == 0 { crate::find_free_base_port(hosts.len())? } else { base_port };
     let mut node_counts = foldhash::HashMap::<&str, usize>::default();
     let mut nodes = Vec::new();
     for host in hosts {
