@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bursa_client::{Client, FlowPolicy};
-use bursa_protocol::{Audit, BlockSummary, LedgerConfig, ShardId};
+use bursa_protocol::{Audit, BlockSummary, LedgerConfig, NodeId, ShardId};
 use bursa_server::prefault_heap;
 use bursa_workload::{
     Baseline, FaultWindow, HandoverLimit, OperationLog, Outcome, OutcomeLog, Plan, PlanOptions,
@@ -205,7 +205,7 @@ impl<'a> Benchmark<'a> {
     ) -> anyhow::Result<Self> {
         let client = cluster.connect().await?;
         let map = client.get_map();
-        check_compatibility(map.ledger, workload)?;
+        check_compatibility(map.ledger, &map.placement, workload)?;
         let shards = options.part.get_shards(&map.placement);
         options.validate(workload, map.nodes.len(), shards.iter().copied())?;
         let history = options.create_history_writer()?;
@@ -483,8 +483,18 @@ pub fn get_handover_limit(
     cluster.nodes.as_ref().map(|_| limit)
 }
 
-pub fn check_compatibility(ledger: LedgerConfig, workload: &Workload) -> anyhow::Result<()> {
+pub fn check_compatibility(
+    ledger: LedgerConfig,
+    placement: &[Vec<NodeId>],
+    workload: &Workload,
+) -> anyhow::Result<()> {
+    let replica_count = placement.iter().map(Vec::len).min().unwrap_or_default() as u64;
     let fields = [
+        (
+            "replica_count",
+            workload.replica_count.map_or(replica_count, |it| it.get() as u64),
+            replica_count,
+        ),
         ("shard_count", workload.shard_count.into(), ledger.shard_count.into()),
         ("block_interval_ms", workload.block_interval_ms.into(), ledger.block_interval_ms.into()),
         // The cluster may have more accounts than the workload uses.

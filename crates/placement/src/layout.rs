@@ -3,11 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use bursa_protocol::{ClusterMap, NodeId, NodeInfo, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, ShardId};
 
 use crate::Placement;
+use crate::ring::Ring;
 
-pub struct Layout<'a> {
+/// The first node of a zone stands for it, since names are slow to compare.
+pub type ZoneId = NodeId;
+
+pub struct Layout {
     pub placement: Placement,
     /// The nodes that may receive replicas and leaderships, in ascending order.
     pub eligible_nodes: Vec<NodeId>,
@@ -15,13 +19,21 @@ pub struct Layout<'a> {
     pub avoided_nodes: BTreeSet<NodeId>,
     /// The replicas that each shard should have.
     pub replicas_per_shard: usize,
-    leader_zone: Option<String>,
-    nodes: &'a [NodeInfo],
+    /// Absent if any nodes may share a shard.
+    pub ring: Option<Ring>,
+    leader_zone: Option<ZoneId>,
+    /// Indexed by node.
+    zones: Vec<Option<ZoneId>>,
     shards_by_node: Vec<BTreeSet<ShardId>>,
 }
 
-impl<'a> Layout<'a> {
-    pub fn new(map: &'a ClusterMap, placement: Placement, dead_nodes: &BTreeSet<NodeId>) -> Self {
+impl Layout {
+    pub fn new(
+        map: &ClusterMap,
+        placement: Placement,
+        dead_nodes: &BTreeSet<NodeId>,
+        avoided_nodes: BTreeSet<NodeId>,
+    ) -> Self {
         let nodes = &map.nodes;
         let mut shards_by_node = vec![BTreeSet::new(); nodes.len()];
         for (shard, members) in (0..).zip(&placement) {
@@ -29,13 +41,30 @@ impl<'a> Layout<'a> {
                 shards_by_node[node as usize].insert(shard);
             }
         }
+        let eligible_nodes: Vec<_> =
+            map.list_active_nodes().filter(|it| !dead_nodes.contains(it)).collect();
+        // A new controller takes a dead node for silent, which must not reopen its gap in the ring.
+        let is_in_ring = |node: NodeId| {
+            eligible_nodes.binary_search(&node).is_ok()
+                && !(avoided_nodes.contains(&node) && shards_by_node[node as usize].is_empty())
+        };
+        let mut zone_ids = BTreeMap::new();
+        let zones: Vec<_> = (0..)
+            .zip(nodes)
+            .map(|(node, info)| Some(*zone_ids.entry(info.zone.as_deref()?).or_insert(node)))
+            .collect();
+        let replicas_per_shard = map.get_replica_count().get();
         Self {
             placement,
-            eligible_nodes: map.list_active_nodes().filter(|it| !dead_nodes.contains(it)).collect(),
-            avoided_nodes: BTreeSet::new(),
-            replicas_per_shard: map.get_replica_count().get(),
-            leader_zone: map.get_leader_zone(),
-            nodes,
+            ring: map
+                .has_copysets()
+                .then(|| Ring::new(&zones, replicas_per_shard, is_in_ring))
+                .flatten(),
+            eligible_nodes,
+            avoided_nodes,
+            replicas_per_shard,
+            leader_zone: map.get_leader_zone().and_then(|zone| zone_ids.get(&*zone).copied()),
+            zones,
             shards_by_node,
         }
     }
@@ -49,15 +78,15 @@ impl<'a> Layout<'a> {
     }
 
     pub fn get_node_count(&self) -> usize {
-        self.nodes.len()
+        self.zones.len()
     }
 
     pub fn get_replica_count(&self, node: NodeId) -> usize {
         self.shards_by_node[node as usize].len()
     }
 
-    pub fn get_zone(&self, node: NodeId) -> Option<&'a str> {
-        self.nodes[node as usize].zone.as_deref()
+    pub fn get_zone(&self, node: NodeId) -> Option<ZoneId> {
+        self.zones[node as usize]
     }
 
     pub fn is_eligible(&self, node: NodeId) -> bool {
@@ -65,7 +94,7 @@ impl<'a> Layout<'a> {
     }
 
     pub fn is_in_leader_zone(&self, node: NodeId) -> bool {
-        self.leader_zone.is_some() && self.get_zone(node) == self.leader_zone.as_deref()
+        self.leader_zone.is_some() && self.get_zone(node) == self.leader_zone
     }
 
     /// Counts the members of `shard`, other than `source`, that are in the zone of `node`. The shard's
@@ -77,6 +106,13 @@ impl<'a> Layout<'a> {
             0 if self.is_in_leader_zone(node) => -1,
             count => count as isize,
         }
+    }
+
+    /// Returns how far `node` is from forming a copyset with the members of `shard` other than `source`.
+    pub fn get_copyset_cost(&self, shard: ShardId, source: Option<NodeId>, node: NodeId) -> isize {
+        let Some(ring) = &self.ring else { return 0 };
+        let members = self.get_other_members(shard, source);
+        members.map(|member| ring.get_excess_distance(member, node) as isize).sum()
     }
 
     /// Returns the best node for a replica of `shard` that replaces `source`, or is additional.
@@ -95,6 +131,7 @@ impl<'a> Layout<'a> {
                 (
                     self.avoided_nodes.contains(&node),
                     self.get_zone_cost(shard, source, node),
+                    self.get_copyset_cost(shard, source, node),
                     self.get_replica_count(node),
                     shared_shard_counts.get(&node).copied(),
                     hash_replica(shard, node),

@@ -30,8 +30,8 @@ const STOP_MARGIN_PERCENT: u64 = 4;
 /// of the shards that its source led.
 const LEADER_COUNT_RATIO_PERCENT: usize = 75;
 
-struct Balancer<'a, 'b> {
-    layout: &'a mut Layout<'b>,
+struct Balancer<'a> {
+    layout: &'a mut Layout,
     observation: &'a Observation,
     /// Indexed by node.
     node_loads: Vec<u64>,
@@ -108,9 +108,9 @@ fn find_movable_shards(layout: &Layout, observation: &Observation) -> BTreeSet<S
     layout.get_shards().filter(is_movable).collect()
 }
 
-impl<'a, 'b> Balancer<'a, 'b> {
+impl<'a> Balancer<'a> {
     /// Starts from the load that each node would have if it led nothing.
-    fn new(layout: &'a mut Layout<'b>, observation: &'a Observation) -> Self {
+    fn new(layout: &'a mut Layout, observation: &'a Observation) -> Self {
         let mut node_loads = vec![0; layout.get_node_count()];
         for (shard, load) in layout.get_shards().zip(&observation.load) {
             for node in get_live_members(layout, shard, observation) {

@@ -1,12 +1,14 @@
 //! Decides which nodes hold and lead each shard. Every function is pure and deterministic.
 
+mod balance;
 mod layout;
 mod leaders;
 mod replicas;
+mod ring;
 
 use std::collections::BTreeSet;
 
-use bursa_protocol::{ClusterMap, NodeId, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, PLACEMENT_POLICY_VERSION, ShardId};
 
 use crate::layout::Layout;
 
@@ -46,13 +48,24 @@ pub struct NoTargetError {
     pub node: NodeId,
 }
 
+/// Gives a new cluster's `map` its placement. It gets copysets unless its nodes have so few replicas that
+/// they have few peers anyway, since copysets then only cost balance.
+pub fn initialize_placement(map: &mut ClusterMap) {
+    let replica_count = map.get_replica_count().get();
+    let link_count = map.ledger.shard_count as usize * replica_count * (replica_count - 1);
+    let has_many_peers = link_count > map.nodes.len() * ring::get_peer_count(replica_count);
+    map.set_copysets(has_many_peers && map.cluster_version >= PLACEMENT_POLICY_VERSION);
+    map.placement = create_placement(map);
+}
+
 /// Places the replica count of `map` for each shard, or one replica per active node if those are fewer.
 ///
-/// In order of priority: a shard's replicas are spread over the zones, nodes hold equal numbers of
-/// replicas and leaders, and the shards of one node have their other replicas on many nodes.
+/// In order of priority: a shard's replicas are spread over the zones, they form a copyset if `map` asks
+/// for that, nodes hold equal numbers of replicas and leaders, and the shards of one node have their other
+/// replicas on many nodes.
 pub fn create_placement(map: &ClusterMap) -> Placement {
     let placement = vec![Vec::new(); map.ledger.shard_count as usize];
-    let mut layout = Layout::new(map, placement, &BTreeSet::new());
+    let mut layout = Layout::new(map, placement, &BTreeSet::new(), BTreeSet::new());
     // All leaders are placed before any follower, which balances both.
     for _ in 0..layout.replicas_per_shard {
         for shard in layout.get_shards() {
@@ -61,7 +74,8 @@ pub fn create_placement(map: &ClusterMap) -> Placement {
             }
         }
     }
-    while replicas::improve_balance(&mut layout, |_| true).is_some() {}
+    let shards = layout.get_shards();
+    while balance::improve_balance(&mut layout, shards.clone(), usize::MAX) > 0 {}
     layout.placement
 }
 
@@ -69,10 +83,11 @@ pub fn create_placement(map: &ClusterMap) -> Placement {
 ///
 /// A plan changes at most one thing per shard, and limits the replicas that are being copied.
 pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Placement> {
-    let mut layout = Layout::new(map, map.placement.clone(), &observation.dead_nodes);
-    layout.avoided_nodes =
-        &(&observation.silent_nodes | &observation.full_nodes) | &observation.stalled_nodes;
-    layout.avoided_nodes.extend(&observation.slow_nodes);
+    let Observation { dead_nodes, silent_nodes, full_nodes, stalled_nodes, slow_nodes, .. } =
+        observation;
+    let avoided_nodes = [silent_nodes, full_nodes, stalled_nodes, slow_nodes].into_iter().flatten();
+    let mut layout =
+        Layout::new(map, map.placement.clone(), dead_nodes, avoided_nodes.copied().collect());
     replicas::plan_moves(&mut layout, observation);
     leaders::prefer_leader_zone(&mut layout);
     if layout.placement == map.placement {
@@ -90,8 +105,7 @@ pub fn evacuate_node(
     dead_nodes: &BTreeSet<NodeId>,
     avoided_nodes: &BTreeSet<NodeId>,
 ) -> Result<Placement, NoTargetError> {
-    let mut layout = Layout::new(map, map.placement.clone(), dead_nodes);
-    layout.avoided_nodes.clone_from(avoided_nodes);
+    let mut layout = Layout::new(map, map.placement.clone(), dead_nodes, avoided_nodes.clone());
     for shard in map.get_assigned_shards(node) {
         let target = layout.find_target(shard, Some(node)).ok_or(NoTargetError { shard, node })?;
         layout.assign_replica(shard, Some(node), target);

@@ -1,11 +1,11 @@
 //! Plans the moves that copy a replica to another node, and the removal of surplus replicas.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bursa_protocol::{NodeId, ShardId};
 
 use crate::Observation;
+use crate::balance::improve_balance;
 use crate::layout::{Layout, hash_replica};
 
 /// Copies in progress are limited to one per two nodes, but at least this many.
@@ -62,16 +62,18 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
         }
     }
 
-    let mut required_moves = required_moves.into_iter();
-    for _ in copying_count + blocked_count..move_limit {
-        let moved_shard = required_moves
-            .find_map(|(shard, source)| {
-                layout.assign_replica(shard, source, layout.find_target(shard, source)?);
-                Some(shard)
-            })
-            .or_else(|| improve_balance(layout, |shard| converged_shards.contains(&shard)));
-        let Some(shard) = moved_shard else { break };
-        converged_shards.remove(&shard);
+    let mut free_count = move_limit.saturating_sub(copying_count + blocked_count);
+    for (shard, source) in required_moves {
+        if free_count > 0
+            && let Some(target) = layout.find_target(shard, source)
+        {
+            layout.assign_replica(shard, source, target);
+            converged_shards.remove(&shard);
+            free_count -= 1;
+        }
+    }
+    if free_count > 0 {
+        improve_balance(layout, converged_shards, free_count);
     }
 }
 
@@ -87,6 +89,7 @@ fn remove_surplus_replica(layout: &mut Layout, observation: &Observation, shard:
             !layout.is_eligible(node),
             layout.get_zone_cost(shard, Some(node), node),
             node != members[0],
+            layout.get_copyset_cost(shard, Some(node), node),
             layout.get_replica_count(node),
             hash_replica(shard, node),
         )
@@ -111,48 +114,4 @@ fn find_full_node_to_leave(
         .filter(|_| full_nodes.count() * 2 >= members.len())?;
     let target = layout.find_target(shard, Some(source))?;
     (!layout.avoided_nodes.contains(&target)).then_some(source)
-}
-
-/// Makes the one move that best removes a zone conflict or else evens out the replica counts.
-/// Returns the moved shard.
-pub fn improve_balance(
-    layout: &mut Layout,
-    is_movable: impl Fn(ShardId) -> bool,
-) -> Option<ShardId> {
-    let mut best_move = None;
-    for target in find_emptiest_nodes(layout) {
-        let target_count = layout.get_replica_count(target);
-        for shard in layout.get_shards() {
-            let members = layout.get_members(shard);
-            if members.contains(&target) || !is_movable(shard) {
-                continue;
-            }
-            for &source in members {
-                let get_zone_cost = |node| layout.get_zone_cost(shard, Some(source), node);
-                let gain = (
-                    get_zone_cost(source) - get_zone_cost(target),
-                    layout.get_replica_count(source) as isize - target_count as isize - 1,
-                );
-                if gain > (0, 0) {
-                    let tie_break = Reverse(hash_replica(shard, source));
-                    best_move = best_move.max(Some((gain, tie_break, shard, source, target)));
-                }
-            }
-        }
-    }
-    let (_, _, shard, source, target) = best_move?;
-    layout.assign_replica(shard, Some(source), target);
-    Some(shard)
-}
-
-/// Returns the node with the fewest replicas in each zone, among those that can take one.
-fn find_emptiest_nodes(layout: &Layout) -> Vec<NodeId> {
-    let mut emptiest_nodes = BTreeMap::new();
-    for &node in layout.eligible_nodes.iter().filter(|node| !layout.avoided_nodes.contains(node)) {
-        let emptiest = emptiest_nodes.entry(layout.get_zone(node)).or_insert(node);
-        if layout.get_replica_count(node) < layout.get_replica_count(*emptiest) {
-            *emptiest = node;
-        }
-    }
-    emptiest_nodes.into_values().collect()
 }

@@ -460,3 +460,79 @@ fn every_leader_moves_to_the_leader_zone_and_stays_there_under_load() {
         assert!(count_leaders(&map).iter().sum::<usize>() < 32);
     }
 }
+
+/// Requires about 8 peers per node, or 12 with five replicas, and replica counts within 15% of the mean.
+#[track_caller]
+fn assert_copysets(map: &ClusterMap) {
+    let replica_count = map.get_replica_count().get();
+    let mean_count = map.placement.len() * replica_count / map.list_active_nodes().count();
+    for node in map.list_active_nodes() {
+        let (peers, count) = (get_peers(map, node), map.get_assigned_shards(node).count());
+        assert!(peers.len() <= 2 * replica_count + 3, "node {node} has the peers {peers:?}");
+        assert!(count.abs_diff(mean_count) * 100 <= 15 * mean_count, "{count} of {mean_count}");
+    }
+}
+
+#[test]
+fn copysets_keep_few_peers_while_nodes_are_added_removed_and_lost() {
+    use ReplicaCount::{Five, Three};
+    for (zone_count, replica_count) in [(0, Three), (3, Three), (3, Five)] {
+        let mut map = create_map_with(1024, 64, zone_count, replica_count);
+        initialize_placement(&mut map);
+        let mut observation = create_observation(&map);
+        assert_copysets(&map);
+        assert_eq!(converge_placement(&mut map, &observation), 0);
+
+        map.nodes.extend((64..80_usize).map(|node| create_node(node.checked_rem(zone_count))));
+        // A quarter more nodes need a fifth of the replicas.
+        assert!(converge_placement(&mut map, &observation) < 1024 * replica_count.get() * 3 / 10);
+        assert_copysets(&map);
+
+        (0..80).step_by(5).for_each(|node| map.nodes[node].state = NodeState::Draining);
+        converge_placement(&mut map, &observation);
+        assert_copysets(&map);
+
+        observation.dead_nodes.insert(1);
+        converge_placement(&mut map, &observation);
+        // A new controller knows only that the node is silent.
+        observation.silent_nodes = std::mem::take(&mut observation.dead_nodes);
+        assert_eq!(converge_placement(&mut map, &observation), 0);
+        map.nodes[1].state = NodeState::Removed;
+        assert_copysets(&map);
+        if zone_count > 0 {
+            assert_eq!(count_zone_replicas_max(&map), replica_count.get().div_ceil(zone_count));
+        }
+    }
+}
+
+#[test]
+fn an_upgraded_cluster_moves_nothing_until_copysets_are_turned_on() {
+    let mut map = ClusterMap { cluster_version: ClusterVersion::FIRST, ..create_map(1024, 64, 0) };
+    initialize_placement(&mut map);
+    map.cluster_version = ClusterVersion::LATEST;
+    let observation = create_observation(&map);
+    assert_eq!((plan_placement(&map, &observation), get_peers(&map, 0).len()), (None, 63));
+    map.set_copysets(true);
+    converge_placement(&mut map, &observation);
+    assert_copysets(&map);
+}
+
+#[test]
+fn nodes_with_few_replicas_get_no_copysets() {
+    let mut map = create_map(1024, 1000, 0);
+    initialize_placement(&mut map);
+    assert!(!map.has_copysets());
+}
+
+#[test]
+fn copysets_use_every_node_of_unequal_zones() {
+    let mut map = create_map(1024, 30, 3);
+    map.nodes.extend((0..34).map(|node| create_node(Some(node % 2))));
+    initialize_placement(&mut map);
+    assert_distinct_zones(&map);
+    for (node, info) in map.get_members() {
+        let zone_size = map.nodes.iter().filter(|other| other.zone == info.zone).count();
+        let (count, mean_count) = (map.get_assigned_shards(node).count(), 1024 / zone_size);
+        assert!(count.abs_diff(mean_count) * 4 <= mean_count, "node {node} has {count} replicas");
+    }
+}

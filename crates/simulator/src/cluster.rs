@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bursa_ledger::RequestId;
 use bursa_memory_storage::{MemoryDisk, MemoryObjectStore};
-use bursa_placement::create_placement;
+use bursa_placement::initialize_placement;
 use bursa_protocol::wire::{decode_value, encode_value};
 use bursa_protocol::{
     ArchiveConfig, ClusterMap, ClusterVersion, LedgerConfig, NodeId, NodeInfo, NodeState,
@@ -555,5 +555,6 @@ fn create_map(options: &ClusterOptions) -> ClusterMap {
         ..ClusterMap::new(uuid::Uuid::from_u64_pair(0, options.seed), options.ledger)
     };
     map.set_replica_count(options.replica_count).expect("node_count suffices for replica_count");
-    ClusterMap { placement: create_placement(&map), ..map }
+    initialize_placement(&mut map);
+    map
 }

@@ -59,8 +59,6 @@ use crate::{Cluster, Part, get_core_count, write_history_rows};
 /// Leaves time to draw the arrivals, which takes about 3 ns for each.
 const START_DELAY: Duration = Duration::from_secs(1);
 
-const REPLICA_COUNT: usize = 3;
-
 pub struct InteractiveBenchmark<'a> {
     cluster: &'a mut Cluster,
     client: Arc<HttpClient>,
@@ -177,8 +175,9 @@ impl<'a> InteractiveBenchmark<'a> {
         let (mut tally, event_count) = self.check_load(load, windows, logs).await?;
         print_duration("The check", check_start);
         if self.binary_client.is_none() {
+            let replica_count = self.workload.replica_count.unwrap_or_default().get();
             usage.stored_records =
-                event_count * REPLICA_COUNT.min(self.cluster.config.endpoints.len()) as u64;
+                event_count * replica_count.min(self.cluster.config.endpoints.len()) as u64;
         }
         tally.usage = usage;
         for name in token_names.iter().filter(|_| self.cluster.nodes.is_none()) {
@@ -424,7 +423,7 @@ async fn fetch_ledger(
         fee_ceiling: view.fee_ceiling.0,
         ..workload.get_ledger_config()
     };
-    check_compatibility(ledger, workload)?;
+    check_compatibility(ledger, &view.placement, workload)?;
     let shards = fetch_shards(client, &Vec::from_iter(0..ledger.shard_count)).await?;
     let (expected, actual) =
         (ledger.account_count, shards.iter().map(|it| it.account_count).sum::<u64>());

@@ -74,6 +74,11 @@ enum Action {
         #[arg(long, conflicts_with = "zone")]
         clear: bool,
     },
+    /// Limit each node to about 8 Raft peers, or lift that limit. Turning it on moves many replicas
+    SetCopysets {
+        #[arg(value_parser = ["on", "off"])]
+        state: String,
+    },
     /// Activate the cluster version that every node's binary has. Older binaries cannot return then
     FinalizeUpgrade,
     /// Reissue the nodes' certificates with these further names, such as a load balancer's
@@ -152,6 +157,7 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
             placement::set_replica_count(context, count, !no_wait).await
         }
         Action::SetLeaderZone { zone, .. } => placement::set_leader_zone(context, zone).await,
+        Action::SetCopysets { state } => placement::set_copysets(context, state == "on").await,
         Action::FinalizeUpgrade => return upgrade::finalize_upgrade(context).await,
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,

@@ -47,6 +47,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         "survives_zone_failure": overview.health.critical_zones.as_ref().map(BTreeMap::is_empty),
         "replica_count": overview.map.get_replica_count(),
         "leader_zone": overview.map.get_leader_zone(),
+        "has_copysets": overview.map.has_copysets(),
         "critical_zones": overview.health.critical_zones,
         "archive": overview.map.archive,
         "last_backup_time": overview.map.last_backup_unix_ms.map(format_time),

@@ -1,15 +1,15 @@
 //! How an unverified replica registers a new incarnation, and which replies it waits for.
 
 use super::state::{
-    LOST_INCARNATION, Position, Process, REPLICA_COUNT_MAX, Reply, Role, SPENT_VOTE, State,
-    list_replicas,
+    LOST_INCARNATION, PROCESS_COUNT, Position, Process, REPLICA_COUNT_MAX, Reply, Role, SPENT_VOTE,
+    State, list_replicas,
 };
-use super::{Bug, DUPLICATE, Scenario};
+use super::{Bug, DUPLICATES, Scenario};
 
 impl Scenario {
     pub(super) fn compare(&self, state: &mut State, index: usize, peers: u8) -> bool {
         self.draw_incarnation(state, index, true)
-            && (0..=DUPLICATE)
+            && (0..PROCESS_COUNT)
                 .all(|peer| peers >> peer & 1 == 0 || self.register(state, index, peer))
             && self.finish_comparison(state, index)
     }
@@ -29,7 +29,8 @@ impl Scenario {
         let is_enabled = process.role == Role::Unverified && highest != LOST_INCARNATION;
         if is_enabled {
             // The lowest bit is the nonce.
-            process.disk.incarnations[replica] = (highest | 1) + 1 + u8::from(index == DUPLICATE);
+            process.disk.incarnations[replica] =
+                (highest | 1) + 1 + u8::from(DUPLICATES.contains(&index));
             process.role = Role::Registering;
         }
         is_enabled
@@ -70,7 +71,12 @@ impl Scenario {
             for replica in (0..REPLICA_COUNT_MAX).filter(|&replica| replica != own) {
                 self.raise_incarnation(state, index, replica, replier.disk.incarnations[replica]);
             }
+            // Smaller groups need every reply, so the field would only split equal states.
+            let is_complete = replier.is_verified()
+                && replier.floor == Position::default()
+                && self.memberships.iter().any(|it| it.get_voters().count_ones() > 3);
             Reply::Present {
+                complete_incarnation: is_complete.then_some(replier.disk.incarnations[other]),
                 last_entry: replier.disk.log.get_last(),
                 applied_membership: replier.disk.get_applied_membership_index() as u8,
                 last_membership: replier.disk.log.get_membership_index() as u8,
@@ -108,7 +114,7 @@ impl Scenario {
                 _ if self.has_bug(Bug::OnlyOwnMembership) => {}
                 Reply::Missing { .. } if self.has_bug(Bug::NoPlacementQuorum) => {}
                 Reply::Missing { placement_index } => placements.push(placement_index.into()),
-                Reply::Present { last_entry, applied_membership, last_membership } => {
+                Reply::Present { last_entry, applied_membership, last_membership, .. } => {
                     applied = applied.max(applied_membership.into());
                     best = best.max((last_entry, last_membership.into()));
                 }
@@ -124,7 +130,19 @@ impl Scenario {
                 required_count = voters.count_ones() / 2;
             }
             let replies = || list_replicas(others).filter_map(|voter| process.replies[voter]);
-            if replies().count() < required_count as usize {
+            let is_counted = |&voter: &usize| match process.replies[voter] {
+                None => false,
+                _ if self.has_bug(Bug::IncompleteRepliesCounted) => true,
+                _ if self.has_bug(Bug::QuorumCountsItself) => true,
+                Some(Reply::Present { complete_incarnation: Some(incarnation), .. }) => {
+                    incarnation >= process.disk.incarnations[voter]
+                        || self.has_bug(Bug::SupersededRepliesCounted)
+                }
+                Some(_) => false,
+            };
+            if replies().count() < others.count_ones() as usize
+                && list_replicas(others).filter(is_counted).count() < required_count as usize
+            {
                 return None;
             }
             for reply in replies() {

@@ -1,17 +1,17 @@
 //! Checks that a group commits again without an operator, once all its nodes run and are connected.
 
 use super::state::{Process, Role, State};
-use super::{Action, DUPLICATE, Scenario};
+use super::{Action, DUPLICATES, Scenario};
 
 /// The first round may only spread incarnations, and the second only terms.
 const ROUND_COUNT: usize = 4;
 
 impl Scenario {
     pub(super) fn can_heal(&self, mut state: State) -> bool {
-        if let Some(replica) = self.duplicated_replica
-            && state.processes[DUPLICATE].role != Role::Absent
-        {
-            state.processes[replica] = Process::default();
+        for duplicate in DUPLICATES {
+            if state.processes[duplicate].role != Role::Absent {
+                state.processes[self.get_replica(duplicate)] = Process::default();
+            }
         }
         let scenario = Self { term_max: u8::MAX, ..*self };
         let processes = Vec::from_iter(scenario.list_running(&state));

@@ -9,12 +9,12 @@ mod tests;
 
 use stateright::{Model, Property};
 
-use self::state::{Membership, Process, REPLICA_COUNT_MAX, Role, State, Violation};
+use self::state::{Membership, PROCESS_COUNT, Process, REPLICA_COUNT_MAX, Role, State, Violation};
 
 const NO_VIOLATION: &str = "no violation";
 
-/// The index of the second process of [`Scenario::duplicated_replica`].
-const DUPLICATE: usize = REPLICA_COUNT_MAX;
+/// The indexes of the second processes of [`Scenario::duplicated_replicas`].
+const DUPLICATES: [usize; 2] = [REPLICA_COUNT_MAX, REPLICA_COUNT_MAX + 1];
 
 #[derive(Clone, Copy)]
 struct Scenario {
@@ -27,9 +27,9 @@ struct Scenario {
     has_power_loss: bool,
     /// No other step happens during a comparison, which makes larger groups searchable.
     has_atomic_comparisons: bool,
-    /// It may get a second process, from an image of its disk or from an empty disk. The first
+    /// Each may get a second process, from an image of its disk or from an empty disk. The first
     /// process may keep running, so this covers a rollback, a wipe and a clone.
-    duplicated_replica: Option<usize>,
+    duplicated_replicas: [Option<usize>; 2],
     /// The search starts after these steps.
     prefix: &'static [Action],
     bug: Option<Bug>,
@@ -47,15 +47,20 @@ enum Bug {
     NoIncarnationVector,
     NoLogFetch,
     FetchedChangesUnapplied,
+    IncompleteRepliesCounted,
+    SupersededRepliesCounted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Action {
     Reboot(usize),
     PowerLoss,
-    CopyDisk,
-    WipeDisk,
+    /// These take an index of [`DUPLICATES`].
+    CopyDisk(usize),
+    WipeDisk(usize),
     DeleteRemoved(usize),
+    /// Only a prefix has it, which then searches a rollback without the original process.
+    Stop(usize),
     DrawIncarnation {
         process: usize,
         is_above_all: bool,
@@ -95,11 +100,12 @@ impl Scenario {
     }
 
     fn get_replica(&self, process: usize) -> usize {
-        self.duplicated_replica.filter(|_| process == DUPLICATE).unwrap_or(process)
+        let index = process.checked_sub(DUPLICATES[0]);
+        index.and_then(|index| self.duplicated_replicas[index]).unwrap_or(process)
     }
 
     fn list_running(&self, state: &State) -> impl Iterator<Item = usize> + Clone {
-        (0..=DUPLICATE).filter(|&process| state.processes[process].role != Role::Absent)
+        (0..PROCESS_COUNT).filter(|&process| state.processes[process].role != Role::Absent)
     }
 
     /// Returns whether `action` was enabled.
@@ -113,15 +119,19 @@ impl Scenario {
                 state.processes.iter_mut().for_each(|process| _ = process.reboot());
                 self.has_power_loss && !std::mem::replace(&mut state.had_power_loss, true)
             }
-            Action::CopyDisk | Action::WipeDisk => {
-                let Some(replica) = self.duplicated_replica else { return false };
+            Action::CopyDisk(index) | Action::WipeDisk(index) => {
+                let Some(replica) = self.duplicated_replicas[index] else { return false };
                 let original = state.processes[replica];
                 let duplicate = match action {
-                    Action::CopyDisk => Process::new(Role::Unverified, original.disk),
+                    Action::CopyDisk(_) => Process::new(Role::Unverified, original.disk),
                     _ => Process::new(Role::Empty, Default::default()),
                 };
-                let previous = std::mem::replace(&mut state.processes[DUPLICATE], duplicate);
+                let previous =
+                    std::mem::replace(&mut state.processes[DUPLICATES[index]], duplicate);
                 previous.role == Role::Absent && original.role != Role::Empty
+            }
+            Action::Stop(process) => {
+                std::mem::take(&mut state.processes[process]).role != Role::Absent
             }
             Action::DeleteRemoved(process) => self.delete_removed(state, process),
             Action::DrawIncarnation { process, is_above_all } => {
@@ -158,7 +168,9 @@ impl Model for Scenario {
         if state.violation.is_some() {
             return;
         }
-        actions.extend([Action::PowerLoss, Action::CopyDisk, Action::WipeDisk]);
+        actions.push(Action::PowerLoss);
+        actions
+            .extend([0, 1].into_iter().flat_map(|it| [Action::CopyDisk(it), Action::WipeDisk(it)]));
         for process in self.list_running(state) {
             actions.extend([Action::Reboot(process), Action::DeleteRemoved(process)]);
             let peers = self.list_running(state);
@@ -203,10 +215,12 @@ impl Model for Scenario {
         let must_heal = match action {
             Action::Reboot(_) | Action::PowerLoss => true,
             Action::DrawIncarnation { process, .. } | Action::Compare { process, .. } => {
-                process == DUPLICATE
+                DUPLICATES.contains(&process)
             }
             // Two voters have no majority without each other.
-            Action::WipeDisk => self.memberships.iter().all(|it| it.get_voters().count_ones() > 2),
+            Action::WipeDisk(_) => {
+                self.memberships.iter().all(|it| it.get_voters().count_ones() > 2)
+            }
             _ => false,
         };
         if must_heal && !self.can_heal(next) {

@@ -1,6 +1,7 @@
 //! The state of the group. Sets of replicas are bit masks.
 
 pub const REPLICA_COUNT_MAX: usize = 5;
+pub const PROCESS_COUNT: usize = REPLICA_COUNT_MAX + 2;
 const LOG_LENGTH_MAX: usize = 10;
 
 /// The incarnation of a replica whose node has answered that it has no state.
@@ -11,8 +12,8 @@ pub const SPENT_VOTE: u8 = u8::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct State {
-    /// Indexed by replica, and followed by the second process of one of them.
-    pub processes: [Process; REPLICA_COUNT_MAX + 1],
+    /// Indexed by replica, and followed by the second processes of two of them.
+    pub processes: [Process; PROCESS_COUNT],
     /// The longest log that any leader has committed, and that leader's term.
     pub committed: Log,
     pub commit_term: u8,
@@ -73,8 +74,16 @@ pub struct Disk {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Reply {
-    Missing { placement_index: u8 },
-    Present { last_entry: Position, applied_membership: u8, last_membership: u8 },
+    Missing {
+        placement_index: u8,
+    },
+    Present {
+        last_entry: Position,
+        applied_membership: u8,
+        last_membership: u8,
+        /// The incarnation of a sender that is verified and has reached its floor.
+        complete_incarnation: Option<u8>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -99,7 +108,7 @@ impl State {
     pub fn new(memberships: &[Membership]) -> Self {
         let members = memberships.iter().fold(0, |members, it| members | it.get_voters());
         let disk = Disk { term: 1, vote: Some(SPENT_VOTE), ..Disk::default() };
-        let mut processes = [Process::default(); REPLICA_COUNT_MAX + 1];
+        let mut processes = [Process::default(); PROCESS_COUNT];
         for replica in list_replicas(members) {
             processes[replica] = Process::new(Role::Follower, disk);
         }

@@ -2,9 +2,9 @@
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use super::Action::{self, ChangeMembership, Commit, CopyDisk, Write};
+use super::Action::{self, ChangeMembership, Commit, CopyDisk, Stop, WipeDisk, Write};
 use super::state::{Membership, Violation};
-use super::{Bug, NO_VIOLATION, Scenario};
+use super::{Bug, DUPLICATES, NO_VIOLATION, Scenario};
 use crate::tests::get_thread_count;
 
 const THREE_VOTERS: Scenario = Scenario {
@@ -14,7 +14,7 @@ const THREE_VOTERS: Scenario = Scenario {
     reboot_count: 0,
     has_power_loss: false,
     has_atomic_comparisons: false,
-    duplicated_replica: Some(1),
+    duplicated_replicas: [Some(1), None],
     prefix: &[],
     bug: None,
 };
@@ -28,13 +28,13 @@ const MOVE: Scenario = Scenario {
 };
 
 const POWER_LOSS_DURING_MOVE: Scenario =
-    Scenario { has_power_loss: true, duplicated_replica: None, ..MOVE };
+    Scenario { has_power_loss: true, duplicated_replicas: [None; 2], ..MOVE };
 
 /// Only the learner has received its promotion when the leader's node returns empty.
 const LEADER_LOST_DURING_MOVE: Scenario = Scenario {
     has_power_loss: true,
-    duplicated_replica: Some(0),
-    prefix: &[ChangeMembership(0), replicate_to(3), Action::WipeDisk],
+    duplicated_replicas: [Some(0), None],
+    prefix: &[ChangeMembership(0), replicate_to(3), WipeDisk(0)],
     ..MOVE
 };
 
@@ -58,9 +58,9 @@ const TWO_MOVES: Scenario = Scenario {
         Membership([0b01101, 0b11001]),
         Membership::new(0b11001),
     ],
-    duplicated_replica: Some(0),
+    duplicated_replicas: [Some(0), None],
     prefix: &[
-        CopyDisk,
+        CopyDisk(0),
         ChangeMembership(0),
         replicate_to(2),
         Commit(0),
@@ -77,9 +77,68 @@ const TWO_MOVES: Scenario = Scenario {
 const FIVE_VOTERS: Scenario = Scenario {
     memberships: &[Membership::new(0b11111)],
     has_atomic_comparisons: true,
-    prefix: &[CopyDisk, Write(0), replicate_to(1)],
+    prefix: &[CopyDisk(0), Write(0), replicate_to(1)],
     ..THREE_VOTERS
 };
+
+/// Replicas 1 and 2 have images from before a commit that only they and the leader hold.
+const TWO_IMAGES: Scenario = Scenario {
+    duplicated_replicas: [Some(1), Some(2)],
+    prefix: &[
+        CopyDisk(0),
+        CopyDisk(1),
+        Write(0),
+        replicate_to(1),
+        replicate_to(2),
+        Commit(0),
+        Stop(1),
+        Stop(2),
+    ],
+    ..FIVE_VOTERS
+};
+
+const IMAGE_AND_EMPTY_DISK: Scenario = Scenario {
+    prefix: &[
+        CopyDisk(0),
+        Write(0),
+        replicate_to(1),
+        replicate_to(2),
+        Commit(0),
+        WipeDisk(1),
+        Stop(1),
+    ],
+    ..TWO_IMAGES
+};
+
+/// The copy of replica 2 has taken part in the commit, and its original has not heard of that copy.
+const IMAGE_AND_CLONE: Scenario = Scenario {
+    prefix: &[
+        CopyDisk(0),
+        CopyDisk(1),
+        Action::Compare { process: DUPLICATES[1], peers: 0b01011 },
+        Write(0),
+        replicate_to(1),
+        replicate_to(DUPLICATES[1]),
+        Commit(0),
+        Stop(1),
+    ],
+    ..TWO_IMAGES
+};
+
+const GROWTH_TO_FIVE: Scenario = Scenario {
+    memberships: &[Membership::new(0b00111), Membership::new(0b01111), Membership::new(0b11111)],
+    prefix: &[CopyDisk(0), ChangeMembership(0), replicate_to(1), Commit(0)],
+    ..MOVE
+};
+
+const REMOVAL_FROM_FIVE: Scenario = Scenario {
+    memberships: &create_joint_change(0b11111, 0b01111),
+    prefix: &[CopyDisk(0), ChangeMembership(0), replicate_to(1), replicate_to(4), Commit(0)],
+    ..MOVE
+};
+
+const REMOVAL_FROM_FOUR: Scenario =
+    Scenario { memberships: &create_joint_change(0b1111, 0b0111), ..MOVE };
 
 const fn create_joint_change(from: u8, to: u8) -> [Membership; 3] {
     [Membership::new(from), Membership([from, to]), Membership::new(to)]
@@ -107,14 +166,14 @@ fn check_scenario(scenario: Scenario) {
 fn check_each_duplicate(scenario: Scenario) {
     let members = scenario.memberships.iter().fold(0, |members, it| members | it.get_voters());
     for replica in super::state::list_replicas(members) {
-        check_scenario(Scenario { duplicated_replica: Some(replica), ..scenario });
+        check_scenario(Scenario { duplicated_replicas: [Some(replica), None], ..scenario });
     }
 }
 
 #[test]
 fn a_duplicate_and_a_reboot_among_three_voters() {
-    for duplicated_replica in [Some(0), Some(1)] {
-        check_scenario(Scenario { reboot_count: 1, duplicated_replica, ..THREE_VOTERS });
+    for duplicated_replicas in [[Some(0), None], [Some(1), None]] {
+        check_scenario(Scenario { reboot_count: 1, duplicated_replicas, ..THREE_VOTERS });
     }
 }
 
@@ -127,6 +186,28 @@ fn a_duplicate_and_a_power_loss_among_three_voters() {
 #[test]
 fn a_duplicate_among_five_voters() {
     check_scenario(FIVE_VOTERS);
+}
+
+#[test]
+fn two_images_among_five_voters() {
+    check_scenario(TWO_IMAGES);
+}
+
+#[test]
+fn an_image_beside_an_empty_disk_or_a_clone_among_five_voters() {
+    check_scenario(IMAGE_AND_EMPTY_DISK);
+    check_scenario(IMAGE_AND_CLONE);
+}
+
+#[test]
+fn a_duplicate_during_the_growth_to_five_voters() {
+    check_scenario(GROWTH_TO_FIVE);
+}
+
+#[test]
+fn a_duplicate_during_the_reduction_to_three_voters() {
+    check_scenario(REMOVAL_FROM_FOUR);
+    check_scenario(REMOVAL_FROM_FIVE);
 }
 
 #[test]
@@ -166,6 +247,9 @@ fn each_rule_is_needed() {
         (THREE_VOTERS, Some(Bug::NoSpentVote)),
         (THREE_VOTERS, Some(Bug::QuorumCountsItself)),
         (FIVE_VOTERS, Some(Bug::NoIncarnationVector)),
+        (TWO_IMAGES, Some(Bug::IncompleteRepliesCounted)),
+        (IMAGE_AND_EMPTY_DISK, Some(Bug::IncompleteRepliesCounted)),
+        (IMAGE_AND_CLONE, Some(Bug::SupersededRepliesCounted)),
         (MOVE, Some(Bug::OnlyOwnMembership)),
         (TWO_MOVES, Some(Bug::NoPlacementQuorum)),
         (POWER_LOSS_DURING_MOVE, Some(Bug::FetchedChangesUnapplied)),

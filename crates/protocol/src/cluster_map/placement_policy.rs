@@ -1,4 +1,4 @@
-//! The operator's settings that constrain the placement: the replica count and the leader zone.
+//! The operator's settings that constrain the placement: the replica count, the leader zone and copysets.
 
 use std::fmt;
 use std::str::FromStr;
@@ -25,6 +25,13 @@ pub struct ReplicaCountError(String);
 
 #[derive(Serialize, Deserialize)]
 struct LeaderZone(Option<String>);
+
+#[derive(Serialize, Deserialize)]
+struct HasCopysets(bool);
+
+impl Extension for HasCopysets {
+    const TAG: u32 = 116;
+}
 
 impl Extension for ReplicaCount {
     const TAG: u32 = 114;
@@ -107,6 +114,18 @@ impl ClusterMap {
             self.extensions.insert(&LeaderZone(zone));
         }
         Ok(())
+    }
+
+    /// Whether each node shares its shards with only a few others. An upgrade leaves it off, since most
+    /// replicas would move; `set-copysets` turns it on. See journal/copysets.md.
+    pub fn has_copysets(&self) -> bool {
+        matches!(self.extensions.get(), Ok(Some(HasCopysets(true))))
+    }
+
+    pub fn set_copysets(&mut self, is_enabled: bool) {
+        if is_enabled != self.has_copysets() {
+            self.extensions.insert(&HasCopysets(is_enabled));
+        }
     }
 
     pub fn list_active_nodes(&self) -> impl Iterator<Item = NodeId> {

@@ -145,7 +145,8 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
         ..ClusterMap::new(uuid::Uuid::new_v4(), ledger)
     };
     map.set_replica_count(options.replica_count).map_err(anyhow::Error::msg)?;
-    Ok(ClusterMap { placement: bursa_placement::create_placement(&map), ..map })
+    bursa_placement::initialize_placement(&mut map);
+    Ok(map)
 }
 
 fn create_nodes(hosts: &[Host], base_port: u16) -> anyhow::Result<Vec<NodeInfo>> {

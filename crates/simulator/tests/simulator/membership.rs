@@ -1,5 +1,6 @@
 //! Nodes that join, leave, restart or stay dead, under load.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -237,5 +238,27 @@ fn a_shard_that_loses_two_voters_in_a_joint_configuration_can_be_recovered() {
     assert_eq!(plan.map(|command| command.node), Some(incoming));
     [leader, follower].into_iter().for_each(|node| scenario.cluster.start_node(node));
     scenario.verify_recovery(TIMEOUT).unwrap();
+    scenario.assert_replayed(&transfers);
+}
+
+#[test]
+fn copysets_outlast_a_dead_node_and_a_new_one() {
+    let mut options = create_options(32, 14);
+    options.node.dead_node_timeout = Duration::from_secs(5);
+    let mut scenario = Scenario::with_options(options);
+    let has_few_peers = |harness: &Harness| {
+        let map = harness.cluster.get_map();
+        map.list_active_nodes().all(|node| {
+            let shards = map.get_assigned_shards(node);
+            let nodes = BTreeSet::from_iter(shards.flat_map(|shard| map.get_replica_nodes(shard)));
+            nodes.len() <= 9
+        })
+    };
+    assert!(scenario.cluster.get_map().has_copysets() && has_few_peers(&scenario));
+    let transfers = scenario.settle_new_transfers(0, 1, 100);
+    scenario.cluster.stop_node(5, Stop::PowerLoss);
+    pay_until(&mut scenario, |it| count_assigned_shards(it, 5) == 0 && has_few_peers(it));
+    update_map(&mut scenario, |map| map.nodes.push(create_node_info(14)));
+    pay_until(&mut scenario, |it| count_assigned_shards(it, 14) >= 5 && has_few_peers(it));
     scenario.assert_replayed(&transfers);
 }

@@ -1,4 +1,5 @@
-//! `set-replica-count` and `set-leader-zone`. Each commits a setting, and the cluster moves the replicas.
+//! `set-replica-count`, `set-leader-zone` and `set-copysets`. Each commits a setting, and the cluster
+//! moves the replicas.
 
 use std::time::Duration;
 
@@ -31,6 +32,16 @@ pub async fn set_leader_zone(context: &Context, zone: Option<String>) -> anyhow:
         Some(zone) => format!("the leaders move to zone {zone}"),
         None => "the leaders spread over all zones".into(),
     })?)
+}
+
+pub async fn set_copysets(context: &Context, is_enabled: bool) -> anyhow::Result<()> {
+    let change = |map: &mut ClusterMap| {
+        map.set_copysets(is_enabled);
+        Ok(())
+    };
+    commit_setting(context, change).await?;
+    let describe = || format!("copysets are {}", if is_enabled { "on" } else { "off" });
+    Ok(context.print_result(&json!({"has_copysets": is_enabled}), describe)?)
 }
 
 async fn commit_setting(

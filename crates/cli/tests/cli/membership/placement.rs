@@ -96,3 +96,12 @@ fn the_leaders_stay_in_the_leader_zone_while_it_is_up() {
     assert_eq!(wait_for_health(&cluster, 3)["leader_zone"], Value::Null);
     load.assert_no_failure(&cluster);
 }
+
+#[test]
+fn a_new_cluster_has_copysets_until_they_are_turned_off() {
+    let cluster = TestCluster::start(&create_init_flags());
+    assert_eq!(cluster.run_json("status", 0)["has_copysets"], true);
+    cluster.run_command("cluster set-copysets maybe").assert_code(2);
+    cluster.run_json("cluster set-copysets off", 0);
+    wait_until("copysets are off", || cluster.run_json("status", 0)["has_copysets"] == false);
+}

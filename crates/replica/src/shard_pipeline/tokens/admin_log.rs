@@ -77,6 +77,9 @@ fn describe_map_update(current: &ClusterMap, update: &ClusterMap) -> String {
     if update.get_leader_zone() != current.get_leader_zone() {
         actions.push(format!("set the leader zone to {:?}", update.get_leader_zone()));
     }
+    if update.has_copysets() != current.has_copysets() {
+        actions.push(format!("set has_copysets to {}", update.has_copysets()));
+    }
     if update.last_backup_unix_ms != current.last_backup_unix_ms {
         actions.push("record a backup".into());
     }
