@@ -10,6 +10,7 @@ use bursa_budget::ConnectionMemory;
 use bursa_client::Client;
 use bursa_protocol::{Caller, ClusterMap, Scope, TokenInfo};
 
+use crate::authenticator::read_token_digest;
 use crate::budget::get_memory;
 use crate::{Gateway, Problem};
 
@@ -41,17 +42,29 @@ impl<const REQUIRED: usize, const ADMITS_MINT: bool> FromRequestParts<Gateway>
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
-        Self::authorize(gateway, &parts.headers, get_memory(&parts.extensions)).await
+        let (digest, map) = gateway.authenticator.authenticate(&parts.headers).await?;
+        Self::authorize(gateway, digest, map, get_memory(&parts.extensions))
     }
 }
 
 impl<const REQUIRED: usize, const ADMITS_MINT: bool> Access<REQUIRED, ADMITS_MINT> {
-    pub async fn authorize(
+    /// Absent if the token is refused, or is not in the node's map yet.
+    pub fn try_authorize(
         gateway: &Gateway,
         headers: &HeaderMap,
+        memory: &Arc<ConnectionMemory>,
+    ) -> Option<Self> {
+        let (digest, map) = (read_token_digest(headers)?, gateway.node_client.get_map());
+        map.find_token(&digest)?;
+        Self::authorize(gateway, digest, map, Arc::clone(memory)).ok()
+    }
+
+    fn authorize(
+        gateway: &Gateway,
+        digest: [u8; 32],
+        map: Arc<ClusterMap>,
         memory: Arc<ConnectionMemory>,
     ) -> Result<Self, Problem> {
-        let (digest, map) = gateway.authenticator.authenticate(headers).await?;
         let token = map.find_token(&digest).expect("the token was found in this map");
         memory.set_client(&digest);
         if let Some(&required) = Scope::ALL.get(REQUIRED)

@@ -43,12 +43,8 @@ impl Authenticator {
     ) -> Result<([u8; 32], Arc<ClusterMap>), Problem> {
         let create_problem =
             |detail| Problem::for_field(StatusCode::UNAUTHORIZED, "Authorization", detail);
-        let (_, token) = headers
-            .get(header::AUTHORIZATION)
-            .and_then(|value| value.to_str().ok()?.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("Bearer"))
+        let digest = read_token_digest(headers)
             .ok_or_else(|| create_problem("expected the header value `Bearer TOKEN`"))?;
-        let digest = get_token_digest(token.trim_start());
         let is_listed = |map: &ClusterMap| map.tokens.iter().any(|token| token.digest == digest);
         let mut map = self.client.get_map();
         // A revocation is permanent, but a token that the map lacks may be newer than the map.
@@ -88,4 +84,9 @@ impl Authenticator {
         });
         read.await.unwrap_or(false)
     }
+}
+
+pub(crate) fn read_token_digest(headers: &HeaderMap) -> Option<[u8; 32]> {
+    let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    scheme.eq_ignore_ascii_case("Bearer").then(|| get_token_digest(token.trim_start()))
 }

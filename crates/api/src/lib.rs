@@ -24,7 +24,6 @@ mod shedding;
 mod transfer_input;
 mod undeclared;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -37,6 +36,8 @@ use axum::response::{IntoResponse, Response};
 use bursa_budget::{ConnectionMemory, Encoders};
 use bursa_client::Client;
 use bursa_protocol::NodeId;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tower_service::Service;
 
 pub use crate::authenticator::Authenticator;
@@ -60,6 +61,8 @@ pub struct ApiState {
     pub encoders: Encoders,
     pub token_lease: Arc<TokenLease>,
 }
+
+pub type ResponseFuture = BoxFuture<'static, Response>;
 
 /// The state that the handlers of one thread share.
 type Gateway = Arc<ThreadState>;
@@ -157,26 +160,43 @@ impl Api {
     pub fn serve_request(
         &self,
         mut request: Request,
-        memory: Arc<ConnectionMemory>,
-    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
-        let Self { mut router, gateway } = self.clone();
-        async move {
+        memory: &Arc<ConnectionMemory>,
+    ) -> ResponseFuture {
+        self.serve_direct_request(&mut request, memory).unwrap_or_else(|| {
             let method = request.method().clone();
-            let response = match DirectRoute::find(&request) {
-                Some(route) => {
-                    route.serve_request(gateway, request, Arc::clone(&memory)).await.into_response()
-                }
-                None => {
-                    request.extensions_mut().insert(Arc::clone(&memory));
-                    // A router is always ready.
-                    Box::pin(router.call(request)).await?
-                }
-            };
-            let mut response = budget::charge_response(response, method, &memory).await;
-            // A cached response would be readable without its token.
-            let no_store = HeaderValue::from_static("no-store");
-            response.headers_mut().entry(CACHE_CONTROL).or_insert(no_store);
-            Ok(response)
-        }
+            request.extensions_mut().insert(Arc::clone(memory));
+            // A router is always ready.
+            finish_response(self.router.clone().call(request), method, memory, ())
+        })
     }
+
+    /// Serves a valid request of the most frequent kinds, which need no header but `Authorization`.
+    /// The body of the response is a single buffer. Any other request is left as it is.
+    pub fn serve_direct_request(
+        &self,
+        request: &mut Request,
+        memory: &Arc<ConnectionMemory>,
+    ) -> Option<ResponseFuture> {
+        DirectRoute::find(request)?.start_request(&self.gateway, request, memory)
+    }
+}
+
+/// Holds `guard` until `handler` has finished. An `async` block would store `handler` twice.
+fn finish_response(
+    handler: impl Future<Output: IntoResponse> + Send + 'static,
+    method: Method,
+    memory: &Arc<ConnectionMemory>,
+    guard: impl Send + 'static,
+) -> ResponseFuture {
+    let memory = Arc::clone(memory);
+    Box::pin(handler.map(move |output| {
+        drop(guard);
+        let mut response = (budget::charge_response(output.into_response(), method, &memory))
+            .now_or_never()
+            .expect("a body of known length is in memory");
+        // A cached response would be readable without its token.
+        let no_store = HeaderValue::from_static("no-store");
+        response.headers_mut().entry(CACHE_CONTROL).or_insert(no_store);
+        response
+    }))
 }

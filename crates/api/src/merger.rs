@@ -162,7 +162,7 @@ async fn submit_alone(
     rows: Vec<Transfer>,
 ) -> Results {
     match action {
-        Some(action) => client.submit_hold_rows(action, rows, wait).await,
+        Some(action) => Box::pin(client.submit_hold_rows(action, rows, wait)).await,
         None => client.submit_transfers(rows, wait).await,
     }
 }

@@ -14,8 +14,8 @@ use crate::Problem;
 pub(crate) struct ThreadShedder(Mutex<Option<LoadShedder>>);
 
 /// Records the latency of a read when it is dropped.
-pub(crate) struct ReadPermit<'a> {
-    shedder: &'a ThreadShedder,
+pub(crate) struct ReadPermit {
+    shedder: Arc<ThreadShedder>,
     admitted_at: Instant,
 }
 
@@ -41,12 +41,9 @@ impl ThreadShedder {
         }
     }
 
-    pub fn admit_read(
-        self: &Arc<Self>,
-        memory: &ConnectionMemory,
-    ) -> Result<ReadPermit<'_>, Problem> {
+    pub fn admit_read(self: &Arc<Self>, memory: &ConnectionMemory) -> Result<ReadPermit, Problem> {
         self.admit_request(RequestClass::Read, memory)?;
-        Ok(ReadPermit { shedder: self, admitted_at: Instant::now() })
+        Ok(ReadPermit { shedder: Arc::clone(self), admitted_at: Instant::now() })
     }
 
     pub fn has_standing_queue(&self) -> bool {
@@ -69,7 +66,7 @@ impl ThreadShedder {
     }
 }
 
-impl Drop for ReadPermit<'_> {
+impl Drop for ReadPermit {
     fn drop(&mut self) {
         if let Some(shedder) = &mut *self.shedder.0.lock() {
             shedder.record_read_latency(self.admitted_at.elapsed());

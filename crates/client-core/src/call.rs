@@ -104,7 +104,8 @@ enum Deferral {
 }
 
 impl Call {
-    pub(crate) fn new(transfers: Vec<Transfer>, options: CallOptions) -> Self {
+    /// For [`Self::start_unlimited_attempt`]. Other calls come from [`ClientCore::open_call`].
+    pub fn new(transfers: Vec<Transfer>, options: CallOptions) -> Self {
         let mut stages = vec![Stage::Unsent; transfers.len().saturating_sub(options.resend_count)];
         stages.resize(transfers.len(), Stage::Unsaved);
         let mut call = Self {
@@ -160,6 +161,12 @@ impl Call {
         self.defer_transfers(shed, Deferral::ShedByClient, now);
         (!indexes.is_empty())
             .then(|| Attempt { ticket: core.queue_ticket(reservation, now), indexes })
+    }
+
+    /// Returns an attempt with all deferred transfers, which only the node may shed. The caller has
+    /// waited for [`Self::get_next_due`].
+    pub fn start_unlimited_attempt(&mut self) -> Attempt {
+        Attempt { ticket: TicketId::NONE, indexes: std::mem::take(&mut self.deferred) }
     }
 
     /// Returns the transfers for the next request of `attempt`.

@@ -65,6 +65,11 @@ pub enum Verdict {
     Expired,
 }
 
+impl TicketId {
+    /// Of an attempt that no [`ClientCore`] limits.
+    pub(crate) const NONE: Self = Self(u64::MAX);
+}
+
 impl Default for FlowPolicy {
     fn default() -> Self {
         Self::Shed(QueueOrder::default())

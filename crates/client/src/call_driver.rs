@@ -3,7 +3,10 @@
 use bursa_client_core::{
     Attempt, AttemptEnd, Call, CallOptions, CallUpdates, Contradiction, Verdict,
 };
-use bursa_protocol::{LedgerOperation, Operation, RequestError, Response, ShardId, Transfer, Wait};
+use bursa_protocol::{
+    LedgerOperation, Operation, RequestError, Response, ShardId, Transfer, TransferResult,
+    UnknownReason, Wait,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -13,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use crate::attempts::{Attempts, RequestEnd};
 use crate::error::match_response;
 use crate::flow::{Flow, TicketGuard};
-use crate::{Client, ClientError, Submission, WriteLog};
+use crate::{Client, ClientError, Submission, TransferOutcomes, WriteLog};
 
 /// Wraps the transfers of one request, given with their indexes in the call.
 pub type OperationFactory<'a> = &'a (dyn Fn(Vec<Transfer>, &[u32], Wait) -> LedgerOperation + Sync);
@@ -57,12 +60,7 @@ pub async fn run_observed_call(
 ) -> Result<(), ClientError> {
     let flow = client.get_flow(shard)?;
     let _open_request = client.replica_reader.as_ref().map(|reader| reader.pacer.open_request());
-    let options = CallOptions {
-        wait,
-        resend_count,
-        deadline: flow.convert_to_time(deadline),
-        overload_deadline: flow.get_time() + client.overload_timeout,
-    };
+    let options = create_options(client, flow, wait, resend_count, deadline);
     let (call, _guard) = flow.open_call(transfers, options);
     let (state, deferral) = (Mutex::new((call, on_updates)), Notify::new());
     let write_log = WriteLog::default();
@@ -82,7 +80,71 @@ pub async fn run_observed_call(
     .await
 }
 
+/// Like [`run_call`] for one transfer, which bypasses the client's window. For a gateway, whose edge
+/// has admitted the transfer, and whose threads would share the window's lock.
+pub async fn run_single_call(
+    client: &Client,
+    transfers: Vec<Transfer>,
+    wait: Wait,
+    create_operation: OperationFactory<'_>,
+) -> Result<TransferOutcomes, ClientError> {
+    let (shard, deadline) = (client.get_shard(transfers[0].from), client.get_deadline());
+    let flow = client.get_flow(shard)?;
+    let _open_request = client.replica_reader.as_ref().map(|reader| reader.pacer.open_request());
+    let options = create_options(client, flow, wait, 0, deadline);
+    let (mut result, mut retry_after_ms) =
+        (TransferResult::Unknown { reason: UnknownReason::Timeout }, 0);
+    let on_updates = |CallUpdates { updates, .. }| {
+        retry_after_ms = updates.retry_after_ms.max(retry_after_ms);
+        result = updates.results.last().map_or(result, |&(_, result)| result);
+        if !updates.credited.is_empty() {
+            result = result.into_credited();
+        }
+    };
+    CallDriver {
+        client,
+        flow,
+        shard,
+        wait,
+        deadline,
+        create_operation,
+        on_empty_response: &|| {},
+        state: Mutex::new((Call::new(transfers, options), on_updates)),
+        deferral: Notify::new(),
+        write_log: WriteLog::default(),
+    }
+    .run_in_sequence()
+    .await?;
+    Ok(TransferOutcomes { results: vec![result], retry_after_ms })
+}
+
+fn create_options(
+    client: &Client,
+    flow: &Flow,
+    wait: Wait,
+    resend_count: usize,
+    deadline: Instant,
+) -> CallOptions {
+    let overload_deadline = flow.get_time() + client.overload_timeout;
+    CallOptions { wait, resend_count, deadline: flow.convert_to_time(deadline), overload_deadline }
+}
+
 impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
+    async fn run_in_sequence(&self) -> Result<(), ClientError> {
+        while let Some(due) = self.update_call(|call| call.get_next_due()) {
+            if !due.is_zero() {
+                sleep_until(self.flow.convert_to_instant(due)).await;
+            }
+            let mut attempt = self.update_call(Call::start_unlimited_attempt);
+            match self.send_to_leader(&mut attempt, None).await {
+                Ok(end) => self.finish_attempt(attempt, end),
+                Err(_) if self.update_call(|call| call.is_done()) => break,
+                Err(error) => return self.end_after_error(error),
+            }
+        }
+        Ok(())
+    }
+
     async fn run(&self) -> Result<(), ClientError> {
         let mut attempts = FuturesUnordered::new();
         loop {
@@ -127,17 +189,21 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
         mut ticket: TicketGuard<'_>,
     ) -> Result<(), ClientError> {
         let end = match timeout_at(self.deadline, ticket.wait_for_verdict()).await {
-            Ok(Verdict::Send) => self.send_to_leader(&mut attempt, &ticket).await?,
+            Ok(Verdict::Send) => self.send_to_leader(&mut attempt, Some(&ticket)).await?,
             Ok(Verdict::Expired) | Err(_) => AttemptEnd::Expired,
         };
-        self.update_call(|call| call.finish_attempt(attempt, end, self.flow.get_time()));
+        self.finish_attempt(attempt, end);
         Ok(())
+    }
+
+    fn finish_attempt(&self, attempt: Attempt, end: AttemptEnd) {
+        self.update_call(|call| call.finish_attempt(attempt, end, self.flow.get_time()));
     }
 
     async fn send_to_leader(
         &self,
         attempt: &mut Attempt,
-        ticket: &TicketGuard<'_>,
+        ticket: Option<&TicketGuard<'_>>,
     ) -> Result<AttemptEnd, ClientError> {
         let mut requests = Attempts::new(self.client, self.shard, self.deadline, &self.write_log)?;
         loop {
@@ -151,14 +217,14 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
                 self.wait,
             ));
             let on_response = |response| {
-                ticket.record_response(&response);
+                ticket.inspect(|ticket| ticket.record_response(&response));
                 self.record_response(attempt, response)
             };
             let is_abandoned = match requests.run_attempt(operation, on_response).await {
                 Ok(RequestEnd::Answered) => return Ok(AttemptEnd::Answered),
                 Ok(RequestEnd::Shed { retry_after_ms }) => {
-                    ticket
-                        .record_response(&Response::Failed(RequestError::Shed { retry_after_ms }));
+                    let response = Response::Failed(RequestError::Shed { retry_after_ms });
+                    ticket.inspect(|ticket| ticket.record_response(&response));
                     return Ok(AttemptEnd::Shed { retry_after_ms });
                 }
                 Ok(end) => end == RequestEnd::Abandoned,

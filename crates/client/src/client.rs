@@ -8,6 +8,7 @@ use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, GatewayShedding, LedgerOperation, NodeId,
     Operation, Request, Response, ShardId, ops,
 };
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::time::Instant;
 
@@ -29,6 +30,17 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(365 * 24 * 3600);
 /// A handle to a cluster. Clones are cheap, and share their connections and known leaders.
 #[derive(Clone)]
 pub struct Client {
+    /// A gateway clones its client for each request, which then changes only this thread's count.
+    shared: Arc<SharedState>,
+    timeout: Duration,
+    pub(crate) overload_timeout: Duration,
+    pub(crate) caller: Option<Caller>,
+    pub(crate) write_log: Option<Arc<WriteLog>>,
+}
+
+#[doc(hidden)]
+#[derive(Clone)]
+pub struct SharedState {
     pub(crate) router: Arc<Router>,
     /// Present in the gateway of a node.
     pub(crate) replica_reader: Option<Arc<ReplicaReader>>,
@@ -38,10 +50,14 @@ pub struct Client {
     pub(crate) feed_heads: Arc<FeedHeads>,
     /// Serializes the token writes of all clones.
     pub(crate) token_write_lock: Arc<tokio::sync::Mutex<()>>,
-    timeout: Duration,
-    pub(crate) overload_timeout: Duration,
-    pub(crate) caller: Option<Caller>,
-    pub(crate) write_log: Option<Arc<WriteLog>>,
+}
+
+impl std::ops::Deref for Client {
+    type Target = SharedState;
+
+    fn deref(&self) -> &SharedState {
+        &self.shared
+    }
 }
 
 impl Client {
@@ -52,13 +68,16 @@ impl Client {
     }
 
     pub fn with_connector(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
-        Self {
+        let shared = SharedState {
             flows: create_flows(&map, FlowPolicy::default()),
             feed_heads: Arc::new(FeedHeads::new(map.placement.len())),
             router: Arc::new(Router::new(Pool::new(map, connector))),
             replica_reader: None,
             cancel_cache: Arc::default(),
             token_write_lock: Arc::default(),
+        };
+        Self {
+            shared: Arc::new(shared),
             timeout: DEFAULT_TIMEOUT,
             overload_timeout: TIMEOUT_MAX,
             caller: None,
@@ -76,7 +95,8 @@ impl Client {
     ) -> Self {
         let router = Arc::new(Router::new(self.router.pool.with_connector(connector)));
         let replica_reader = Some(Arc::new(ReplicaReader::new(node, Arc::clone(&router), pacer)));
-        Self { router, replica_reader, ..self.clone() }
+        let shared = SharedState { router, replica_reader, ..SharedState::clone(self) };
+        Self { shared: Arc::new(shared), ..self.clone() }
     }
 
     /// Returns a clone whose calls give up after `timeout`, resends included.
@@ -101,7 +121,8 @@ impl Client {
 
     /// Returns a clone with its own windows and queues, which follow `policy`.
     pub fn with_flow_policy(&self, policy: FlowPolicy) -> Self {
-        Self { flows: create_flows(&self.get_map(), policy), ..self.clone() }
+        let flows = create_flows(&self.get_map(), policy);
+        Self { shared: Arc::new(SharedState { flows, ..SharedState::clone(self) }), ..self.clone() }
     }
 
     /// While the client is short of room for `shard`, returns a copy of its admission state. A
@@ -153,12 +174,12 @@ impl Client {
     }
 
     /// Like [`Self::execute`], but returns the response in the type that `operation` defines.
-    pub async fn call<Op: ops::Operation>(
+    pub fn call<Op: ops::Operation>(
         &self,
         shard: ShardId,
         operation: Op,
-    ) -> Result<Op::Response, ClientError> {
-        parse_response::<Op>(self.execute(shard, operation.into()).await?)
+    ) -> impl Future<Output = Result<Op::Response, ClientError>> {
+        self.execute(shard, operation.into()).map(|response| parse_response::<Op>(response?))
     }
 
     /// Like [`Self::call`], for one step of a call, which must qualify its error with `log`.
@@ -184,12 +205,12 @@ impl Client {
     /// Sends `operation` to the leader of `shard`, retrying until the timeout, and returns the
     /// last response. `Response::Failed` becomes an error, which is `OutcomeUnknown` if an earlier
     /// attempt may have taken effect. For transfers, use [`Self::transfer`].
-    pub async fn execute(
+    pub fn execute(
         &self,
         shard: ShardId,
         operation: Operation,
-    ) -> Result<Response, ClientError> {
-        self.execute_with_hold(shard, operation, Duration::ZERO).await
+    ) -> impl Future<Output = Result<Response, ClientError>> {
+        self.run_attempts(shard, operation, Duration::ZERO, None)
     }
 
     /// Like [`Self::execute`], for an operation that a healthy leader may hold for `hold_time`.
@@ -199,9 +220,7 @@ impl Client {
         operation: Operation,
         hold_time: Duration,
     ) -> Result<Response, ClientError> {
-        let log = WriteLog::default();
-        let result = self.run_attempts(shard, operation, hold_time, &log).await;
-        result.map_err(|error| log.qualify_error(error))
+        self.run_attempts(shard, operation, hold_time, None).await
     }
 
     /// Like [`Self::execute`], for one step of a call, which must qualify its error with `log`.
@@ -211,29 +230,34 @@ impl Client {
         operation: Operation,
         log: &WriteLog,
     ) -> Result<Response, ClientError> {
-        self.run_attempts(shard, operation, Duration::ZERO, log).await
+        self.run_attempts(shard, operation, Duration::ZERO, Some(log)).await
     }
 
-    async fn run_attempts(
+    /// Without a `log`, it qualifies its error itself. Each enclosing `async fn` would hold another copy
+    /// of `operation`, and a gateway has thousands of these futures.
+    #[expect(clippy::manual_async_fn, reason = "an `async fn` stores its arguments twice")]
+    fn run_attempts(
         &self,
         shard: ShardId,
         operation: Operation,
         hold_time: Duration,
-        log: &WriteLog,
-    ) -> Result<Response, ClientError> {
-        let deadline = self.get_deadline();
-        if let (Some(reader), Some(caller)) = (&self.replica_reader, self.caller)
-            && self.timeout >= BATCHED_READ_TIME_MAX
-            && is_batchable(&operation)
-        {
-            self.validate_shard(shard)?;
-            match reader.read(caller, shard, &operation).await {
-                Some(Response::Failed(error)) => return Err(error.into()),
-                Some(response) => return Ok(response),
-                None => {}
+        log: Option<&WriteLog>,
+    ) -> impl Future<Output = Result<Response, ClientError>> {
+        async move {
+            let deadline = self.get_deadline();
+            if let (Some(reader), Some(caller)) = (&self.replica_reader, &self.caller)
+                && self.timeout >= BATCHED_READ_TIME_MAX
+                && is_batchable(&operation)
+            {
+                self.validate_shard(shard)?;
+                match reader.read(caller, shard, &operation).await {
+                    Some(Response::Failed(error)) => return Err(error.into()),
+                    Some(response) => return Ok(response),
+                    None => {}
+                }
             }
+            self.run_leader_attempts(shard, operation, hold_time, deadline, log).await
         }
-        self.run_leader_attempts(shard, operation, hold_time, deadline, log).await
     }
 
     /// The future is large, and most reads of a gateway never need it. Behind `dyn`, it is also
@@ -244,10 +268,11 @@ impl Client {
         operation: Operation,
         hold_time: Duration,
         deadline: Instant,
-        log: &'a WriteLog,
+        log: Option<&'a WriteLog>,
     ) -> BoxFuture<'a, Result<Response, ClientError>> {
         Box::pin(async move {
-            let mut attempts = Attempts::new(self, shard, deadline, log)?;
+            let own_log = WriteLog::default();
+            let mut attempts = Attempts::new(self, shard, deadline, log.unwrap_or(&own_log))?;
             attempts.hold_time = hold_time;
             loop {
                 let mut last_response = None;
@@ -255,7 +280,10 @@ impl Client {
                     last_response = response.is_last().then_some(response);
                     Ok(())
                 };
-                attempts.run_attempt(operation.clone(), on_response).await?;
+                let result = attempts.run_attempt(operation.clone(), on_response).await;
+                result.map_err(
+                    |error| if log.is_some() { error } else { own_log.qualify_error(error) },
+                )?;
                 if let Some(response) = last_response {
                     return Ok(response);
                 }

@@ -1,5 +1,7 @@
 //! The cached cluster map, and lazily opened connections to each node.
 
+mod map_cache;
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,6 +15,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
+use self::map_cache::MapCache;
 use crate::session::{ResponseStream, Session};
 use crate::{ClientError, Connector};
 
@@ -30,7 +33,7 @@ const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const STANDBY_LINK_INDEX: u32 = LARGE_BATCH_LINK_COUNT + 1;
 
 pub struct Pool {
-    map: Arc<RwLock<Arc<ClusterMap>>>,
+    map: MapCache,
     connector: Arc<dyn Connector>,
     links: RwLock<HashMap<LinkKey, Link>>,
 }
@@ -49,24 +52,21 @@ struct ConnectFailure {
 
 impl Pool {
     pub fn new(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
-        Self { map: Arc::new(RwLock::new(map)), connector, links: RwLock::default() }
+        Self { map: MapCache::new(map), connector, links: RwLock::default() }
     }
 
     /// Returns a pool that shares only the cached map with this one.
     pub fn with_connector(&self, connector: Arc<dyn Connector>) -> Self {
-        Self { map: Arc::clone(&self.map), connector, links: RwLock::default() }
+        Self { map: self.map.for_thread(), connector, links: RwLock::default() }
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
-        Arc::clone(&self.map.read())
+        self.map.get_map()
     }
 
     /// Ignores a map that is older than the cached one or belongs to another cluster.
     pub fn set_map(&self, map: Arc<ClusterMap>) {
-        let mut cached = self.map.write();
-        if map.cluster_id == cached.cluster_id && map.version >= cached.version {
-            *cached = map;
-        }
+        self.map.set_map(map);
     }
 
     /// After an error, or if the future is dropped, nothing was sent.
@@ -146,7 +146,10 @@ impl Pool {
     }
 
     async fn open_session(&self, key: LinkKey) -> Result<Arc<Session>, ClientError> {
-        self.get_link(key)?.await.map_err(|failure| failure.error)
+        match self.find_session(key).filter(|session| !session.is_closed()) {
+            Some(session) => Ok(session),
+            None => self.get_link(key)?.await.map_err(|failure| failure.error),
+        }
     }
 
     fn get_link(&self, key @ (node, _): LinkKey) -> Result<Link, ClientError> {

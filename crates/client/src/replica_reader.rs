@@ -42,7 +42,7 @@ impl ReplicaReader {
     /// Returns `None` if the read must go to the shard's leader by itself.
     pub async fn read(
         self: &Arc<Self>,
-        caller: Caller,
+        caller: &Caller,
         shard: ShardId,
         operation: &Operation,
     ) -> Option<Response> {
@@ -50,7 +50,7 @@ impl ReplicaReader {
         let mut route = ReadRoute::default();
         for _ in 0..READ_ATTEMPT_COUNT_MAX {
             let queued_at = self.pacer.get_time();
-            let (node, response) = self.queue_read(route, (caller, shard, operation.clone()));
+            let (node, response) = self.queue_read(route, (*caller, shard, operation.clone()));
             let leader = match response.await {
                 Ok(Response::Failed(RequestError::NotLeader { leader })) => leader,
                 Ok(Response::Failed(RequestError::Unavailable(_))) | Err(_) => None,

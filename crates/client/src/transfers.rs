@@ -6,7 +6,7 @@ use bursa_protocol::{
     TransferUpdates, Wait,
 };
 
-use crate::call_driver::{OperationFactory, run_call};
+use crate::call_driver::{OperationFactory, run_call, run_single_call};
 use crate::transfer_list::run_list;
 use crate::{Client, ClientError};
 
@@ -56,7 +56,10 @@ impl Client {
         transfers: Vec<Transfer>,
         wait: Wait,
     ) -> Result<TransferOutcomes, ClientError> {
-        self.collect_outcomes(transfers, wait, &create_plain_operation).await
+        if transfers.len() == 1 && self.caller.is_some() {
+            return run_single_call(self, transfers, wait, &create_plain_operation).await;
+        }
+        Box::pin(self.collect_outcomes(transfers, wait, &create_plain_operation)).await
     }
 
     pub(crate) async fn collect_outcomes(

@@ -127,9 +127,9 @@ impl LoadShedder {
         let flow_count = self.reads.count_active_tokens()
             + self.writes.count_active_tokens()
             + usize::from(samples.has_large_batch);
-        // A sole flow delays only itself.
+        // The replicas serve writes first, so a sole reader delays only itself.
         let are_reads_slow = now >= WARMUP_TIME
-            && flow_count > 1
+            && self.reads.count_active_tokens() > 1
             && samples.slow_read_count > samples.read_count / 2;
 
         let Self { reads, writes, .. } = self;

@@ -120,6 +120,9 @@ impl FrameReader {
         &'a mut self,
         input: &mut &'input [u8],
     ) -> Result<Option<Frame<'a>>, ConnectionError> {
+        if self.continued.is_none() {
+            self.block = Vec::new();
+        }
         let Some((head, rest)) = input.split_first_chunk::<HEAD_BYTES>() else { return Ok(None) };
         let &[high, middle, low, kind, flags, ref stream @ ..] = head;
         let length = u32::from_be_bytes([0, high, middle, low]) as usize;
@@ -135,10 +138,7 @@ impl FrameReader {
                 return Err(ErrorCode::Protocol.with_detail("a header block is not contiguous"));
             }
             (_, None) => match parse_frame(kind, flags, stream, payload)? {
-                Frame::Headers { block, is_last, .. } if !is_complete => {
-                    self.block.clear();
-                    (block, is_last)
-                }
+                Frame::Headers { block, is_last, .. } if !is_complete => (block, is_last),
                 frame => return Ok(Some(frame)),
             },
         };

@@ -52,15 +52,16 @@ pub struct Decoder {
     entries: VecDeque<(Box<[u8]>, usize)>,
     table_bytes: usize,
     table_bytes_max: usize,
-}
-
-impl Default for Decoder {
-    fn default() -> Self {
-        Self { entries: VecDeque::new(), table_bytes: 0, table_bytes_max: TABLE_BYTES_MAX }
-    }
+    list_bytes_max: usize,
 }
 
 impl Decoder {
+    /// A block of a few bytes can name long fields many times, so `list_bytes_max` bounds its work.
+    pub fn new(list_bytes_max: usize) -> Self {
+        let entries = VecDeque::new();
+        Self { entries, table_bytes: 0, table_bytes_max: TABLE_BYTES_MAX, list_bytes_max }
+    }
+
     /// Passes each name and value of the complete `block` to `on_field`. It overwrites `scratch`.
     pub fn decode_block(
         &mut self,
@@ -75,11 +76,19 @@ impl Decoder {
             }
             self.evict_entries();
         }
+        let mut remaining_bytes = self.list_bytes_max;
+        let mut pass_field = |name: &[u8], value: &[u8]| {
+            remaining_bytes = (remaining_bytes
+                .checked_sub(name.len() + value.len() + FIELD_OVERHEAD_BYTES))
+            .ok_or(ErrorCode::EnhanceYourCalm.with_detail("a header list is too long"))?;
+            on_field(name, value);
+            Ok(())
+        };
         while let Some(&first) = block.first() {
             let prefix_bits = match first {
                 0x80.. => {
                     let (name, value) = self.get_entry(take_integer(&mut block, 7)?)?;
-                    on_field(name, value);
+                    pass_field(name, value)?;
                     continue;
                 }
                 0x40.. => 6,
@@ -95,7 +104,7 @@ impl Decoder {
             }
             let name_length = scratch.len();
             take_string(&mut block, scratch)?;
-            on_field(&scratch[..name_length], &scratch[name_length..]);
+            pass_field(&scratch[..name_length], &scratch[name_length..])?;
             if prefix_bits == 6 {
                 self.table_bytes += scratch.len() + FIELD_OVERHEAD_BYTES;
                 self.entries.push_front((scratch[..].into(), name_length));
@@ -121,6 +130,10 @@ impl Decoder {
             self.table_bytes -= bytes.len() + FIELD_OVERHEAD_BYTES;
         }
     }
+}
+
+pub fn encode_table_size(bytes: usize, output: &mut Vec<u8>) {
+    encode_integer(0x20, 5, bytes, output);
 }
 
 pub fn encode_index(index: usize, output: &mut Vec<u8>) {
@@ -207,7 +220,7 @@ mod tests {
     fn the_requests_of_rfc_7541_c_4_are_decoded_and_the_first_is_encoded() {
         let first = b"\x82\x86\x84\x41\x8c\xf1\xe3\xc2\xe5\xf2\x3a\x6b\xa0\xab\x90\xf4\xff";
         let second = b"\x82\x86\x84\xbe\x58\x86\xa8\xeb\x10\x64\x9c\xbf";
-        let mut decoder = Decoder::default();
+        let mut decoder = Decoder::new(usize::MAX);
         let mut expected =
             vec![":method=GET", ":scheme=http", ":path=/", ":authority=www.example.com"];
         assert_eq!(decode_block(&mut decoder, first).unwrap(), expected);
@@ -223,7 +236,7 @@ mod tests {
 
     #[test]
     fn the_oldest_entries_are_evicted() {
-        let (mut decoder, mut block) = (Decoder::default(), Vec::new());
+        let (mut decoder, mut block) = (Decoder::new(usize::MAX), Vec::new());
         for name in ["a", "b", "c"] {
             encode_field(name, &[b'x'; 2000], Literal::Indexed, &mut block);
         }
@@ -246,7 +259,7 @@ mod tests {
             b"\xff\x80\x80\x80\x80\x01",
         ];
         for block in blocks {
-            let error = decode_block(&mut Decoder::default(), block).unwrap_err();
+            let error = decode_block(&mut Decoder::new(usize::MAX), block).unwrap_err();
             assert_eq!(error.code, ErrorCode::Compression, "{block:?}");
         }
     }
@@ -258,13 +271,13 @@ mod tests {
                 let mut block = Vec::new();
                 encode_field(&name, &value, literal, &mut block);
                 let expected = vec![format!("{name}={}", value.escape_ascii())];
-                prop_assert_eq!(decode_block(&mut Decoder::default(), &block), Ok(expected));
+                prop_assert_eq!(decode_block(&mut Decoder::new(usize::MAX), &block), Ok(expected));
             }
         }
 
         #[test]
         fn any_block_leaves_the_table_within_its_limit(block: Vec<u8>) {
-            let mut decoder = Decoder::default();
+            let mut decoder = Decoder::new(usize::MAX);
             let _ = decode_block(&mut decoder, &block);
             prop_assert!(decoder.table_bytes <= TABLE_BYTES_MAX);
         }

@@ -6,8 +6,12 @@
 pub mod frame;
 pub mod hpack;
 mod huffman;
+mod request_head;
+mod server;
 
 use crate::frame::ErrorCode;
+pub use crate::request_head::{RequestHead, parse_content_length};
+pub use crate::server::{Application, Limits, Output, Server};
 
 /// A violation of the protocol that ends the connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

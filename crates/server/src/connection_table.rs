@@ -12,6 +12,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+use crate::gated_future::GatedFuture;
+
 /// An anonymous connection has this long to authenticate, unless a quarter of the table's capacity
 /// arrives sooner. Then it is the first to be closed.
 const AUTHENTICATION_GRACE: Duration = Duration::from_secs(1);
@@ -162,7 +164,11 @@ impl Connection {
 
     /// Runs `serve`, which owns the socket. Returns `None` if the connection is evicted first.
     pub async fn run_until_evicted<T>(&self, serve: impl Future<Output = T>) -> Option<T> {
-        self.eviction.run_until_cancelled(serve).await
+        tokio::select! {
+            biased;
+            () = GatedFuture::new(self.eviction.cancelled()) => None,
+            output = serve => Some(output),
+        }
     }
 }
 

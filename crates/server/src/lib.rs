@@ -6,6 +6,7 @@ mod connection_table;
 mod descriptors;
 mod driver;
 mod frames;
+mod gated_future;
 mod heap;
 mod local_cluster;
 mod logging;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::Method;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use bursa_budget::ConnectionMemory;
 use bursa_protocol::parse_account;
 use http_body::Body as _;
@@ -18,7 +18,7 @@ use super::transfers::{self, TRANSFERS_PATH, TransferPath, WaitQuery};
 use crate::account_input::AccountParameter;
 use crate::auth::Access;
 use crate::extract::{Path, Query, parse_query};
-use crate::{Gateway, Problem};
+use crate::{Gateway, ResponseFuture, finish_response};
 
 pub(crate) struct DirectRoute(Route);
 
@@ -54,39 +54,49 @@ impl DirectRoute {
         }))
     }
 
-    /// Each handler's future is boxed, so that a request does not move the largest one around.
-    pub async fn serve_request(
+    /// Takes the body of `request`, unless it returns `None` for a token that needs the router.
+    pub fn start_request(
         self,
-        gateway: Gateway,
-        mut request: Request,
-        memory: Arc<ConnectionMemory>,
-    ) -> Result<Response, Problem> {
-        let headers = std::mem::take(request.headers_mut());
-        Ok(match self.0 {
+        gateway: &Gateway,
+        request: &mut Request,
+        memory: &Arc<ConnectionMemory>,
+    ) -> Option<ResponseFuture> {
+        let (headers, state) = (request.headers(), || State(Arc::clone(gateway)));
+        Some(match self.0 {
             Route::Transfers(query) => {
-                let access = Access::authorize(&gateway, &headers, memory).await?;
-                Box::pin(transfers::submit_transfers(access, State(gateway), Query(query), request))
-                    .await?
+                let access = Access::try_authorize(gateway, headers, memory)?;
+                let request = Request::new(std::mem::take(request.body_mut()));
+                let handler = transfers::submit_transfers(access, state(), Query(query), request);
+                finish_response(handler, Method::POST, memory, ())
             }
             Route::Account(path, query) => {
-                let access = Access::authorize(&gateway, &headers, memory).await?;
-                let _permit = gateway.shedder.admit_read(&access.memory)?;
-                Box::pin(accounts::get_account(access, Path(path), Query(query)))
-                    .await?
-                    .into_response()
+                let access = Access::try_authorize(gateway, headers, memory)?;
+                start_read(gateway, memory, || {
+                    accounts::get_account(access, Path(path), Query(query))
+                })
             }
             Route::Status(path) => {
-                let access = Access::authorize(&gateway, &headers, memory).await?;
-                let _permit = gateway.shedder.admit_read(&access.memory)?;
-                Box::pin(transfers::get_transfer(access, Path(path))).await?.into_response()
+                let access = Access::try_authorize(gateway, headers, memory)?;
+                start_read(gateway, memory, || transfers::get_transfer(access, Path(path)))
             }
             Route::Statement(path, query) => {
-                let access = Access::authorize(&gateway, &headers, memory).await?;
-                let _permit = gateway.shedder.admit_read(&access.memory)?;
-                let (state, path, query) = (State(Arc::clone(&gateway)), Path(path), Query(query));
-                Box::pin(statements::get_statement(access, state, path, query)).await?
+                let access = Access::try_authorize(gateway, headers, memory)?;
+                start_read(gateway, memory, || {
+                    statements::get_statement(access, state(), Path(path), Query(query))
+                })
             }
         })
+    }
+}
+
+fn start_read<Handler: Future<Output: IntoResponse> + Send + 'static>(
+    gateway: &Gateway,
+    memory: &Arc<ConnectionMemory>,
+    create_handler: impl FnOnce() -> Handler,
+) -> ResponseFuture {
+    match gateway.shedder.admit_read(memory) {
+        Ok(permit) => finish_response(create_handler(), Method::GET, memory, permit),
+        Err(problem) => finish_response(std::future::ready(problem), Method::GET, memory, ()),
     }
 }
 

@@ -98,7 +98,7 @@ impl Session {
             is_closing: false,
         };
         let reader = FrameReader::new(HEADER_BLOCK_BYTES_MAX);
-        Self { reader, decoder: Decoder::default(), scratch: Vec::new(), state }
+        Self { reader, decoder: Decoder::new(HEADER_BLOCK_BYTES_MAX), scratch: Vec::new(), state }
     }
 
     pub fn has_capacity(&self) -> bool {

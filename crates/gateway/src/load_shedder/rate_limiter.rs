@@ -140,7 +140,12 @@ impl RateLimiter {
     /// Moves the usual rate of each token that is within its limit toward its last rate, by `weight`.
     pub fn update_usual_rates(&mut self, weight: f64, is_warmup: bool) {
         let limits = self.limits.unwrap_or(Limits::NONE);
+        let is_sole_token = self.tokens.len() == 1;
         self.tokens.retain(|_, token| {
+            // Its excess would be refused in favor of no other token.
+            if is_sole_token {
+                token.usual_rate = token.usual_rate.max(token.offered_rate / USUAL_FACTOR_MAX);
+            }
             if token.offered_rate <= limits.get_limit(token) {
                 let rate_max = SAMPLE_FACTOR_MAX * token.usual_rate.max(LIMIT_MIN);
                 let rate =

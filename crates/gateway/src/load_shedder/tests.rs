@@ -204,3 +204,16 @@ fn slow_replicas_do_not_prolong_the_limits_of_an_earlier_stall() {
     model.run_streams(1, &PAYDAY);
     assert_eq!(model.run_streams(5, &PAYDAY), [1.0, 1.0]);
 }
+
+/// Its reads used to count as an excess for good, and each hiccup halved them.
+#[test]
+fn a_sole_token_keeps_a_rate_that_began_during_a_stall() {
+    let mut model = Model { next_sample: Some(SAMPLE_INTERVAL), ..Model::default() };
+    model.run_streams(3, &[(Read, 1, 1)]);
+    let mut fractions = Vec::new();
+    for _ in 0..5 {
+        model.thread_time += 90 * STEP;
+        fractions = model.run_streams(1, &[(Write, 1, 5), (Read, 1, 15)]);
+    }
+    assert!(fractions[1] > 0.9, "the on-time fractions are {fractions:?}");
+}

@@ -14,7 +14,6 @@ use bursa_client::Client;
 use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL, offers_protocol};
 use hyper_util::rt::TokioIo;
 use rustls::server::Acceptor;
-use tokio::io::BufReader;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -29,8 +28,7 @@ use crate::connection_table::{Connection, ConnectionTable};
 use crate::socket::{accept_connection, adopt_stream, configure_client_stream};
 use crate::tls::ClientPortTls;
 
-/// The buffers of one connection, which no budget covers. The first holds one TLS record.
-const TLS_READ_BUFFER_BYTES: usize = 17 << 10;
+/// Of one connection. No budget covers it.
 const TLS_WRITE_BUFFER_BYTES: usize = 64 << 10;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -139,15 +137,14 @@ async fn serve_socket(
     let Some((tls, queue)) = tls else {
         return serve_http(socket, connection, api, shutdown).await;
     };
-    let socket = BufReader::with_capacity(TLS_READ_BUFFER_BYTES, socket);
     let handshake = queue.run_handshake(async {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         // The `ClientHello` stays readable after its client has timed out.
-        start.io.get_ref().check_open()?;
+        start.io.check_open()?;
         let config = tls.select_config(&start.client_hello());
         start.into_stream(config).await
     });
-    let mut stream = timeout(TLS_HANDSHAKE_TIMEOUT, handshake).await??;
+    let mut stream = Box::pin(timeout(TLS_HANDSHAKE_TIMEOUT, handshake)).await??;
     stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES));
     serve_http(stream, connection, api, shutdown).await
 }

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
+use std::ops::Range;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
@@ -18,11 +19,16 @@ use crate::connection_table::ConnectionSlot;
 /// The thread's other connections get a turn after this many bytes.
 const TURN_BYTES: usize = 128 << 10;
 
+/// rustls reads 4 KiB at a time. This holds one of its records.
+const READ_AHEAD_BYTES: usize = 17 << 10;
+
 /// Fields drop in order, so the slot is free only once the descriptor is.
 pub struct ClientSocket {
     stream: TcpStream,
     slot: ConnectionSlot,
     turn_bytes: usize,
+    /// Present while reads fill their buffers, with the unread range. So small requests are not copied.
+    read_ahead: Option<(Box<[u8]>, Range<usize>)>,
     /// Whether closing the socket resets the connection, also if the process is killed.
     resets_on_close: bool,
     /// Present while a shutdown discards input.
@@ -31,7 +37,14 @@ pub struct ClientSocket {
 
 impl ClientSocket {
     pub fn new(stream: TcpStream, slot: ConnectionSlot) -> Self {
-        Self { stream, slot, turn_bytes: 0, resets_on_close: false, linger_timeout: None }
+        Self {
+            stream,
+            slot,
+            turn_bytes: 0,
+            read_ahead: None,
+            resets_on_close: false,
+            linger_timeout: None,
+        }
     }
 
     /// Fails if the client has closed the connection and no bytes are unread. It asks the kernel,
@@ -89,8 +102,24 @@ impl AsyncRead for ClientSocket {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         ready!(self.poll_turn(context));
-        let start = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let (start, Self { stream, read_ahead, .. }) = (buffer.filled().len(), &mut *self);
+        if let Some((bytes, unread)) = read_ahead {
+            if Range::is_empty(unread) {
+                let mut ahead = ReadBuf::new(bytes);
+                ready!(Pin::new(stream).poll_read(context, &mut ahead))?;
+                *unread = 0..ahead.filled().len();
+            }
+            let length = unread.len().min(buffer.remaining());
+            buffer.put_slice(&bytes[unread.start..][..length]);
+            unread.start += length;
+            read_ahead
+                .take_if(|(bytes, unread)| Range::is_empty(unread) && unread.end < bytes.len());
+        } else {
+            ready!(Pin::new(stream).poll_read(context, buffer))?;
+            if buffer.remaining() == 0 && buffer.filled().len() - start < READ_AHEAD_BYTES {
+                *read_ahead = Some((vec![0; READ_AHEAD_BYTES].into(), 0..0));
+            }
+        }
         self.record_bytes(buffer.filled().len() - start);
         Poll::Ready(Ok(()))
     }
@@ -124,6 +153,8 @@ impl AsyncWrite for ClientSocket {
             (0, [first, ..]) => {
                 Pin::new(&mut self.stream).poll_write(context, &first[..TURN_BYTES])
             }
+            // `send` skips the file system layers that `writev` passes.
+            (1, [first, ..]) => Pin::new(&mut self.stream).poll_write(context, first),
             (count, _) => Pin::new(&mut self.stream).poll_write_vectored(context, &slices[..count]),
         };
         let Poll::Ready(length) = result? else {
