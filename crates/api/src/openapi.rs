@@ -24,8 +24,9 @@ pub(crate) fn complete_document(mut document: OpenApi) -> Value {
         .add_security_scheme("token", SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer)));
 
     let paths = document.paths.paths.values_mut();
-    for operation in
-        paths.flat_map(|path| [&mut path.get, &mut path.post, &mut path.delete]).flatten()
+    for operation in paths
+        .flat_map(|path| [&mut path.get, &mut path.put, &mut path.post, &mut path.delete])
+        .flatten()
     {
         for (status, description) in [
             ("4XX", "The request was refused and changed nothing."),

@@ -69,7 +69,7 @@ pub use feed::{
 };
 pub use pacer::Pacer;
 pub use past::require_final;
-pub use payroll::PayrollClient;
+pub use payroll::{DraftPages, PayrollClient, RunResult};
 pub use statement::{LineKind, StatementLine, create_statement_lines};
 pub use statement_search::{SEARCH_PAGE_LENGTH, StatementSearch};
 pub use timestamp::{Timestamp, TimestampError, create_period, format_time};

@@ -1,5 +1,7 @@
 //! Recording and reading payroll batches. The `bursa-payroll` crate builds a payout from these.
 
+mod runs;
+
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, DebitKey, EncodedRows, Event,
     LedgerOperation, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening,
@@ -9,6 +11,7 @@ use bursa_protocol::{
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+pub use self::runs::{DraftPages, RunResult};
 use crate::error::match_response;
 use crate::{Client, ClientError, TransferOutcomes};
 
@@ -263,24 +266,6 @@ impl PayrollClient {
             self.execute(PayrollAction::ClaimRestoredDebits { debits: debits.into() }).await?;
         }
         Ok(())
-    }
-
-    /// Like [`Client::submit_transfers`] with `Wait::Credited`, but each debit claims its payee.
-    pub async fn pay_rows(
-        &self,
-        transfers: Vec<Transfer>,
-        allows_repeated_payee: bool,
-        pays_pending: bool,
-    ) -> Result<TransferOutcomes, ClientError> {
-        let create_operation = |transfers, _: &[u32], wait| {
-            self.create_operation(PayrollAction::Pay {
-                transfers,
-                wait,
-                allows_repeated_payee,
-                pays_pending,
-            })
-        };
-        self.client.collect_outcomes(transfers, Wait::Credited, &create_operation).await
     }
 
     /// Pays lost rows with `Wait::Credited`. See [`PayrollAction::Resend`].

@@ -85,6 +85,19 @@ impl Row {
 }
 
 impl Payee {
+    /// Returns `None` if both are absent.
+    pub fn from_fields(
+        account: Option<AccountId>,
+        external_id: Option<CompactString>,
+    ) -> Option<Self> {
+        match (account, external_id) {
+            (Some(account), Some(external_id)) => Some(Self::Both(account, external_id)),
+            (account, external_id) => {
+                account.map(Self::Account).or(external_id.map(Self::ExternalId))
+            }
+        }
+    }
+
     pub fn get_account(&self) -> Option<AccountId> {
         match *self {
             Self::Account(account) | Self::Both(account, _) => Some(account),
@@ -185,7 +198,7 @@ fn open_sheet<'a>(bytes: &'a [u8], options: &FileOptions) -> Result<Sheet<'a>, P
 }
 
 /// Sorts hashes, which needs a fraction of the memory of a table of the keys.
-fn find_duplicates(rows: &[Row]) -> Vec<Problem> {
+pub(crate) fn find_duplicates(rows: &[Row]) -> Vec<Problem> {
     let get_appearance = |row: &Row| CompactString::from(normalize_appearance(&row.get_key()));
     let hasher = foldhash::quality::RandomState::default();
     let mut hashes: Vec<(u64, &Row)> =

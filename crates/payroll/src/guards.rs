@@ -3,9 +3,10 @@
 //! They name lines and stop a run before it starts. The payer's shard repeats those that
 //! concurrent runs could pass together, or has the client repeat them.
 
-use bursa_client::ClientError;
+use bursa_client::{ClientError, format_time};
 use bursa_protocol::{
     AccountId, Amount, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, PayrollOpening, PayrollReview,
+    RunState,
 };
 use foldhash::{HashMap, HashSet};
 use rayon::slice::ParallelSliceMut;
@@ -29,6 +30,10 @@ pub struct Overrides {
     pub reopens_batch: bool,
     /// Pays pending rows although no admin has released payroll since a recovery or a restore.
     pub pays_pending: bool,
+    /// Treats the rejected rows as pending, under their next ids.
+    pub retries_rejected: bool,
+    /// Pays what can be paid, despite [`Payroll::find_problems`].
+    pub allows_partial: bool,
 }
 
 impl Payroll {
@@ -37,6 +42,9 @@ impl Payroll {
         &mut self,
         overrides: Overrides,
     ) -> Result<Vec<Problem>, ClientError> {
+        if overrides.retries_rejected {
+            self.reset_rejected_rows();
+        }
         if let Some(problem) = self.check_batch_age().filter(|_| !overrides.reopens_batch) {
             return Ok(vec![problem]);
         }
@@ -46,6 +54,7 @@ impl Payroll {
         if self.get_pending_entries().next().is_none() {
             return Ok(problems);
         }
+        problems.extend(self.check_schedule());
         problems.extend(self.check_release().filter(|_| !overrides.pays_pending));
         let opening = self.create_opening(overrides);
         let review = self.batch_client.check_batch(opening, self.has_retried_rows()).await?;
@@ -155,6 +164,16 @@ impl Payroll {
                 format_date(paid.last_unix_ms)
             ))
         })
+    }
+
+    /// Paying the rows now would override the time that their payer has chosen.
+    fn check_schedule(&self) -> Option<Problem> {
+        let run = self.latest_run.as_ref().filter(|run| run.state == RunState::Scheduled)?;
+        Some(Problem::for_file(format!(
+            "batch {:?} is scheduled for {}; wait for it, or cancel it first",
+            self.batch_client.get_batch_name(),
+            format_time(run.start.execute_at_ms?)
+        )))
     }
 
     fn check_batch_age(&self) -> Option<Problem> {

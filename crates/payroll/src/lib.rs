@@ -1,9 +1,10 @@
-//! Bulk payouts from spreadsheet files.
+//! Bulk payouts, from spreadsheet files or from a [`Draft`].
 //!
 //! A row's transfer id is derived from the batch name and the row's reference, so the ledger is
 //! the only record of progress. A run takes these steps: [`read_rows`], [`Payroll::load`],
 //! [`Payroll::claim_restored_debits`], [`Payroll::find_refusals`], [`Payroll::find_problems`],
-//! [`Payroll::open_batch`], [`Payroll::pay_rows`] and [`Payroll::complete_batch`].
+//! [`Payroll::open_batch`], [`Payroll::pay_rows`] and [`Payroll::complete_batch`]. The payer's
+//! shard makes the payments.
 
 mod account_file;
 mod amount;
@@ -11,6 +12,7 @@ mod columns;
 mod control_totals;
 mod currency_check;
 mod currency_label;
+mod draft;
 mod file;
 mod guards;
 mod joined_rows;
@@ -38,6 +40,9 @@ mod unrecorded;
 pub use account_file::{AccountRow, read_account_rows};
 pub use amount::DecimalSeparator;
 pub use columns::ColumnHeader;
+pub use draft::{
+    BatchProgress, BatchState, Draft, DraftError, DraftRow, DraftRowResult, InvalidRow,
+};
 pub use file::{FileOptions, Payee, PayrollFile, Row, read_rows, read_unconfirmed_rows};
 pub use guards::Overrides;
 pub use lookalikes::check_new_accounts;

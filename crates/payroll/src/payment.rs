@@ -1,156 +1,238 @@
-//! Sends the pending rows, at a separate pace for each destination shard.
+//! Hands the pending rows to the payer's shard as a run, and follows it.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bursa_client::{ClientError, PayrollClient, TransferOutcomes};
+use bursa_client::{ClientError, create_transfer_id};
 use bursa_protocol::{
-    AccountId, Amount, BATCH_LENGTH_MAX, ShardId, Transfer, TransferResult, UnknownReason,
+    Amount, BATCH_LENGTH_MAX, CancelCause, RejectReason, RetryReason, RowTotal, RunId, RunRefusal,
+    RunStart, RunState, RunSummary, Transfer, TransferResult, UnknownReason,
 };
-use futures::future::try_join_all;
+use rayon::slice::ParallelSliceMut;
 use tokio::time::{Instant, sleep};
 
-use crate::{Entry, Payroll, RowState};
+use crate::{Entry, Overrides, Payroll, Problem, RowState};
 
-/// Unanswered rows over all destinations. This leaves the payer's shard room for other payers.
-const IN_FLIGHT_ROWS_MAX: usize = 1 << 16;
+const POLL_DELAY_MIN: Duration = Duration::from_millis(1);
+const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
 
-/// The window with which a refusing destination is probed.
-const WINDOW_MIN: usize = 16;
+/// The state of a row from the start of its run until its lookup.
+const IN_RUN: RowState = RowState::Sent(TransferResult::Unknown { reason: UnknownReason::Timeout });
 
-const RETRY_DELAY_MIN: Duration = Duration::from_millis(20);
-const RETRY_DELAY_MAX: Duration = Duration::from_secs(2);
+const BATCH_NOT_OPEN: RowState = create_rejection(RejectReason::BatchNotOpen);
 
 #[derive(Clone, Copy, Debug)]
 pub struct PaymentOptions {
     /// The highest fee for each row.
     pub max_fee: Amount,
-    /// A destination that settles no row for this long is left for a later run.
+    /// A run that settles no row for this long is cancelled.
     pub stall_timeout: Duration,
-    pub allows_repeated_payee: bool,
-    /// See [`crate::Overrides::pays_pending`].
-    pub pays_pending: bool,
+    pub overrides: Overrides,
 }
 
-/// The rows that still have to be sent to one shard. Each has an `account`.
-type Queue<'a> = VecDeque<&'a mut Entry>;
-
-struct Sender<'a, F> {
-    client: &'a PayrollClient,
-    is_stopping: &'a AtomicBool,
-    payer: AccountId,
-    options: PaymentOptions,
-    window_max: usize,
-    on_progress: F,
+/// How following a run has ended.
+struct RunOutcome {
+    /// Absent if a later run has replaced it, or a recovery has lost it.
+    run: Option<RunSummary>,
+    is_stalled: bool,
+    /// The run has paid no row after this time. Zero if that is unknown.
+    ended_unix_ms: u64,
 }
 
 impl Payroll {
-    /// Pays the pending rows of the batch, which must be open, and sends no more once
-    /// `is_stopping` is set. `on_progress` receives the number of rows that have just settled.
+    /// Has the shard pay the pending rows of the batch, which must be open, after any unfinished run
+    /// of that batch. Cancels the run once `is_stopping` is set. `on_progress` receives the number
+    /// of rows that are still pending. Returns the reason why the shard has paid none, if any.
     ///
-    /// If the call fails or is dropped, the rows in flight are left with an unknown outcome.
+    /// If the call fails or is dropped, the shard continues, and the rows have an unknown outcome.
     pub async fn pay_rows(
         &mut self,
         options: PaymentOptions,
         is_stopping: &AtomicBool,
-        on_progress: impl Fn(usize),
-    ) -> Result<(), ClientError> {
-        let mut queues = BTreeMap::<ShardId, Queue>::new();
-        for entry in &mut self.entries {
-            if let (RowState::Pending, Some(account)) = (entry.state, entry.account) {
-                queues.entry(self.client.get_shard(account)).or_default().push_back(entry);
-            }
-        }
-        let window_max =
-            (IN_FLIGHT_ROWS_MAX / queues.len().max(1)).clamp(WINDOW_MIN, BATCH_LENGTH_MAX);
-        let sender = Sender {
-            client: &self.batch_client,
-            is_stopping,
-            payer: self.payer.id,
-            options,
-            window_max,
-            on_progress,
-        };
-        try_join_all(queues.into_values().map(|queue| sender.drain_queue(queue))).await?;
-        Ok(())
-    }
-}
-
-/// Whether the attempt has saved nothing and never will. That says nothing about earlier attempts.
-const fn is_refusal(result: TransferResult) -> bool {
-    matches!(
-        result,
-        TransferResult::RetryLater { .. }
-            | TransferResult::Unknown { reason: UnknownReason::Overloaded }
-    )
-}
-
-impl<F: Fn(usize)> Sender<'_, F> {
-    /// Offers twice what the destination last took, so that refusals stay proportional to progress.
-    async fn drain_queue(&self, mut queue: Queue<'_>) -> Result<(), ClientError> {
-        let mut window = self.window_max;
-        let mut last_progress = Instant::now();
-        while !queue.is_empty() && !self.is_stopping.load(Ordering::Relaxed) {
-            let (settled_count, retry_delay) = self.send_window(&mut queue, window).await?;
-            (self.on_progress)(settled_count);
-            window = (2 * settled_count).clamp(WINDOW_MIN, self.window_max);
-            if settled_count > 0 {
-                last_progress = Instant::now();
-            } else if last_progress.elapsed() >= self.options.stall_timeout {
-                break;
-            } else {
-                sleep(retry_delay.clamp(RETRY_DELAY_MIN, RETRY_DELAY_MAX)).await;
-            }
-        }
-        Ok(())
-    }
-
-    /// Sends the first `window` rows, and leaves those that did not settle at the queue's front.
-    /// Returns the number that settled, and the delay that the ledger asked for.
-    async fn send_window(
-        &self,
-        queue: &mut Queue<'_>,
-        window: usize,
-    ) -> Result<(usize, Duration), ClientError> {
-        let mut rows: Vec<_> = queue.drain(..window.min(queue.len())).collect();
-        let in_flight = RowState::Sent(TransferResult::Unknown { reason: UnknownReason::Timeout });
-        let previous_states = Vec::from_iter(
-            rows.iter_mut().map(|entry| std::mem::replace(&mut entry.state, in_flight)),
-        );
-        let transfers = rows.iter().map(|entry| Transfer {
-            id: entry.id,
-            from: self.payer,
-            to: entry.account.expect("a queued row has an account"),
-            amount: entry.row.amount,
-            max_fee: self.options.max_fee,
-        });
-        let PaymentOptions { allows_repeated_payee, pays_pending, .. } = self.options;
-        let payment =
-            self.client.pay_rows(transfers.collect(), allows_repeated_payee, pays_pending);
-        let TransferOutcomes { results, retry_after_ms: shed_delay_ms } = payment.await?;
-
-        let (mut settled_count, mut retry_delay_ms) = (0, 0);
-        for ((entry, result), previous_state) in
-            rows.into_iter().zip(results).zip(previous_states).rev()
-        {
-            // An attempt with an unknown outcome may still land after a later one was refused.
-            let stays_unknown = is_refusal(result)
-                && matches!(previous_state, RowState::Sent(previous) if !is_refusal(previous));
-            entry.state = if stays_unknown { previous_state } else { RowState::Sent(result) };
-            match result {
-                TransferResult::RetryLater { retry_after_ms, .. } => {
-                    retry_delay_ms = retry_delay_ms.max(retry_after_ms);
-                    queue.push_front(entry);
+        on_progress: impl Fn(u64),
+    ) -> Result<Option<Problem>, ClientError> {
+        while self.get_pending_entries().next().is_some() && !is_stopping.load(Ordering::Relaxed) {
+            if let Some(other) = self.latest_run.clone().filter(RunSummary::is_unfinished) {
+                let outcome = self
+                    .follow_run(other.start.id, Some(other), options, is_stopping, &on_progress)
+                    .await?;
+                self.reload_pending_rows().await?;
+                if outcome.is_stalled && outcome.run.as_ref().is_some_and(RunSummary::is_unfinished)
+                {
+                    self.replace_state(RowState::Pending, outcome.get_unsettled_state());
                 }
-                TransferResult::Unknown { .. } => queue.push_front(entry),
-                _ => settled_count += 1,
+                continue;
+            }
+            let start = RunStart { max_fee: options.max_fee, ..RunStart::default() };
+            let start = self.store_run(start, options.overrides).await?;
+            let run_id = start.id;
+            self.replace_state(RowState::Pending, IN_RUN);
+            let refusal = match self.batch_client.start_run(start).await? {
+                Ok(status) => {
+                    let outcome = self
+                        .follow_run(run_id, status.run, options, is_stopping, &on_progress)
+                        .await?;
+                    self.load_results(&outcome).await?;
+                    break;
+                }
+                Err(refusal) => refusal,
+            };
+            if matches!(refusal, RunRefusal::NotOpen | RunRefusal::NeedsRelease) {
+                self.replace_state(IN_RUN, BATCH_NOT_OPEN);
+                break;
+            }
+            self.replace_state(IN_RUN, RowState::Pending);
+            if refusal != RunRefusal::OtherRun {
+                return Ok(Some(Problem::for_file(refusal.to_string())));
+            }
+            self.reload_pending_rows().await?;
+        }
+        Ok(None)
+    }
+
+    /// Stores the pending rows on the shard, and returns `start` with what follows from the file.
+    pub(crate) async fn store_run(
+        &self,
+        start: RunStart,
+        overrides: Overrides,
+    ) -> Result<RunStart, ClientError> {
+        let mut rows = Vec::from_iter(self.get_pending_entries());
+        rows.par_sort_by_key(|&(account, _)| self.client.get_shard(account));
+        let create_transfer = |&(to, entry): &(_, &Entry)| Transfer {
+            id: entry.id,
+            from: self.payer.id,
+            to,
+            amount: entry.row.amount,
+            max_fee: 0,
+        };
+        let pages =
+            rows.chunks(BATCH_LENGTH_MAX).map(|rows| rows.iter().map(create_transfer).collect());
+        let id = create_transfer_id().as_u128();
+        let (mut paid_before, mut rejected_before) = (RowTotal::default(), RowTotal::default());
+        for entry in &self.entries {
+            if entry.is_paid() {
+                paid_before.add_row(entry.row.amount);
+            } else if entry.state != RowState::Pending || entry.account.is_none() {
+                rejected_before.add_row(entry.row.amount);
             }
         }
-        // Unlike a destination's refusal, an overloaded source asks for a pause whatever has settled.
-        if shed_delay_ms > 0 {
-            sleep(Duration::from_millis(shed_delay_ms.into())).await;
-        }
-        Ok((settled_count, Duration::from_millis(retry_delay_ms.into())))
+        Ok(RunStart {
+            id,
+            previous_id: self.latest_run.as_ref().map(|run| run.start.id),
+            page_count: self.batch_client.store_payments(id, pages).await?,
+            digest: self.content.digest,
+            paid_before,
+            rejected_before,
+            allows_repeated_payee: overrides.allows_repeated_payee,
+            pays_pending: overrides.pays_pending,
+            allows_partial: overrides.allows_partial,
+            ..start
+        })
     }
+
+    /// Polls the run with `run_id` until it has ended and its payments are credited, it stalls, or
+    /// `is_stopping` is set. It is then cancelled, unless it commits a draft and so belongs to another
+    /// client. `latest` is the batch's latest run.
+    async fn follow_run(
+        &self,
+        run_id: RunId,
+        mut latest: Option<RunSummary>,
+        options: PaymentOptions,
+        is_stopping: &AtomicBool,
+        on_progress: impl Fn(u64),
+    ) -> Result<RunOutcome, ClientError> {
+        let (mut last_progress, mut delay, mut is_stalled) =
+            (Instant::now(), POLL_DELAY_MIN, false);
+        while let Some(run) = latest.as_ref().filter(|run| run.start.id == run_id)
+            && (run.is_unfinished() || run.state == RunState::Complete && !run.is_credited)
+        {
+            is_stalled = last_progress.elapsed() >= options.stall_timeout;
+            if is_stalled || is_stopping.load(Ordering::Relaxed) {
+                if run.is_unfinished() && run.start.draft_version.is_none() {
+                    latest = self.batch_client.cancel_run(Some(run_id)).await?.run;
+                }
+                break;
+            }
+            sleep(delay).await;
+            delay = POLL_DELAY_MAX.min(delay * 3 / 2);
+            let pending = run.pending;
+            latest = match self.batch_client.get_status().await {
+                Err(ClientError::Timeout { .. })
+                    if last_progress.elapsed() < options.stall_timeout =>
+                {
+                    continue;
+                }
+                status => status?.run,
+            };
+            if let Some(run) = latest.as_ref().filter(|run| run.pending != pending) {
+                last_progress = Instant::now();
+                on_progress(run.pending.row_count);
+            }
+        }
+        let ended_unix_ms = latest.as_ref().and_then(|run| match run.start.previous_id {
+            _ if run.start.id == run_id => run.ended_unix_ms,
+            previous_id => (previous_id == Some(run_id)).then_some(run.started_unix_ms),
+        });
+        let run = latest.filter(|run| run.start.id == run_id);
+        Ok(RunOutcome { run, is_stalled, ended_unix_ms: ended_unix_ms.unwrap_or(0) })
+    }
+
+    /// The run is read first, so it is the last one that can have paid a row which is still pending.
+    async fn reload_pending_rows(&mut self) -> Result<(), ClientError> {
+        self.latest_run = self.batch_client.get_status().await?.run;
+        self.load_states(|entry| entry.state == RowState::Pending).await
+    }
+
+    /// Gives each row of this process's run its result.
+    async fn load_results(&mut self, outcome: &RunOutcome) -> Result<(), ClientError> {
+        let run = outcome.run.as_ref();
+        if run.is_some_and(|run| {
+            let other_count = run.pending.row_count + run.rejected.row_count + run.replayed_count;
+            run.is_credited && other_count == 0 && run.fees == 0
+        }) {
+            let result = TransferResult::Credited { fee: 0, sequence: None, replayed: false };
+            self.replace_state(IN_RUN, RowState::Sent(result));
+            return Ok(());
+        }
+        let is_in_run = Vec::from_iter(self.entries.iter().map(|entry| entry.state == IN_RUN));
+        self.load_states(|entry| entry.state == IN_RUN).await?;
+        // `resend` may have paid a row before the run, and a later run may have paid one after it.
+        let first_unix_ms =
+            run.filter(|run| run.replayed_count > 0).map_or(0, |it| it.started_unix_ms + 1);
+        let own_period = first_unix_ms..=outcome.ended_unix_ms;
+        for (entry, was_in_run) in self.entries.iter_mut().zip(is_in_run) {
+            if was_in_run && entry.is_paid() {
+                entry.paid_unix_ms.take_if(|unix_ms| own_period.contains(&unix_ms.get()));
+            }
+        }
+        self.replace_state(IN_RUN, outcome.get_unsettled_state());
+        Ok(())
+    }
+
+    fn replace_state(&mut self, old: RowState, new: RowState) {
+        let entries = self.entries.iter_mut().filter(|it| it.state == old && it.account.is_some());
+        entries.for_each(|entry| entry.state = new);
+    }
+}
+
+impl RunOutcome {
+    /// Returns the state of a row that the run has left without a record.
+    fn get_unsettled_state(&self) -> RowState {
+        match &self.run {
+            Some(run) if run.state == RunState::Complete => {
+                create_rejection(RejectReason::PayeeAlreadyPaid)
+            }
+            Some(run) if run.state == RunState::Cancelled(CancelCause::Recovery) => BATCH_NOT_OPEN,
+            Some(run) if self.is_stalled => RowState::Sent(TransferResult::RetryLater {
+                reason: run.retry_reason.unwrap_or(RetryReason::Congested),
+                current_fee: 0,
+                retry_after_ms: 0,
+            }),
+            _ => RowState::Pending,
+        }
+    }
+}
+
+const fn create_rejection(reason: RejectReason) -> RowState {
+    RowState::Sent(TransferResult::Rejected { reason, replayed: false })
 }

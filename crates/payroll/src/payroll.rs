@@ -7,8 +7,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, ContentDigest, EncodedRows, PAYMENT_DIGEST_BYTES,
-    PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments, TransferId,
-    TransferResult, TransferStatus,
+    PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments, RequestError,
+    RunSummary, TransferId, TransferResult, TransferStatus, have_same_asset,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -47,6 +47,10 @@ pub struct Payroll {
     pub(crate) compared_revision: Option<u64>,
     /// The ledger's record of the batch, from before the rows were looked up.
     pub(crate) batch: Option<PayrollBatch>,
+    /// The batch's latest run, from before the pending rows were looked up.
+    pub(crate) latest_run: Option<RunSummary>,
+    /// Present if the shard's cluster version has no runs.
+    pub(crate) version_error: Option<ClientError>,
     /// When the payer's first batch was recorded.
     pub(crate) first_recorded_unix_ms: Option<u64>,
     /// No payroll debit of the payer after this time lacks stored rows. `None` if none does.
@@ -89,7 +93,7 @@ pub struct Entry {
     pub state: RowState,
     generation: u32,
     /// The time of the debit, if the lookup found one.
-    paid_unix_ms: Option<NonZeroU64>,
+    pub(crate) paid_unix_ms: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,6 +120,12 @@ impl Payroll {
     ) -> Result<Self, ClientError> {
         let mut batch_client = client.create_payroll_client(payer.id, batch_name);
         let mut page = batch_client.start_session().await?;
+        let (latest_run, version_error) = match batch_client.get_status().await {
+            Err(error @ ClientError::Request(RequestError::VersionInactive { .. })) => {
+                (None, Some(error))
+            }
+            status => (status?.run, None),
+        };
         let create_entry = |row: Row| Entry {
             account: row.payee.get_account(),
             id: derive_transfer_id(batch_name, &row.get_key(), 0),
@@ -138,7 +148,7 @@ impl Payroll {
         }
         let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
-        let local_unix_ms = now.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let local_unix_ms = get_unix_ms(now);
         let (mut content, chunks) = compute_content(entries.par_iter().map(get_payment).collect());
         let format_2_digest = content.digest;
         // Each row still has its first id, which stands for its reference.
@@ -150,6 +160,8 @@ impl Payroll {
             compared_revision: None,
             unrecorded_until_unix_ms: page.unrecorded_until_unix_ms,
             batch: page.batches.pop(),
+            latest_run,
+            version_error,
             first_recorded_unix_ms: page.first_recorded_unix_ms,
             has_restored_debits: page.has_restored_debits,
             needs_release: page.needs_release,
@@ -234,6 +246,11 @@ impl Payroll {
         Ok(())
     }
 
+    /// Fails if the shard cannot pay rows yet, because the cluster's upgrade is not finalized.
+    pub fn check_version(&self) -> Result<(), ClientError> {
+        self.version_error.clone().map_or(Ok(()), Err)
+    }
+
     pub fn get_entries(&self) -> &[Entry] {
         &self.entries
     }
@@ -304,6 +321,10 @@ impl Payroll {
     fn check_payer(&self) -> Option<Problem> {
         let (Account { id, held, debt, frozen, status, .. }, available) =
             (&self.payer, self.payer.get_available());
+        // An unfinished run of the batch is paying pending rows from its reservation.
+        let own_reserved = self.latest_run.as_ref().map_or(0, RunSummary::get_reserved);
+        let (available, held) =
+            (available.saturating_add(own_reserved), held.saturating_sub(own_reserved));
         let currency = self.client.get_currency();
         let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
         let outstanding: u128 = pending.map(|entry| u128::from(entry.row.amount)).sum();
@@ -319,7 +340,7 @@ impl Payroll {
         (outstanding > available.into()).then(|| {
             let reserved = match held {
                 0 => String::new(),
-                _ => format!(", besides {} that holds reserve", currency.format_amount(*held)),
+                _ => format!(", besides {} that holds and payrolls reserve", currency.format_amount(held)),
             };
             let owed = match debt {
                 0 => String::new(),
@@ -357,6 +378,11 @@ impl Payroll {
             }),
             (RowState::Pending, Some(account)) if account == self.payer.id => {
                 Some(format!("account {account} is the payer"))
+            }
+            (RowState::Pending, Some(account))
+                if payee_status.is_some() && !have_same_asset(account, self.payer.id) =>
+            {
+                Some(format!("{} has another asset than the payer", entry.describe_payee(account)))
             }
             (RowState::Pending, Some(account)) => match payee_status {
                 None => Some(format!("account {account} does not exist")),
@@ -413,6 +439,10 @@ impl Entry {
             RowState::Sent(*result)
         };
     }
+}
+
+pub(crate) fn get_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 /// The digest ignores the references and the order of the rows, which a second export may change.

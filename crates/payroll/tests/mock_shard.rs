@@ -10,20 +10,20 @@ use bursa_protocol::wire::{RequestFrame, ResponseFrame};
 use bursa_protocol::*;
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 const DAY_MS: u64 = PAYROLL_REPEAT_INTERVAL_MS;
 
 /// The real time, which is also that of the last payment of the recorded batch.
 const NOW_UNIX_MS: u64 = 20_000 * DAY_MS;
 
-/// Has a completed batch `jan`, no row of a file and no external id. It sheds every payment.
+/// Has a completed batch `jan`, no row of a file and no external id. It never answers the start
+/// of a run.
 #[derive(Clone)]
 struct MockShard {
     unix_ms: u64,
     recent_since_unix_ms: u64,
-    /// Until then, payments get no response.
-    silent_until: Instant,
+    /// Whether it answers the upload of a run's payments.
+    stores_payments: bool,
     /// The external ids that were looked up.
     resolved_ids: Arc<Mutex<Vec<String>>>,
     /// The payer's statement.
@@ -38,7 +38,7 @@ impl MockShard {
         Self {
             unix_ms: NOW_UNIX_MS,
             recent_since_unix_ms,
-            silent_until: Instant::now(),
+            stores_payments: true,
             resolved_ids: Arc::default(),
             debits: Vec::new(),
             update_page: Arc::new(|_| {}),
@@ -96,8 +96,12 @@ impl MockShard {
                     let review = PayrollReview { needs_comparison: true, ..Default::default() };
                     Some(Response::Payroll(PayrollResponse::Review(review.into())))
                 }
-                _ => (Instant::now() >= self.silent_until)
-                    .then_some(Response::Failed(RequestError::Shed { retry_after_ms: 100 })),
+                _ => None,
+            },
+            Operation::Ledger(LedgerOperation::PayrollRun(request)) => match request.action {
+                RunAction::Start(_) => None,
+                RunAction::StorePayments { .. } if !self.stores_payments => None,
+                _ => Some(Response::Payroll(PayrollResponse::Status(Box::default()))),
             },
             _ => Some(Response::Blocks(Vec::new())),
         }
@@ -166,20 +170,14 @@ fn create_map() -> Arc<ClusterMap> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_row_is_reported_as_overloaded_only_if_every_attempt_was_shed() {
-    for (silence, reason) in [(Duration::ZERO, "overloaded"), (DEFAULT_TIMEOUT, "timeout")] {
-        let shard = MockShard { silent_until: Instant::now() + silence, ..MockShard::new() };
+async fn a_row_is_reported_as_unknown_only_if_its_run_may_have_started() {
+    for (stores_payments, status) in [(false, "pending"), (true, "unknown")] {
+        let shard = MockShard { stores_payments, ..MockShard::new() };
         let mut payroll = shard.load_payroll("reference,account,amount\na,1,1.00\n").await;
-        let stall_timeout = 3 * DEFAULT_TIMEOUT;
-        let options = PaymentOptions {
-            max_fee: 0,
-            stall_timeout,
-            allows_repeated_payee: false,
-            pays_pending: false,
-        };
-        payroll.pay_rows(options, &false.into(), |_| {}).await.unwrap();
-        let result = payroll.get_entries()[0].get_result();
-        assert_eq!((result.status, result.reason), ("unknown", Some(reason)));
+        let (stall_timeout, overrides) = (3 * DEFAULT_TIMEOUT, Overrides::default());
+        let options = PaymentOptions { max_fee: 0, stall_timeout, overrides };
+        payroll.pay_rows(options, &false.into(), |_| {}).await.unwrap_err();
+        assert_eq!(payroll.get_entries()[0].get_result().status, status);
     }
 }
 

@@ -1,5 +1,12 @@
 """Typed client for the Bursa payment ledger. Amounts are integers in minor units."""
 
+from bursa._calls.payrolls import (
+    Payroll,
+    PayrollOverride,
+    PayrollRow,
+    PayrollRowResult,
+    PayrollState,
+)
 from bursa._client import AsyncClient, Client
 from bursa._errors import ApiError, BursaError, UnavailableError
 from bursa._models import (
@@ -55,6 +62,11 @@ __all__ = [
     "HoldStatus",
     "Leg",
     "Order",
+    "Payroll",
+    "PayrollOverride",
+    "PayrollRow",
+    "PayrollRowResult",
+    "PayrollState",
     "Quote",
     "Scope",
     "Shard",

@@ -108,6 +108,14 @@ class Client(_BaseClient):
     void_holds = make_blocking(Calls.void_holds)
     get_hold = make_blocking(Calls.get_hold)
 
+    open_payroll = make_blocking(Calls.open_payroll)
+    upload_payroll_rows = make_blocking(Calls.upload_payroll_rows)
+    commit_payroll = make_blocking(Calls.commit_payroll)
+    get_payroll = make_blocking(Calls.get_payroll)
+    wait_for_payroll = make_blocking(Calls.wait_for_payroll)
+    iterate_payroll_rows = make_blocking_iterator(Calls.iterate_payroll_rows)
+    cancel_payroll = make_blocking(Calls.cancel_payroll)
+
     create_account = make_blocking(Calls.create_account)
     create_accounts = make_blocking(Calls.create_accounts)
     find_account = make_blocking(Calls.find_account)

@@ -7,6 +7,7 @@ mod direct;
 pub(crate) mod events;
 mod feed;
 mod holds;
+mod payrolls;
 mod service;
 mod shards;
 mod statements;
@@ -43,6 +44,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(holds::void_hold))
         .routes(routes!(holds::get_hold))
         .routes(routes!(holds::list_holds))
+        .merge(payrolls::create_routes())
         .routes(routes!(accounts::create_account, accounts::find_account))
         .routes(routes!(accounts::create_accounts))
         .routes(routes!(accounts::find_accounts))

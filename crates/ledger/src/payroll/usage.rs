@@ -1,7 +1,8 @@
 //! The memory that each payer's batches take on every replica, and its limits.
 //!
 //! A payer's limit grows with its money, since a real row pays at least one minor unit. So a token
-//! for an empty account can take little, and cannot take what funded payers need.
+//! for an empty account can take little, and cannot take what funded payers need. No payer takes more
+//! than half of the room that the others leave.
 
 use std::collections::BTreeMap;
 
@@ -15,8 +16,9 @@ const GUARANTEED_BYTES: u64 = 256 << 10;
 const UNFUNDED_BYTES_MAX: u64 = 8 << 20;
 const UNFUNDED_SHARD_BYTES_MAX: u64 = 128 << 20;
 
-/// For each minor unit that the payer holds or has paid through batches.
-const BYTES_PER_MINOR_UNIT: u64 = 16;
+/// For each minor unit that the payer holds or has paid through batches. It covers a row in a
+/// draft, in its run and in the guards.
+const BYTES_PER_MINOR_UNIT: u64 = 128;
 const PAYER_BYTES_MAX: u64 = 256 << 20;
 const SHARD_BYTES_MAX: u64 = 1 << 30;
 
@@ -46,15 +48,17 @@ impl MemoryUsage {
         let payer_bytes = usage.bytes + reserved.get_payer(payer).bytes + bytes;
         let money = balance.saturating_add(usage.paid_total);
         let funded_bytes = money.saturating_mul(BYTES_PER_MINOR_UNIT).min(PAYER_BYTES_MAX);
-        let limit = GUARANTEED_BYTES.max(match self.total_bytes + reserved.total_bytes + bytes {
-            ..UNFUNDED_SHARD_BYTES_MAX => funded_bytes.max(UNFUNDED_BYTES_MAX),
-            UNFUNDED_SHARD_BYTES_MAX..SHARD_BYTES_MAX => funded_bytes,
-            _ => 0,
-        });
+        let shard_bytes = self.total_bytes + reserved.total_bytes + bytes;
+        let own_limit = match shard_bytes < UNFUNDED_SHARD_BYTES_MAX {
+            true => funded_bytes.max(UNFUNDED_BYTES_MAX),
+            false => funded_bytes,
+        };
+        let room_bytes = SHARD_BYTES_MAX.saturating_sub(shard_bytes - payer_bytes);
+        let limit = own_limit.min(room_bytes / 2).max(GUARANTEED_BYTES);
         if payer_bytes > limit {
             return Err(format!(
                 "the payroll batches of account {payer} would take {payer_bytes} bytes of its \
-                 shard's memory, but its limit is {limit}; fund the account, or wait for the rows \
+                 shard's memory, but its limit is {limit}; fund the account, cancel a draft, or wait for the rows \
                  and payees of earlier batches to expire"
             ));
         }
@@ -112,22 +116,17 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "four funded payers reduce the quota of a fifth")]
-    fn known_issue_four_funded_payers_fill_the_payroll_memory_of_their_shard() {
+    fn four_funded_payers_leave_room_for_a_fifth() {
         let mut usage = MemoryUsage::default();
-        (0..4).for_each(|payer| _ = fill_quota(&mut usage, payer, Amount::MAX));
-        let quota_bytes = fill_quota(&mut usage, 4, Amount::MAX);
-        assert!(
-            quota_bytes >= UNFUNDED_BYTES_MAX,
-            "four funded payers reduce the quota of a fifth to {quota_bytes} bytes"
-        );
+        let quotas = [0, 1, 2, 3, 4].map(|payer| fill_quota(&mut usage, payer, Amount::MAX) >> 20);
+        assert_eq!(quotas, [256, 256, 256, 128, 64]);
     }
 
     #[test]
     fn a_full_shard_still_takes_a_small_payroll() {
         let mut usage = MemoryUsage::default();
-        (0..8).for_each(|payer| _ = fill_quota(&mut usage, payer, Amount::MAX));
+        (0..16).for_each(|payer| _ = fill_quota(&mut usage, payer, Amount::MAX));
         assert!(usage.total_bytes <= SHARD_BYTES_MAX + 8 * GUARANTEED_BYTES);
-        assert_eq!(fill_quota(&mut usage, 8, 1), GUARANTEED_BYTES);
+        assert_eq!(fill_quota(&mut usage, 16, Amount::MAX), GUARANTEED_BYTES);
     }
 }

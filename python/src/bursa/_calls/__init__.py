@@ -6,6 +6,7 @@ A call awaits only its transport and other calls, since `Client` runs it without
 from bursa._calls.accounts import AccountCalls
 from bursa._calls.feed import FeedCalls
 from bursa._calls.holds import HoldCalls
+from bursa._calls.payrolls import PayrollCalls
 from bursa._calls.statements import StatementCalls
 from bursa._calls.supply import SupplyCalls
 from bursa._calls.tokens import TokenCalls
@@ -16,6 +17,7 @@ class Calls(
     AccountCalls,
     FeedCalls,
     HoldCalls,
+    PayrollCalls,
     StatementCalls,
     SupplyCalls,
     TokenCalls,

@@ -1,6 +1,6 @@
 //! `payroll list` and `payroll show`, which need no file.
 
-use bursa_payroll::are_similar_names;
+use bursa_payroll::{BatchProgress, are_similar_names};
 use bursa_protocol::{AccountId, PayrollBatch};
 use serde_json::{Value, json};
 
@@ -58,6 +58,31 @@ pub async fn show_batch(
         ("last paid", format_payment_time(batch.paid.last_unix_ms)),
     ];
     context.print_result(&create_batch_json(batch), || format_fields(fields))?;
+    Ok(Exit::Done)
+}
+
+pub async fn cancel_batch(
+    context: &Context,
+    from: &AccountArgument,
+    name: &str,
+) -> anyhow::Result<Exit> {
+    let payer = resolve_payer(context, from).await?;
+    let status = context.client.create_payroll_client(payer, name).cancel_run(None).await?;
+    let BatchProgress { state, paid, cancelled, .. } =
+        BatchProgress::from_status(&status).ok_or_else(|| NotFound(format!("batch {name:?}")))?;
+    let json = json!({
+        "name": name,
+        "state": state.get_name(),
+        "paid": {"rows": paid.row_count, "amount": paid.amount.to_string()},
+        "cancelled": {"rows": cancelled.row_count, "amount": cancelled.amount.to_string()},
+    });
+    let fields = [
+        ("batch", format!("{name:?}")),
+        ("state", state.get_name().into()),
+        ("paid rows", paid.row_count.to_string()),
+        ("cancelled rows", cancelled.row_count.to_string()),
+    ];
+    context.print_result(&json, || format_fields(fields))?;
     Ok(Exit::Done)
 }
 

@@ -72,6 +72,8 @@ enum Action {
     },
     /// Show what the ledger has recorded about a batch
     Show(BatchArguments),
+    /// Stop a batch that is scheduled or paying. Its paid rows stay paid
+    Cancel(BatchArguments),
 }
 
 #[derive(clap::Args)]
@@ -146,7 +148,7 @@ struct RunOptions {
     /// Pay what can be paid, even if a payee is unknown or the funds do not cover every row
     #[arg(long)]
     allow_partial: bool,
-    /// Leave a destination's rows for a later run once it accepts none for this long
+    /// Leave the unpaid rows for a later run once none has settled for this long
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = parse_duration)]
     stall_timeout: Duration,
 }
@@ -155,7 +157,7 @@ impl Arguments {
     /// Returns the runtime, and sizes it and the global Rayon pool for the file.
     pub fn start_threads(&self) -> anyhow::Result<Runtime> {
         let is_small = match &self.action {
-            Action::List { .. } | Action::Show(_) => true,
+            Action::List { .. } | Action::Show(_) | Action::Cancel(_) => true,
             Action::Check { source, .. }
             | Action::Run { source, .. }
             | Action::Status { source } => {
@@ -179,6 +181,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         }
         Action::Show(batch) => {
             return batches::show_batch(&client.connect().await?, &batch.from, &batch.name).await;
+        }
+        Action::Cancel(batch) => {
+            return batches::cancel_batch(&client.connect().await?, &batch.from, &batch.name).await;
         }
         Action::Run { source, checks, options } => {
             return run_payroll(client, source, checks, options).await;
@@ -251,14 +256,9 @@ impl CheckOptions {
             allows_repeated_payee: self.allow_repeated_payee,
             reopens_batch: self.reopen,
             pays_pending: self.pay_pending || self.retry_rejected,
+            retries_rejected: self.retry_rejected,
+            allows_partial: false,
         }
-    }
-
-    async fn find_refusals(&self, payroll: &mut Payroll) -> anyhow::Result<Vec<Problem>> {
-        if self.retry_rejected {
-            payroll.reset_rejected_rows();
-        }
-        Ok(payroll.find_refusals(self.get_overrides()).await?)
     }
 }
 
@@ -270,7 +270,7 @@ async fn check_payroll(
 ) -> anyhow::Result<Exit> {
     let results_file = source.prepare_results_file()?;
     let find_problems = async {
-        let mut problems = checks.find_refusals(payroll).await?;
+        let mut problems = payroll.find_refusals(checks.get_overrides()).await?;
         problems.extend(payroll.check_replay_age());
         problems.extend(payroll.find_problems().await?);
         require_payee_shards(payroll).map(|()| problems)
@@ -314,10 +314,9 @@ async fn run_payroll(
     let payment_options = PaymentOptions {
         max_fee: context.parse_amount("--max-fee", &options.max_fee)?,
         stall_timeout: options.stall_timeout,
-        allows_repeated_payee: checks.allow_repeated_payee,
-        pays_pending: checks.get_overrides().pays_pending,
+        overrides: Overrides { allows_partial: options.allow_partial, ..checks.get_overrides() },
     };
-    let opening = open_batch(&context, &mut payroll, checks, options);
+    let opening = open_batch(&context, &mut payroll, payment_options.overrides);
     let outcome = match interrupts.run_until_signal(opening).await {
         Some(Err(error)) => return Err(write_results_after_error(&payroll, results_file, error)),
         Some(Ok(Opening::Refused(exit))) => {
@@ -327,7 +326,15 @@ async fn run_payroll(
             write_results(&payroll, results_file)?;
             return refuse_run(&context, conflicts);
         }
-        Some(Ok(Opening::Open)) => pay_rows(&mut payroll, payment_options, &mut interrupts).await,
+        Some(Ok(Opening::Open)) => {
+            match pay_rows(&mut payroll, payment_options, &mut interrupts).await {
+                Ok(Some(problem)) => {
+                    write_results(&payroll, results_file)?;
+                    return refuse_run(&context, vec![problem]);
+                }
+                outcome => outcome.map(drop),
+            }
+        }
         None => Ok(()),
     };
     let written = write_results(&payroll, results_file);
@@ -360,16 +367,16 @@ enum Opening {
 async fn open_batch(
     context: &Context,
     payroll: &mut Payroll,
-    checks: &CheckOptions,
-    options: &RunOptions,
+    overrides: Overrides,
 ) -> anyhow::Result<Opening> {
+    payroll.check_version()?;
     payroll.claim_restored_debits().await?;
-    let mut problems = checks.find_refusals(payroll).await?;
+    let mut problems = payroll.find_refusals(overrides).await?;
     // A row that was paid with other values suggests that all references have shifted.
     let is_conflict = |state| matches!(state, RowState::Conflict { .. });
     let is_partial_safe =
         problems.is_empty() && !payroll.get_entries().iter().any(|entry| is_conflict(entry.state));
-    if !options.allow_partial {
+    if !overrides.allows_partial {
         problems.extend(payroll.find_problems().await?);
     }
     for (shard, error) in payroll.get_unavailable_shards() {
@@ -382,28 +389,32 @@ async fn open_batch(
         }
         return Ok(Opening::Refused(exit));
     }
-    let conflicts = payroll.open_batch(checks.get_overrides()).await?;
+    let conflicts = payroll.open_batch(overrides).await?;
     Ok(if conflicts.is_empty() { Opening::Open } else { Opening::Conflicting(conflicts) })
 }
 
-/// The first signal waits for the rows in flight, and the second leaves their outcome unknown.
+/// The first signal cancels the shard's run and reads its results, and the second leaves them
+/// unknown. Returns the reason why the shard has refused the run, if it has.
 async fn pay_rows(
     payroll: &mut Payroll,
     options: PaymentOptions,
     interrupts: &mut Interrupts,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<Problem>> {
     let style =
         ProgressStyle::with_template("{wide_bar} {human_pos}/{human_len} rows, {eta} left")?;
-    let progress = ProgressBar::new(payroll.get_pending_entries().count() as u64).with_style(style);
+    let row_count = payroll.get_pending_entries().count() as u64;
+    let progress = ProgressBar::new(row_count).with_style(style);
     let announce_stop = || {
         progress.finish_and_clear();
         print_notice("Stopping after the rows in flight. Interrupt again to stop at once.");
     };
     let is_stopping = Arc::clone(&interrupts.is_stopping);
-    let payments = payroll.pay_rows(options, &is_stopping, |count| progress.inc(count as u64));
+    let show_progress =
+        |pending_count| progress.set_position(row_count.saturating_sub(pending_count));
+    let payments = payroll.pay_rows(options, &is_stopping, show_progress);
     let outcome = interrupts.run_until_second_signal(payments, announce_stop).await;
     progress.finish_and_clear();
-    Ok(outcome.unwrap_or(Ok(()))?)
+    Ok(outcome.unwrap_or(Ok(None))?)
 }
 
 /// Unlike a run, a check has no use for a part of the rows.

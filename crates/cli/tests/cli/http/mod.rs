@@ -1,6 +1,7 @@
 //! The HTTP API on real node processes.
 
 mod holds;
+mod payrolls;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;

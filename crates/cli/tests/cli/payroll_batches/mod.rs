@@ -20,11 +20,11 @@ use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-const JANUARY: &str = "E-1,1,100\nE-2,2,200\nE-3,3,300\n";
-const JANUARY_BALANCES: [Amount; 4] = [10_000, 20_000, 30_000, 0];
-const JANUARY_RETYPED: &str = "e-1,1,100\nE-2,2,200\nE3,3,300\n";
+pub const JANUARY: &str = "E-1,1,100\nE-2,2,200\nE-3,3,300\n";
+pub const JANUARY_BALANCES: [Amount; 4] = [10_000, 20_000, 30_000, 0];
+pub const JANUARY_RETYPED: &str = "e-1,1,100\nE-2,2,200\nE3,3,300\n";
 
-fn start_cluster(init_flags: &str) -> TestCluster {
+pub fn start_cluster(init_flags: &str) -> TestCluster {
     let cluster = TestCluster::start(&format!(
         "--shards 4 --accounts 2001 --block-interval-ms 100 {init_flags}"
     ));
@@ -33,14 +33,14 @@ fn start_cluster(init_flags: &str) -> TestCluster {
 }
 
 /// Runs `action`, which may include flags, on `rows` under the batch `name`.
-fn run_payroll(cluster: &TestCluster, action: &str, name: &str, rows: &str) -> CommandOutput {
+pub fn run_payroll(cluster: &TestCluster, action: &str, name: &str, rows: &str) -> CommandOutput {
     cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
     let mut command =
         cluster.directory.create_command(&format!("payroll {action} pay.csv --from 0 --batch"));
     command.arg(name).output().unwrap().into()
 }
 
-fn get_balances<const N: usize>(cluster: &TestCluster) -> [Amount; N] {
+pub fn get_balances<const N: usize>(cluster: &TestCluster) -> [Amount; N] {
     let accounts = cluster.block_on(cluster.client.get_accounts((1..=N as u64).collect())).unwrap();
     std::array::from_fn(|index| accounts[index].as_ref().unwrap().balance)
 }
@@ -59,10 +59,14 @@ fn derive_row_id(name: &str, reference: &str, generation: u32) -> TransferId {
 
 /// Starts a cluster in which version 0.1.0 has just paid the batches of `scenario`, which
 /// `create_payroll_fixtures.py` lists.
-fn start_upgraded_cluster(scenario: &str) -> TestCluster {
+pub fn start_upgraded_cluster(scenario: &str) -> TestCluster {
     let cluster = launch_copy(unpack_fixture(&format!("payroll-format-1-{scenario}"), 1, "."));
     // Unlike upgraded files, copied ones have needed a recovery.
     release_payroll(&cluster);
+    run_payroll(&cluster, "run", "early", "a,4,1\n")
+        .assert_code(1)
+        .assert_contains("finalize-upgrade");
+    cluster.run_command("cluster finalize-upgrade --timeout 60s").assert_code(0);
     cluster
 }
 
@@ -298,7 +302,10 @@ fn release_payroll(cluster: &TestCluster) {
     cluster.run_json("cluster release-payroll --timeout 60s", 0);
 }
 
-fn recover_without_release(balance: u64, send_requests: impl FnOnce(&TestCluster)) -> TestCluster {
+pub fn recover_without_release(
+    balance: u64,
+    send_requests: impl FnOnce(&TestCluster),
+) -> TestCluster {
     // With 6 nodes, the two shards share no node. The odd accounts are on shard 1.
     let flags = "--shards 2 --accounts 6 --block-interval-ms 100";
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));

@@ -204,13 +204,9 @@ fn a_rerun_that_opens_after_a_concurrent_retry_keeps_the_batch_complete_only_for
 }
 
 pub fn pay_open_batch(cluster: &TestCluster, payroll: &mut Payroll, allows_repeated_payee: bool) {
-    let options = PaymentOptions {
-        max_fee: 0,
-        stall_timeout: TIMEOUT,
-        allows_repeated_payee,
-        pays_pending: false,
-    };
-    cluster.block_on(payroll.pay_rows(options, &false.into(), |_| {})).unwrap();
+    let overrides = Overrides { allows_repeated_payee, ..Default::default() };
+    let options = PaymentOptions { max_fee: 0, stall_timeout: TIMEOUT, overrides };
+    assert_eq!(cluster.block_on(payroll.pay_rows(options, &false.into(), |_| {})), Ok(None));
 }
 
 fn get_status(cluster: &TestCluster) -> serde_json::Value {
@@ -245,13 +241,13 @@ fn a_run_does_not_complete_a_concurrent_file_with_other_references() {
 }
 
 #[test]
-fn a_rerun_completes_a_second_file_that_was_interrupted_after_its_last_payment() {
+fn the_last_payment_of_a_second_file_completes_its_batch_without_the_client() {
     let cluster = start_cluster("");
     run_payroll(&cluster, "run", "jan", "E-5,5,7\n").assert_code(0);
     let mut payroll = load_january(&cluster, "jan");
     assert_eq!(cluster.block_on(payroll.open_batch(Overrides::default())).unwrap().len(), 0);
     pay_open_batch(&cluster, &mut payroll, false);
-    assert_eq!(get_status(&cluster), "incomplete");
-    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    assert_eq!(get_status(&cluster), "complete");
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0).assert_contains("0 paid now");
     assert_eq!(get_status(&cluster), "complete");
 }

@@ -1,0 +1,304 @@
+//! Uploading, committing, following and cancelling payrolls.
+
+mod jobs;
+mod refusals;
+mod views;
+
+use bursa_client::Timestamp;
+use bursa_payroll::{Draft, DraftRow, Overrides, Payee};
+use bursa_protocol::{
+    BATCH_LENGTH_MAX, DRAFT_ROW_COUNT_MAX, DraftTerms, PAYROLL_NAME_BYTES_MAX,
+    PAYROLL_PAGE_COUNT_MAX, parse_digits,
+};
+use serde::Deserialize;
+use utoipa::{IntoParams, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::jobs::run_job;
+use self::refusals::{PayrollProblem, Refusal};
+use self::views::{PayrollView, RowPage};
+use super::DEFAULT_PAGE_LENGTH;
+use super::transfers::validate_ordinary_account;
+use crate::account_input::{AccountField, AccountParameter};
+use crate::auth::{ReadAccess, TransferAccess};
+use crate::extract::{Json, Path, Query};
+use crate::json::{AmountInput, Batch, Object};
+use crate::schemas::{MinorUnits, OrdinaryAccount};
+use crate::{Gateway, Problem};
+
+type PayrollResult = Result<axum::Json<PayrollView>, Refusal>;
+
+pub(super) fn create_routes() -> OpenApiRouter<Gateway> {
+    OpenApiRouter::new()
+        .routes(routes!(open_payroll, get_payroll))
+        .routes(routes!(upload_payroll_rows))
+        .routes(routes!(get_payroll_rows))
+        .routes(routes!(commit_payroll))
+        .routes(routes!(cancel_payroll))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct PayrollPath {
+    /// The payer's account.
+    #[param(value_type = OrdinaryAccount)]
+    id: AccountParameter,
+    /// The payroll's name, of up to 1,024 bytes.
+    #[param(min_length = 1, max_length = 1024)]
+    batch: String,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Path)]
+struct PagePath {
+    /// The payer's account.
+    #[param(value_type = OrdinaryAccount)]
+    id: AccountParameter,
+    #[param(min_length = 1, max_length = 1024)]
+    batch: String,
+    /// Counts from 0.
+    #[param(maximum = 16383)]
+    page: u32,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct PayrollTerms {
+    /// The commit fails unless the pages have this many rows.
+    #[schema(minimum = 1, maximum = 2000000)]
+    row_count: u64,
+    /// The commit fails unless the amounts have this sum.
+    #[schema(value_type = MinorUnits)]
+    expected_total: AmountInput,
+    /// No row is paid before this time. Defaults to the time of the commit.
+    #[schema(value_type = Option<String>, format = DateTime)]
+    execute_at: Option<Timestamp>,
+    /// The highest congestion fee for each row. Defaults to 0.
+    #[serde(default)]
+    #[schema(value_type = MinorUnits)]
+    max_fee: AmountInput,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct OpenQuery {
+    /// Replaces a committed payroll that has ended with an empty draft. Its paid rows stay paid.
+    #[serde(default)]
+    replace: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct PayrollRows {
+    #[schema(value_type = Vec<NewPayrollRow>, max_items = 16384)]
+    rows: Batch<Object<NewPayrollRow>>,
+}
+
+/// Needs `account` or `external_id`. If it has both, they must name the same account.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewPayrollRow {
+    /// The caller's key for the row, which is unique in the payroll.
+    #[schema(min_length = 1)]
+    reference: String,
+    #[serde(default, deserialize_with = "crate::json::deserialize_present")]
+    #[schema(value_type = OrdinaryAccount)]
+    account: Option<AccountField>,
+    #[serde(default, deserialize_with = "crate::json::deserialize_present")]
+    #[schema(value_type = String, min_length = 1)]
+    external_id: Option<String>,
+    #[schema(value_type = MinorUnits)]
+    amount: AmountInput,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct CommitQuery {
+    /// Accepts a name that differs from an earlier batch's only in case, punctuation or zeros.
+    #[serde(default)]
+    allow_similar_name: bool,
+    /// Accepts the payees and amounts that another batch had within the last day.
+    #[serde(default)]
+    allow_same_content: bool,
+    /// Accepts more than one payment to a payee in this batch.
+    #[serde(default)]
+    allow_repeated_payee: bool,
+    /// Pays what can be paid, even if a payee is unknown or the funds do not cover every row.
+    #[serde(default)]
+    allow_partial: bool,
+    /// Adds or changes rows of a batch that has been inactive for over a day.
+    #[serde(default)]
+    reopen: bool,
+    /// Pays pending rows after a recovery or a restore, which may have lost their rejections.
+    #[serde(default)]
+    pay_pending: bool,
+    /// Treats rejected rows as pending, under new ids. Implies `pay_pending`.
+    #[serde(default)]
+    retry_rejected: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct RowQuery {
+    /// The `next_cursor` of the previous page.
+    #[param(pattern = "^[0-9]{1,18}$")]
+    cursor: Option<String>,
+    /// Defaults to 1,000.
+    #[param(minimum = 1, maximum = 16384)]
+    limit: Option<u32>,
+}
+
+impl PayrollPath {
+    fn create_draft(&self, client: &bursa_client::Client) -> Result<Draft, Problem> {
+        check_range(
+            "batch",
+            "the byte length",
+            self.batch.len() as u64,
+            PAYROLL_NAME_BYTES_MAX as u64,
+        )?;
+        Ok(Draft::new(client, validate_ordinary_account("id", self.id.0)?, &self.batch))
+    }
+}
+
+fn check_range(field: &str, subject: &str, value: u64, value_max: u64) -> Result<(), Problem> {
+    match (1..=value_max).contains(&value) {
+        true => Ok(()),
+        false => {
+            Err(Problem::invalid(field, format!("{subject} {value} is not from 1 to {value_max}")))
+        }
+    }
+}
+
+/// Open a payroll's draft
+///
+/// A draft keeps its pages when its terms change, and expires a day after its last change. Repeating
+/// the request after the commit changes nothing.
+#[utoipa::path(put, path = "/v1/accounts/{id}/payrolls/{batch}", tag = "payroll",
+    security(("token" = ["transfer"])), params(PayrollPath, OpenQuery), request_body = PayrollTerms,
+    responses((status = OK, description = "The payroll.", body = PayrollView)))]
+async fn open_payroll(
+    access: TransferAccess,
+    Path(path): Path<PayrollPath>,
+    Query(OpenQuery { replace }): Query<OpenQuery>,
+    Json(body, _reservation): Json<PayrollTerms>,
+) -> PayrollResult {
+    check_range("row_count", "the count", body.row_count, DRAFT_ROW_COUNT_MAX)?;
+    let terms = DraftTerms {
+        row_count: body.row_count,
+        expected_total: body.expected_total.0,
+        execute_at_ms: body.execute_at.map(Timestamp::ceil_to_unix_ms),
+        max_fee: body.max_fee.0,
+    };
+    let progress = path.create_draft(&access.client)?.open(terms, replace).await?;
+    Ok(PayrollView::create_json(path.batch, progress))
+}
+
+/// Upload a page of a payroll's rows
+///
+/// It replaces the page with the same number. Pages may be sent concurrently and in any order.
+#[utoipa::path(put, path = "/v1/accounts/{id}/payrolls/{batch}/rows/{page}", tag = "payroll",
+    security(("token" = ["transfer"])), params(PagePath), request_body = PayrollRows,
+    responses((status = OK, description = "The payroll.", body = PayrollView)))]
+async fn upload_payroll_rows(
+    access: TransferAccess,
+    Path(PagePath { id, batch, page }): Path<PagePath>,
+    Json(PayrollRows { rows }, _reservation): Json<PayrollRows>,
+) -> PayrollResult {
+    if page >= PAYROLL_PAGE_COUNT_MAX {
+        let detail = format!("{page} is not below {PAYROLL_PAGE_COUNT_MAX}");
+        return Err(Problem::invalid("page", detail).into());
+    }
+    let path = PayrollPath { id, batch };
+    let draft = path.create_draft(&access.client)?;
+    let create_row = |(index, Object(row)): (usize, Object<NewPayrollRow>)| {
+        let payee = Payee::from_fields(row.account.map(|it| it.0), row.external_id.map(Into::into));
+        let payee = payee.ok_or_else(|| {
+            Problem::invalid(
+                format_args!("rows[{index}].account"),
+                "the row needs it, or external_id",
+            )
+        })?;
+        Ok(DraftRow { reference: row.reference.into(), payee, amount: row.amount.0 })
+    };
+    let store_page = async move || {
+        let rows = rows.0.into_iter().enumerate().map(create_row);
+        Ok::<_, Refusal>(draft.store_page(page, &rows.collect::<Result<Vec<_>, Problem>>()?).await?)
+    };
+    let progress = run_job(BATCH_LENGTH_MAX as u64, store_page).await??;
+    Ok(PayrollView::create_json(path.batch, progress))
+}
+
+/// Commit a payroll
+///
+/// Checks the control totals and the guards, and reserves the sum of the pending rows. The payer's
+/// shard then pays them, whether or not the caller stays connected. Repeating the request pays
+/// nobody again.
+#[utoipa::path(post, path = "/v1/accounts/{id}/payrolls/{batch}/commit", tag = "payroll",
+    security(("token" = ["transfer"])), params(PayrollPath, CommitQuery),
+    responses((status = OK, description = "The committed payroll.", body = PayrollView),
+        (status = CONFLICT, description = "The commit was refused, and pays nobody.",
+            body = PayrollProblem, content_type = "application/problem+json")))]
+async fn commit_payroll(
+    access: TransferAccess,
+    Path(path): Path<PayrollPath>,
+    Query(query): Query<CommitQuery>,
+) -> PayrollResult {
+    let overrides = Overrides {
+        allows_similar_name: query.allow_similar_name,
+        allows_same_content: query.allow_same_content,
+        allows_repeated_payee: query.allow_repeated_payee,
+        allows_partial: query.allow_partial,
+        reopens_batch: query.reopen,
+        pays_pending: query.pay_pending || query.retry_rejected,
+        retries_rejected: query.retry_rejected,
+    };
+    let draft = path.create_draft(&access.client)?;
+    let row_count = draft.get_row_count().await?;
+    let commit = async move || draft.commit(overrides, row_count).await;
+    let progress = run_job(row_count, commit).await??;
+    Ok(PayrollView::create_json(path.batch, progress))
+}
+
+/// Get a payroll's state and counts
+#[utoipa::path(get, path = "/v1/accounts/{id}/payrolls/{batch}", tag = "payroll",
+    security(("token" = ["read"])), params(PayrollPath),
+    responses((status = OK, description = "The payroll.", body = PayrollView)))]
+async fn get_payroll(access: ReadAccess, Path(path): Path<PayrollPath>) -> PayrollResult {
+    let progress = path.create_draft(&access.client)?.get_progress().await?;
+    Ok(PayrollView::create_json(path.batch, progress))
+}
+
+/// Get the results of a payroll's rows
+///
+/// They are in the order of their pages, and are kept for 7 days after the payroll has ended.
+#[utoipa::path(get, path = "/v1/accounts/{id}/payrolls/{batch}/rows", tag = "payroll",
+    security(("token" = ["read"])), params(PayrollPath, RowQuery),
+    responses((status = OK, description = "One page of results.", body = RowPage)))]
+async fn get_payroll_rows(
+    access: ReadAccess,
+    Path(path): Path<PayrollPath>,
+    Query(RowQuery { cursor, limit }): Query<RowQuery>,
+) -> Result<axum::Json<RowPage>, Refusal> {
+    let cursor = cursor.map_or(Some(0), |text| parse_digits(&text));
+    let cursor = cursor.ok_or_else(|| Problem::invalid("cursor", "it is not a next_cursor"))?;
+    let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
+    check_range("limit", "the count", limit.into(), BATCH_LENGTH_MAX as u64)?;
+    let draft = path.create_draft(&access.client)?;
+    let read = async move || draft.read_results(cursor, limit as usize).await.map(RowPage::from);
+    Ok(axum::Json(run_job(limit.into(), read).await??))
+}
+
+/// Cancel a payroll
+///
+/// Stops the rows that are not paid, and frees their reservation. Paid rows stay paid.
+#[utoipa::path(post, path = "/v1/accounts/{id}/payrolls/{batch}/cancel", tag = "payroll",
+    security(("token" = ["transfer"])), params(PayrollPath),
+    responses((status = OK, description = "The payroll, with its final counts.", body = PayrollView)))]
+async fn cancel_payroll(access: TransferAccess, Path(path): Path<PayrollPath>) -> PayrollResult {
+    let progress = path.create_draft(&access.client)?.cancel().await?;
+    Ok(PayrollView::create_json(path.batch, progress))
+}

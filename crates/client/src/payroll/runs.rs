@@ -1,0 +1,99 @@
+//! The requests about a batch's draft and runs. See [`RunAction`].
+
+use bursa_protocol::*;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{CONCURRENT_CHUNK_COUNT, PayrollClient};
+use crate::ClientError;
+use crate::error::match_response;
+
+/// The outer error leaves the outcome open. The inner one says that nothing has changed.
+pub type RunResult<T> = Result<Result<T, RunRefusal>, ClientError>;
+
+/// Consecutive pages of one version of a draft.
+pub struct DraftPages {
+    pub version: u64,
+    pub pages: Vec<(u32, DraftPage)>,
+    /// Absent after the last page.
+    pub next_index: Option<u32>,
+}
+
+impl PayrollClient {
+    pub async fn get_status(&self) -> Result<PayrollStatus, ClientError> {
+        self.call_unrefused(RunAction::GetStatus).await
+    }
+
+    pub async fn open_draft(
+        &self,
+        terms: DraftTerms,
+        replaces_committed: bool,
+    ) -> RunResult<PayrollStatus> {
+        self.call_for_status(RunAction::OpenDraft { terms, replaces_committed }).await
+    }
+
+    pub async fn store_draft_page(&self, index: u32, page: DraftPage) -> RunResult<PayrollStatus> {
+        self.call_for_status(RunAction::StoreDraftPage { index, page }).await
+    }
+
+    pub async fn read_draft_pages(
+        &self,
+        first_index: u32,
+        row_count: u64,
+    ) -> RunResult<DraftPages> {
+        match self.call_run(RunAction::ReadDraftPages { first_index, row_count }).await? {
+            PayrollResponse::Refused(refusal) => Ok(Err(refusal)),
+            response => match_response!(
+                response,
+                PayrollResponse::DraftPages { version, pages, next_index } =>
+                    Ok(DraftPages { version, pages, next_index })
+            ),
+        }
+    }
+
+    /// Stores the `pages` of a run, whose payees' shards must ascend. Returns their number.
+    pub async fn store_payments(
+        &self,
+        run_id: RunId,
+        pages: impl ExactSizeIterator<Item = Vec<Transfer>>,
+    ) -> Result<u32, ClientError> {
+        let page_count = pages.len() as u32;
+        let store_page = async |(index, transfers)| {
+            self.call_unrefused(RunAction::StorePayments { run_id, index, transfers })
+                .await
+                .map(drop)
+        };
+        let pages = stream::iter((0..).zip(pages)).map(Ok);
+        pages.try_for_each_concurrent(CONCURRENT_CHUNK_COUNT, &store_page).await?;
+        Ok(page_count)
+    }
+
+    /// Starts the run whose payments are stored, unless the shard was recovered since
+    /// [`Self::start_session`].
+    pub async fn start_run(&self, start: RunStart) -> RunResult<PayrollStatus> {
+        let start = RunStart { expected_recovery: self.expected_recovery, ..start };
+        self.call_for_status(RunAction::Start(start.into())).await
+    }
+
+    /// Stops the run with `run_id`, or without one the batch's run and its draft. No row of it is
+    /// paid after the call.
+    pub async fn cancel_run(&self, run_id: Option<RunId>) -> Result<PayrollStatus, ClientError> {
+        self.call_unrefused(RunAction::Cancel { run_id }).await
+    }
+
+    async fn call_for_status(&self, action: RunAction) -> RunResult<PayrollStatus> {
+        match self.call_run(action).await? {
+            PayrollResponse::Refused(refusal) => Ok(Err(refusal)),
+            response => match_response!(response, PayrollResponse::Status(status) => Ok(*status)),
+        }
+    }
+
+    async fn call_unrefused(&self, action: RunAction) -> Result<PayrollStatus, ClientError> {
+        match_response!(self.call_run(action).await?, PayrollResponse::Status(status) => *status)
+    }
+
+    async fn call_run(&self, action: RunAction) -> Result<PayrollResponse, ClientError> {
+        let request = RunRequest { payer: self.payer, batch_name: self.batch_name.clone(), action };
+        let operation = ops::payroll::PayrollRun { request: request.into() };
+        self.client.call(self.client.get_shard(self.payer), operation).await
+    }
+}

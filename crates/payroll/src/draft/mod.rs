@@ -1,0 +1,263 @@
+//! A payroll that is uploaded to the payer's shard in pages, and then committed. The HTTP API is
+//! built on it.
+
+mod pages;
+mod progress;
+
+use std::time::SystemTime;
+
+use bursa_client::{Client, ClientError, PayrollClient};
+use bursa_protocol::{
+    AccountId, BATCH_LENGTH_MAX, DraftStage, DraftSummary, DraftTerms, PAYROLL_REPEAT_INTERVAL_MS,
+    PayrollStatus, RejectReason, RequestError, RowTotal, RunRefusal, RunStart, RunState,
+    RunSummary, TransferId,
+};
+
+pub use self::pages::{DraftRow, InvalidRow};
+use self::pages::{decode_page, encode_page};
+pub use self::progress::{BatchProgress, BatchState};
+use crate::file::find_duplicates;
+use crate::payroll::get_unix_ms;
+use crate::{Overrides, Payroll, PayrollFile, Problem, Row, RowResult, RowState};
+
+/// A handle to one batch of one payer. Every call is safe to repeat.
+#[derive(Clone)]
+pub struct Draft {
+    client: Client,
+    batch_client: PayrollClient,
+    payer: AccountId,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum DraftError {
+    /// The call may have taken effect.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    #[error(transparent)]
+    InvalidRow(#[from] InvalidRow),
+    #[error(transparent)]
+    Refused(#[from] RunRefusal),
+    #[error("the batch was cancelled after its commit")]
+    Cancelled,
+    /// The commit pays nobody. A problem's line counts the draft's rows from 1.
+    #[error("{}", .0[0])]
+    Problems(Vec<Problem>),
+}
+
+/// A row of a draft with its current result.
+#[derive(Clone, Debug)]
+pub struct DraftRowResult {
+    pub row: DraftRow,
+    /// Absent if the row's external id has no account.
+    pub account: Option<AccountId>,
+    /// Of the row's latest transfer, or of its first if none was sent.
+    pub id: TransferId,
+    /// Its status is `cancelled` if the row is unpaid and its run was cancelled.
+    pub result: RowResult,
+}
+
+impl Draft {
+    pub fn new(client: &Client, payer: AccountId, batch_name: &str) -> Self {
+        let batch_client = client.create_payroll_client(payer, batch_name);
+        Self { client: client.clone(), batch_client, payer }
+    }
+
+    /// Creates the draft, or changes the terms of an open one. See
+    /// [`bursa_protocol::RunAction::OpenDraft`].
+    pub async fn open(
+        &self,
+        terms: DraftTerms,
+        replaces_committed: bool,
+    ) -> Result<BatchProgress, DraftError> {
+        create_progress(self.batch_client.open_draft(terms, replaces_committed).await??)
+    }
+
+    /// Replaces the page `index` with up to [`BATCH_LENGTH_MAX`] rows.
+    pub async fn store_page(
+        &self,
+        index: u32,
+        rows: &[DraftRow],
+    ) -> Result<BatchProgress, DraftError> {
+        create_progress(self.batch_client.store_draft_page(index, encode_page(rows)?).await??)
+    }
+
+    pub async fn get_progress(&self) -> Result<BatchProgress, DraftError> {
+        create_progress(self.batch_client.get_status().await?)
+    }
+
+    /// Returns the number of uploaded rows.
+    pub async fn get_row_count(&self) -> Result<u64, DraftError> {
+        let draft = self.batch_client.get_status().await?.draft;
+        Ok(draft.ok_or(RunRefusal::NoDraft)?.uploaded.row_count)
+    }
+
+    /// Stops the rows that are not paid, and frees their reservation.
+    pub async fn cancel(&self) -> Result<BatchProgress, DraftError> {
+        create_progress(self.batch_client.cancel_run(None).await?)
+    }
+
+    /// Checks the control totals and the guards, and starts the run that pays the pending rows. Fails
+    /// if the draft has over `row_count_max` rows, which bounds the memory that the call takes.
+    pub async fn commit(
+        &self,
+        overrides: Overrides,
+        row_count_max: u64,
+    ) -> Result<BatchProgress, DraftError> {
+        let status = self.batch_client.get_status().await?;
+        let draft = match status.draft.map(|draft| (draft, draft.stage)) {
+            None | Some((_, DraftStage::Discarded)) => return Err(RunRefusal::NoDraft.into()),
+            Some((_, DraftStage::Cancelled)) => return Err(DraftError::Cancelled),
+            Some((draft, _)) => draft,
+        };
+        let is_own = |run: &&RunSummary| run.start.draft_version == Some(draft.version);
+        // After a day, the guards must report that the batch's name is being reused.
+        let recent_since_ms =
+            get_unix_ms(SystemTime::now()).saturating_sub(PAYROLL_REPEAT_INTERVAL_MS);
+        let is_repeat = status.run.iter().filter(is_own).any(|run| {
+            run.is_unfinished()
+                || run.state == RunState::Complete
+                    && !overrides.retries_rejected
+                    && run.ended_unix_ms >= Some(recent_since_ms)
+        });
+        if is_repeat {
+            return create_progress(status);
+        }
+        check_totals(draft.terms, draft.uploaded)?;
+        if draft.uploaded.row_count > row_count_max {
+            return Err(RunRefusal::DraftChanged.into());
+        }
+        let error = match self.start_run(draft, overrides).await {
+            Err(error @ (DraftError::Refused(_) | DraftError::Problems(_))) => error,
+            result => return create_progress(result?),
+        };
+        // A concurrent copy of this call may have committed the draft, and so caused the refusal.
+        let get_run_id = |status: &PayrollStatus| status.run.as_ref().map(|run| run.start.id);
+        let latest = self.batch_client.get_status().await?;
+        match latest.run.iter().any(|run| is_own(&run))
+            && get_run_id(&latest) != get_run_id(&status)
+        {
+            true => create_progress(latest),
+            false => Err(error),
+        }
+    }
+
+    /// Returns up to `limit` rows from `cursor` on, which starts at 0, and the cursor of the next.
+    pub async fn read_results(
+        &self,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<(Vec<DraftRowResult>, Option<u64>), DraftError> {
+        const PAGE_STRIDE: u64 = BATCH_LENGTH_MAX as u64;
+        // Before the lookups, so that a row which is paid meanwhile is never reported as rejected.
+        let progress = self.get_progress().await?;
+        let first_index = u32::try_from(cursor / PAGE_STRIDE).unwrap_or(u32::MAX);
+        let row_count = cursor % PAGE_STRIDE + limit as u64;
+        let read = self.batch_client.read_draft_pages(first_index, row_count).await??;
+        let mut rows = Vec::new();
+        for (index, page) in &read.pages {
+            let cursors = u64::from(*index) * PAGE_STRIDE..;
+            rows.extend(
+                cursors.zip(decode_page(page)?).filter(|(position, _)| *position >= cursor),
+            );
+        }
+        let next_page_cursor = read.next_index.map(|index| u64::from(index) * PAGE_STRIDE);
+        let next_cursor = rows.get(limit).map(|(position, _)| *position).or(next_page_cursor);
+        rows.truncate(limit);
+        let payroll =
+            self.load_payroll(rows.into_iter().map(|(line, row)| row.into_row(line)).collect());
+        let results = payroll.await?.entries.into_iter().map(|entry| {
+            let mut result = entry.get_result();
+            match (entry.state, progress.state) {
+                (RowState::Pending, BatchState::Cancelled(_)) => result.status = "cancelled",
+                (RowState::Pending, BatchState::Complete) => {
+                    let reason = result.reason.unwrap_or(RejectReason::PayeeAlreadyPaid.get_name());
+                    (result.status, result.reason) = ("rejected", Some(reason));
+                }
+                _ => {}
+            }
+            DraftRowResult { account: entry.account, id: entry.id, result, row: entry.row.into() }
+        });
+        Ok((results.collect(), next_cursor))
+    }
+
+    async fn start_run(
+        &self,
+        draft: DraftSummary,
+        overrides: Overrides,
+    ) -> Result<PayrollStatus, DraftError> {
+        let rows = self.read_rows(draft).await?;
+        require_none(find_duplicates(&rows))?;
+        let mut payroll = self.load_payroll(rows).await?;
+        if payroll.latest_run.as_ref().is_some_and(RunSummary::is_unfinished) {
+            return Err(RunRefusal::OtherRun.into());
+        }
+        payroll.claim_restored_debits().await?;
+        let mut problems = payroll.find_refusals(overrides).await?;
+        problems.extend(payroll.check_replay_age());
+        if !overrides.allows_partial {
+            problems.extend(payroll.find_problems().await?);
+        }
+        require_none(problems)?;
+        require_none(payroll.open_batch(overrides).await?)?;
+        payroll.complete_batch().await?;
+        let DraftTerms { execute_at_ms, max_fee, .. } = draft.terms;
+        let draft_version = Some(draft.version);
+        let start = RunStart { draft_version, execute_at_ms, max_fee, ..RunStart::default() };
+        let start = payroll.store_run(start, overrides).await?;
+        Ok(payroll.batch_client.start_run(start).await??)
+    }
+
+    /// Sums the rows again, since the shard has only the totals that their pages declare.
+    async fn read_rows(&self, draft: DraftSummary) -> Result<Vec<Row>, DraftError> {
+        let (mut rows, mut total, mut next_index) = (Vec::new(), RowTotal::default(), Some(0));
+        while let Some(index) = next_index {
+            let read = self.batch_client.read_draft_pages(index, u64::MAX).await??;
+            if read.version != draft.version {
+                return Err(RunRefusal::DraftChanged.into());
+            }
+            for (_, page) in &read.pages {
+                for row in decode_page(page)? {
+                    total.add_row(row.amount);
+                    rows.push(row.into_row(total.row_count));
+                }
+            }
+            next_index = read.next_index;
+        }
+        check_totals(draft.terms, total).map(|()| rows)
+    }
+
+    async fn load_payroll(&self, rows: Vec<Row>) -> Result<Payroll, ClientError> {
+        let payer = self.client.get_account(self.payer).await?;
+        let payer = payer.ok_or(RequestError::UnknownAccount(self.payer))?;
+        let (name, file) =
+            (self.batch_client.get_batch_name(), PayrollFile { rows, ..Default::default() });
+        Payroll::load(self.client.clone(), payer, name, file, SystemTime::now()).await
+    }
+}
+
+fn create_progress(status: PayrollStatus) -> Result<BatchProgress, DraftError> {
+    Ok(BatchProgress::from_status(&status).ok_or(RunRefusal::NoDraft)?)
+}
+
+fn check_totals(
+    terms: DraftTerms,
+    RowTotal { row_count, amount }: RowTotal,
+) -> Result<(), DraftError> {
+    let mut messages = Vec::new();
+    if row_count != terms.row_count {
+        messages
+            .push(format!("the pages have {row_count} rows, but row_count is {}", terms.row_count));
+    }
+    if amount != terms.expected_total.into() {
+        messages.push(format!(
+            "the rows total {amount}, but expected_total is {}",
+            terms.expected_total
+        ));
+    }
+    require_none(messages.into_iter().map(Problem::for_file).collect())
+}
+
+fn require_none(mut problems: Vec<Problem>) -> Result<(), DraftError> {
+    problems.sort_by_key(|problem| problem.line);
+    if problems.is_empty() { Ok(()) } else { Err(DraftError::Problems(problems)) }
+}

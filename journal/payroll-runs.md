@@ -1,0 +1,45 @@
+# Payroll: a run that the payer's shard reserves and pays
+
+## Problem
+
+The guards existed only in `bursa payroll`. A portal had to send plain transfers: a half-funded batch of 200,000 paid half of the people and rejected the rest for good, and
+the command line then paid the same rows again. A run also stopped with its client.
+
+## What moves to the shard
+
+These were compared by argument. Only the last was built.
+
+| Option | Cost |
+|---|---|
+| The shard runs every guard at the commit | The guards read other shards (external ids and their look-alikes), the statement (batches of 0.1.0), and up to 16 ids per row. That needs a new protocol between shards, and a second of the leader's thread for a million rows |
+| A gateway runs the old client in the background | No format change, but the run dies with that node, and nothing is reserved |
+| **The committer runs the guards, and the shard reserves and pays** | The rows are stored twice: as a draft, and as the run's payments |
+
+So the guards are still one implementation, in the `payroll` crate, which the command and the node that serves `POST /commit` both call. The shard repeats what concurrent committers
+could pass together, as before: the name, the revision of the comparison, and each row's claim of its payee. A start names the draft's version, the batch's previous run and the last recovery,
+and is refused if any has changed. The client's pacing and its `Pay` requests are gone; the shard still accepts those from older binaries. The client's restoration of claims stays, since
+only a file can say which batch a restored debit belongs to.
+
+## The reservation
+
+| Option | Cost |
+|---|---|
+| One hold, with partial captures | A new kind of record per row, which doubles the history, and every reader of holds must learn it |
+| Balances stored net of it, like holds | The audit, exports, backups and closures must each add it back |
+| **A sum per payer that a debit subtracts, like a debt** | One test of an absent map per debit. No event shows it, so the history alone no longer justifies `insufficient_funds` for that payer |
+
+A reserved row spends its own amount as a capture spends its hold. The update that settles rows is in the entry of their debits, so the sum is always that of the pending rows.
+That needs `balance >= debt + reserved`. Only a restored debit takes money without the rule for a debit, and a recovery has cancelled every run by then.
+
+## Recoveries
+
+Resuming a run after `release-payroll` was the first plan. But a recovery can lose the cancel of a whole run, which no admin would think of repeating, and the run's ids are stale
+if a lost retry has paid a row. So a recovery cancels all runs, also a lossless one, and the next commit repeats every guard. The price is that a scheduled payroll must be committed again.
+
+## Paying
+
+The leader submits rows to itself as ordinary transfer requests, so the search for ids on disk, windows, fees and later rules need no second path. It waits for the check of its peers after
+a restart, as clients do; otherwise a rolled-back shard would resume a run that was cancelled. A frozen payer's reserved rows wait instead of being rejected, since a short freeze would
+otherwise reject half of a payroll for good. A scheduled run refreshes its batch hourly, or its claims and its rows would expire before it pays.
+
+`execute_at` uses the leader's own clock. The entry's time stays ahead for ever after one wrong leader, and the count of blocks stands still while the cluster is stopped.
