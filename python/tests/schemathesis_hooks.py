@@ -42,6 +42,9 @@ def filter_failure(
         or detail.startswith("cursor: the cursor is not a next_cursor")
         or re.match(r"as_of: \S+ is in the future|to: the period ends", detail)
         or re.match(r"shards: (expected shard|shard \d+ is)|wait_ms: must be 0 with order", detail)
+        # A payroll's reference follows the rules of a file, and its row needs one of two fields.
+        or re.match(r"rows\[\d+\]\.(reference|account|external_id|amount): (?!invalid)", detail)
+        or re.match(r"batch: the byte length", detail)
         or re.fullmatch(r"sweep_to: .* account \d+ itself", detail)
         or re.fullmatch("name: .*a token named .* already exists", detail)
     )
