@@ -8,8 +8,8 @@ use std::ops::Range;
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
-    AccountId, Amount, ClusterVersion, DetailList, Details, NewAccount, RecordBatch, RecordKind,
-    ShardId,
+    AccountId, Amount, ClusterVersion, DebitLimits, DetailList, Details, NewAccount, RecordBatch,
+    RecordKind, ShardId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -130,6 +130,10 @@ pub enum AccountUpdate {
     },
     /// Creates an account that has a group, or is of a later asset.
     CreateMember(Box<NewAccount>),
+    SetLimits {
+        account: AccountId,
+        limits: DebitLimits,
+    },
 }
 
 /// Ends the open block.

@@ -11,6 +11,8 @@ pub enum InjectedBug {
     CounterWithoutCredit,
     DuplicateIdAccepted,
     Overdraft,
+    /// A spending limit counts only the entries that are applied.
+    UnappliedSpendingIgnored,
     FeeAboveMax,
     WindowIgnored,
     /// A resend of a waiting transfer enters the auction as a bid of its own.

@@ -32,6 +32,7 @@ mod reads;
 mod receipt;
 mod receipt_details;
 mod refunds;
+mod spending_limits;
 mod stream;
 mod transactions;
 mod transfers;

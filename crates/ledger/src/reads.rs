@@ -43,6 +43,9 @@ impl Ledger {
                 let start = blocks.partition_point(|block| block.height < first_height);
                 Response::Blocks(blocks.range(start..).copied().collect())
             }
+            GetLimits { ref accounts } => {
+                Response::Limits(accounts.iter().map(|&id| self.get_limits(id)).collect())
+            }
             GetIdPaddings => Response::IdPaddings(self.accounts.get_id_paddings()),
             GetRecoveryDetails => Response::RecoveryDetails(self.get_recovery_details().clone()),
             FindPendingPayment { payee, id } => {

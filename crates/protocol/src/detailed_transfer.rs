@@ -21,13 +21,16 @@ pub struct TransferDetails {
     /// The postings of a transaction, a split or a capture. Empty for any other transfer.
     #[serde(deserialize_with = "decode_list::<_, _, LEG_COUNT_MAX>")]
     pub legs: Vec<Leg>,
-    /// Only the operation `Movements` encodes this and `sources`.
+    /// Only the operation `Movements` encodes this and the later fields.
     #[serde(skip)]
     pub code: Option<u16>,
     /// The payers of all legs in order, each after the index of its leg. Empty if the transfer's
     /// payer pays every leg.
     #[serde(skip)]
     pub sources: Vec<(u8, PostingSource)>,
+    /// Needs an admin token. See [`Details::is_seizure`].
+    #[serde(skip)]
+    pub is_seizure: bool,
 }
 
 /// An account that a posting draws on.
@@ -67,7 +70,7 @@ impl TransferDetails {
 
     /// Whether they need cluster version 8.
     pub const fn is_extended(&self) -> bool {
-        self.code.is_some() || !self.sources.is_empty()
+        self.code.is_some() || !self.sources.is_empty() || self.is_seizure
     }
 
     pub const fn get_memo(&self) -> Memo {
@@ -84,7 +87,8 @@ impl TransferDetails {
     pub fn get_record_details(&self, leg_index: usize) -> Details {
         let position = LegPosition { index: leg_index as u8, count: self.legs.len() as u8 };
         let leg = (!self.legs.is_empty()).then_some(position);
-        Details { refund_of: self.refund_of, leg, ..Details::NONE }.with_memo(self.get_memo())
+        let Self { refund_of, is_seizure, .. } = *self;
+        Details { refund_of, leg, is_seizure, ..Details::NONE }.with_memo(self.get_memo())
     }
 
     /// Returns each source of each leg in order, after the index of its leg.
@@ -105,6 +109,9 @@ impl TransferDetails {
             return Err(format!(
                 "the reference of transfer {id} is empty, expected at least 1 byte"
             ));
+        }
+        if self.is_seizure && (leg_count > 0 || self.refund_of.is_some()) {
+            return Err(format!("seizure {id} can have neither legs nor refund_of"));
         }
         self.validate_sources(transfer).map_err(|error| format!("transaction {id} {error}"))?;
         match summarize_legs(&self.legs) {
@@ -201,6 +208,12 @@ impl DetailedTransfer {
 
     pub fn with_reference(mut self, reference: Option<Reference>) -> Self {
         self.details.reference = reference;
+        self
+    }
+
+    /// Makes it take its payer's money despite a freeze or a spending limit.
+    pub fn into_seizure(mut self) -> Self {
+        self.details.is_seizure = true;
         self
     }
 

@@ -37,6 +37,9 @@ pub struct Details {
     /// may restore the payment without its hold.
     #[serde(skip)]
     pub is_capture: bool,
+    /// An admin has made the payment, which neither a freeze nor a spending limit restricts.
+    #[serde(skip)]
+    pub is_seizure: bool,
 }
 
 /// What a client attaches to a movement of money.
@@ -63,6 +66,7 @@ enum EncodedRole {
         first_payer: Option<AccountId>,
         is_partial: bool,
         is_capture: bool,
+        is_seizure: bool,
     },
 }
 
@@ -103,6 +107,7 @@ impl Details {
         first_payer: None,
         is_partial: false,
         is_capture: false,
+        is_seizure: false,
     };
 
     #[inline]
@@ -116,7 +121,11 @@ impl Details {
 
     #[inline]
     const fn is_extended(&self) -> bool {
-        self.code.is_some() || self.first_payer.is_some() || self.is_partial || self.is_capture
+        self.code.is_some()
+            || self.first_payer.is_some()
+            || self.is_partial
+            || self.is_capture
+            || self.is_seizure
     }
 
     /// Returns the account that scopes the id of a record whose payer is `from`.
@@ -167,6 +176,7 @@ impl From<Details> for EncodedDetails {
             first_payer,
             is_partial,
             is_capture,
+            is_seizure,
         } = details;
         let role = match leg {
             _ if details.is_extended() => EncodedRole::Extended {
@@ -176,6 +186,7 @@ impl From<Details> for EncodedDetails {
                 first_payer,
                 is_partial,
                 is_capture,
+                is_seizure,
             },
             Some(leg) => EncodedRole::Leg(leg),
             None if is_non_payroll => EncodedRole::NonPayroll,
@@ -199,7 +210,17 @@ impl From<EncodedDetails> for Details {
                 first_payer,
                 is_partial,
                 is_capture,
-            } => Self { leg, is_non_payroll, code, first_payer, is_partial, is_capture, ..details },
+                is_seizure,
+            } => Self {
+                leg,
+                is_non_payroll,
+                code,
+                first_payer,
+                is_partial,
+                is_capture,
+                is_seizure,
+                ..details
+            },
         }
     }
 }
@@ -356,7 +377,7 @@ mod tests {
             Details { code: Some(9), first_payer: Some(5), is_partial: true, ..non_payroll };
         let mut encoded = Vec::new();
         encode_value(&extended, &mut encoded);
-        assert_eq!(encoded, [0, 0, 3, 0, 1, 1, 9, 1, 5, 1, 0]);
+        assert_eq!(encoded, [0, 0, 3, 0, 1, 1, 9, 1, 5, 1, 0, 0]);
         assert_eq!(decode_value::<Details>(&encoded).unwrap(), extended);
     }
 }

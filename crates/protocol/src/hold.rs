@@ -232,7 +232,9 @@ pub fn validate_details(
     let Some(action) = action else { return details.validate(row) };
     validate_hold_rows(action, &[*row])?;
     let is_allowed = match action {
-        _ if details.refund_of.is_some() || !details.sources.is_empty() => false,
+        _ if details.refund_of.is_some() || details.is_seizure || !details.sources.is_empty() => {
+            false
+        }
         HoldAction::Create => details.legs.is_empty(),
         HoldAction::Capture => true,
         HoldAction::Void => details.is_empty(),

@@ -36,6 +36,7 @@ mod record_batch;
 mod recovery;
 mod request;
 mod shard_status;
+mod spending_limits;
 mod survey;
 mod transfer;
 pub mod wire;
@@ -73,6 +74,7 @@ pub use record_batch::*;
 pub use recovery::*;
 pub use request::*;
 pub use shard_status::*;
+pub use spending_limits::*;
 pub use survey::*;
 pub use transfer::*;
 

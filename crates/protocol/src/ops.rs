@@ -13,6 +13,7 @@ mod cost;
 pub mod groups;
 pub mod history;
 pub mod holds;
+pub mod limits;
 pub mod payroll;
 pub mod transfers;
 pub(crate) mod variants;

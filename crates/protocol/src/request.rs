@@ -133,6 +133,8 @@ pub enum Response {
         capture: Option<AuditCapture>,
         last_recovery: Option<RecoveryId>,
     },
+    /// An element is absent for an unknown account.
+    Limits(Vec<Option<AccountLimits>>),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination
@@ -195,6 +197,8 @@ pub enum RequestError {
          every node, and run `bursa cluster finalize-upgrade`"
     )]
     VersionInactive { required: ClusterVersion, active: ClusterVersion },
+    #[error("the limits of account {0} have changed since that version")]
+    LimitsVersionConflict(AccountId),
 }
 
 impl LedgerOperation {

@@ -30,7 +30,7 @@ pub struct Accounts {
     /// Zero except on the issuer's shard.
     issuer_balance: Amount,
     frozen: BTreeSet<AccountId>,
-    /// Relative to the base in [`Self::get_freeze_version`]. Omits those that are zero.
+    /// Relative to [`Self::get_version_base`]. Omits those that are zero.
     pub freeze_versions: BTreeMap<AccountId, u64>,
     /// Shared, so that a clone for a snapshot copies no strings.
     created: Arc<CreatedAccounts>,
@@ -167,9 +167,13 @@ impl Accounts {
 
     /// Versions count from the account id that the latest recovery skipped to, so that a delayed
     /// request with a version of the lost state does not match.
+    pub fn get_version_base(&self) -> u64 {
+        self.table.get_last_gap_end() * u64::from(self.shard_count)
+    }
+
     pub fn get_freeze_version(&self, account: AccountId) -> u64 {
-        let base = self.table.get_last_gap_end() * u64::from(self.shard_count);
-        base.wrapping_add(self.freeze_versions.get(&account).copied().unwrap_or(0))
+        self.get_version_base()
+            .wrapping_add(self.freeze_versions.get(&account).copied().unwrap_or(0))
     }
 
     pub fn advance_freeze_version(&mut self, account: AccountId) {

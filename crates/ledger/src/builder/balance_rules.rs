@@ -1,6 +1,6 @@
 //! The rules that every debit must meet, each function in the order of precedence.
 
-use bursa_protocol::{Amount, RejectReason, SUPPLY_MAX, Transfer, have_same_asset};
+use bursa_protocol::{AccountId, Amount, RejectReason, SUPPLY_MAX, Transfer, have_same_asset};
 
 use super::balance_overlay::BalanceIndex;
 use super::balances::EntryBalances;
@@ -10,13 +10,14 @@ use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::refunds::Refunds;
 
-/// Reads freezes, closures and debts from the applied ledger. An entry that changes any of them is
+/// Reads freezes, closures, debts and limits from the applied ledger. An entry that changes any of them is
 /// a barrier, so none is in flight.
 #[derive(Clone, Copy)]
 pub struct BalanceRules<'a> {
     ledger: &'a Ledger,
     /// Absent while no account is closed.
     closed: Option<&'a ClosedSet>,
+    has_limits: bool,
 }
 
 /// A payer's available balance that covers a transfer's amount. Valid until the next record.
@@ -29,7 +30,8 @@ pub struct Funds {
 
 impl<'a> BalanceRules<'a> {
     pub(super) fn new(ledger: &'a Ledger) -> Self {
-        Self { ledger, closed: ledger.closures.get_closed_set() }
+        let has_limits = !ledger.spending_limits.is_empty();
+        Self { ledger, closed: ledger.closures.get_closed_set(), has_limits }
     }
 
     /// Loads what the checks of `transfer` read from the applied ledger.
@@ -80,7 +82,7 @@ impl<'a> BalanceRules<'a> {
         if let Some(original) = context.get_original() {
             refunds.check_amount(&original, transfer.amount)?;
         }
-        match self.ledger.accounts.is_frozen(transfer.from) {
+        match self.ledger.accounts.is_frozen(transfer.from) && !context.is_seizure() {
             true => Err(RejectReason::AccountFrozen),
             false => Ok(()),
         }
@@ -111,5 +113,22 @@ impl<'a> BalanceRules<'a> {
         .or(is_injected(InjectedBug::Overdraft).then_some(0))
         .ok_or(RejectReason::InsufficientFunds)?;
         Ok(Funds { remaining_balance, balance_index })
+    }
+
+    /// Checks the amount against what the payer's spending limits leave. What is held or reserved
+    /// for the transfer has passed them already.
+    #[inline(always)]
+    pub(super) fn check_limits(
+        &self,
+        context: &TransferContext,
+        get_remaining_limit: impl FnOnce(AccountId) -> Amount,
+    ) -> Result<(), RejectReason> {
+        let transfer = &context.attempt.transfer;
+        let is_exceeded = self.has_limits
+            && !matches!(context.role, Role::Capture { .. })
+            && context.get_captured_funds() == 0
+            && !context.is_seizure()
+            && transfer.amount > get_remaining_limit(transfer.from);
+        if is_exceeded { Err(RejectReason::LimitExceeded) } else { Ok(()) }
     }
 }

@@ -74,6 +74,11 @@ impl TransferContext<'_> {
         }
     }
 
+    #[inline(always)]
+    pub fn is_seizure(&self) -> bool {
+        self.details.is_some_and(|details| details.is_seizure)
+    }
+
     /// Returns the transfer that this one refunds.
     #[inline(always)]
     pub fn get_original(&self) -> Option<Original> {

@@ -13,6 +13,7 @@ mod ids;
 mod reservations;
 mod savepoint;
 mod speculative_state;
+mod spending;
 
 use bursa_protocol::*;
 
@@ -25,6 +26,7 @@ use self::entry_ids::IndexedRecords;
 pub use self::ids::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids, has_same_fields};
 pub use self::savepoint::Savepoint;
 pub use self::speculative_state::{EntryEffects, SpeculativeState};
+pub use self::spending::EntrySpending;
 use crate::holds::decide::EntryHolds;
 use crate::leader::requests::OpenRequests;
 use crate::ledger::Ledger;
@@ -50,6 +52,7 @@ pub struct EntryBuilder<'a> {
     pub requests: &'a mut OpenRequests,
     pub claims: EntryClaims,
     pub holds: EntryHolds,
+    pub spending: EntrySpending,
     pub refunds: &'a mut Refunds,
     ids: &'a mut dyn IdIndex,
     records: IndexedRecords,
@@ -75,6 +78,7 @@ impl<'a> EntryBuilder<'a> {
             requests,
             claims: EntryClaims::default(),
             holds: EntryHolds::default(),
+            spending: EntrySpending::default(),
             refunds,
             ids,
             records: in_flight.create_records(capacity),
@@ -83,8 +87,11 @@ impl<'a> EntryBuilder<'a> {
     }
 
     /// The entry's own credits are left for the caller to add.
-    pub fn into_effects(self) -> EntryEffects {
+    pub fn into_effects(mut self) -> EntryEffects {
+        let records = self.records.get_records();
+        self.spending.count_prefix(&self.ledger.spending_limits, records, records.get_length());
         EntryEffects {
+            spending: self.spending,
             records: self.records,
             balances: self.balances.overlay,
             depends_on_credits: self.balances.depends_on_credits,
@@ -110,7 +117,9 @@ impl<'a> EntryBuilder<'a> {
     #[inline(always)]
     pub fn check_funds(&mut self, context: &TransferContext) -> Result<Funds, RejectReason> {
         self.rules.check_debit(context, self.refunds)?;
-        self.rules.check_balance(context, &mut self.balances)
+        let funds = self.rules.check_balance(context, &mut self.balances)?;
+        let rules = self.rules;
+        rules.check_limits(context, |payer| self.get_remaining_limit(payer)).map(|()| funds)
     }
 
     /// Returns the balance of `account` that its debt and its payroll runs leave, without the credits in flight.

@@ -79,8 +79,9 @@ impl Savepoint<'_, '_> {
 
 impl Drop for Savepoint<'_, '_> {
     fn drop(&mut self) {
-        let EntryBuilder { ledger, records, balances, .. } = &mut *self.builder;
+        let EntryBuilder { ledger, records, balances, spending, .. } = &mut *self.builder;
         let batch = records.get_records();
+        spending.count_prefix(&ledger.spending_limits, batch, self.first_record_index);
         for record in batch.get_records(self.first_record_index..batch.get_length()) {
             for posting in record.get_postings(ledger.shard) {
                 balances.revert_posting(posting);

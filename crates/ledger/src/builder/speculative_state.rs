@@ -10,6 +10,7 @@ use foldhash::quality::RandomState;
 
 use super::balance_overlay::BalanceOverlay;
 use super::entry_ids::{IdKey, IndexedRecords};
+use super::spending::EntrySpending;
 use crate::holds::decide::CreatedHolds;
 use crate::receipt::Receipt;
 
@@ -30,6 +31,7 @@ pub struct EntryEffects {
     /// Summed only when a later entry has a payer that may need them.
     pub credits: Vec<Receipt>,
     pub created_holds: CreatedHolds,
+    pub spending: EntrySpending,
 }
 
 impl SpeculativeState {
@@ -80,6 +82,10 @@ impl SpeculativeState {
 
     pub fn get_created_holds(&self) -> impl Iterator<Item = &CreatedHolds> {
         self.entries.iter().map(|entry| &entry.created_holds)
+    }
+
+    pub fn get_spending(&self) -> impl Iterator<Item = &EntrySpending> {
+        self.entries.iter().map(|entry| &entry.spending)
     }
 
     pub fn get_credits(&self) -> impl Iterator<Item = &Receipt> {

@@ -38,7 +38,9 @@ use self::requests::OpenRequests;
 use self::sender::{Sender, WAITING_LEGS_MAX};
 use self::witnesses::Witnesses;
 use crate::assets::AnnouncedAssets;
-use crate::builder::{EntryBuilder, EntryEffects, IdIndex, PrefetchedIds, SpeculativeState};
+use crate::builder::{
+    EntryBuilder, EntryEffects, EntrySpending, IdIndex, PrefetchedIds, SpeculativeState,
+};
 use crate::closures::decide::{BLOCK_STEPS_MAX, ClosureCoordinator};
 use crate::early_credits::EarlyCredits;
 use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
@@ -557,6 +559,7 @@ impl Leader {
             self.is_disk_full,
         );
         let spare_count = get_free_record_count(&self.options) - request_queue.transfer_count;
+        builder.spending = EntrySpending::new(&ledger.spending_limits, header.unix_ms);
         builder.holds = EntryHolds::new(header.unix_ms, now, spare_count);
         if header.seal.is_some() {
             expire_holds(&mut builder);

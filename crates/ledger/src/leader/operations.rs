@@ -112,7 +112,11 @@ pub fn validate(
         }
         GetClosure { account } => check_account("account", account).map(|()| 16),
         SetFrozen { account, .. } => check_account("account", account).map(|()| 1),
-        GetAccounts { accounts } | ResolveAccounts { accounts } => {
+        SetLimits { account, .. } => match get_account_name(*account) {
+            Some(name) => Err(format!("account is the system account {name}")),
+            None => check_account("account", account).map(|()| 1),
+        },
+        GetLimits { accounts } | GetAccounts { accounts } | ResolveAccounts { accounts } => {
             accounts.iter().try_for_each(|account| check_account("account", account))?;
             check_batch(accounts.len())
         }
@@ -216,6 +220,9 @@ impl Planner<'_, '_> {
             LedgerOperation::CloseAccount { request, freeze_version } => {
                 plan_close_request(self, request, freeze_version)
             }
+            LedgerOperation::SetLimits { account, version, limits } => {
+                self.set_limits(account, version, limits)
+            }
             LedgerOperation::GetClosure { account } => Query::GetClosure(account),
             LedgerOperation::ResumePair { peer } => {
                 Query::ResumePair { peer, probe_number: self.sender.send_probe(peer) }
@@ -236,6 +243,7 @@ impl Planner<'_, '_> {
             | LedgerOperation::GetAccounts { .. }
             | LedgerOperation::FindAccounts { .. }
             | LedgerOperation::GetGroup { .. }
+            | LedgerOperation::GetLimits { .. }
             | LedgerOperation::ResolveAccounts { .. }
             | LedgerOperation::ResolveExternalIds { .. }
             | LedgerOperation::GetBalances { .. }

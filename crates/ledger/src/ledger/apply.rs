@@ -74,6 +74,7 @@ impl Ledger {
         for indexes in split_into_batches(encoded.transfers.length) {
             encoded.unpack_transfers(indexes, &mut records);
             self.apply_transfers(&mut records)?;
+            self.count_limited_payments(&records);
             PayrollBatches::track_debits(
                 &mut self.payroll,
                 &records,
@@ -90,6 +91,7 @@ impl Ledger {
             if let AccountUpdate::Recovery(_) = update {
                 self.charge_replays(&records, encoded.format_version)?;
                 self.track_restored_debits(&records, encoded.format_version);
+                self.count_limited_payments(&records);
                 self.add_debts(&records, encoded.format_version);
             }
             emit(&records);
@@ -203,6 +205,7 @@ impl Ledger {
             }
             AccountUpdate::CreateMember(ref account) => records.push(self.create_member(account)?),
             AccountUpdate::AddAsset { fee_ceiling } => self.assets.fee_ceilings.push(fee_ceiling),
+            AccountUpdate::SetLimits { account, limits } => self.set_limits(account, limits)?,
             AccountUpdate::SetFrozen { account, is_frozen } => {
                 records.push(self.set_frozen(account, is_frozen)?)
             }

@@ -31,6 +31,7 @@ use crate::message::{Body, Delivery, PairMessage};
 use crate::pair::{Incoming, Outgoing, Window};
 use crate::payroll::PayrollBatches;
 use crate::receipt::fold_checksum;
+use crate::spending_limits::SpendingLimits;
 use crate::stream::Side;
 
 const RETAINED_BLOCK_COUNT: usize = 4096;
@@ -55,6 +56,7 @@ pub struct Ledger {
     pub(crate) payroll: Arc<PayrollBatches>,
     pub(crate) closures: Closures,
     pub(crate) debts: Debts,
+    pub(crate) spending_limits: SpendingLimits,
     pub(crate) heights: Heights,
     /// By destination. See [`crate::entry::PairUpdate::UncertainCredits`].
     pub(crate) uncertain_ends: BTreeMap<ShardId, u64>,
@@ -116,6 +118,7 @@ impl Ledger {
             payroll: Arc::default(),
             closures: Closures::default(),
             debts: Debts::default(),
+            spending_limits: SpendingLimits::default(),
             heights: Heights::default(),
             uncertain_ends: BTreeMap::new(),
             cluster_version: ClusterVersion::FIRST,

@@ -199,6 +199,7 @@ impl Ledger {
             | AccountUpdate::ExpirePayrollClaims
             | AccountUpdate::ExpirePayrollState(_)
             | AccountUpdate::AddAsset { .. }
+            | AccountUpdate::SetLimits { .. }
             | AccountUpdate::AdvanceFreezeVersion { .. } => false,
             AccountUpdate::Closure(step) => step.has_record(),
             AccountUpdate::Create { .. }
@@ -221,6 +222,7 @@ impl Ledger {
         header.account_updates.iter().any(|update| match update {
             AccountUpdate::Recovery(_)
             | AccountUpdate::PayrollBatch(..)
+            | AccountUpdate::SetLimits { .. }
             | AccountUpdate::AdvanceFreezeVersion { .. } => true,
             // A recovery that keeps the event can remove the external id.
             AccountUpdate::Create { external_id } => !external_id.is_empty(),

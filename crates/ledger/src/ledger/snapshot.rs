@@ -32,6 +32,7 @@ enum SnapshotSection {
     PayrollRuns,
     HoldMemos,
     Assets,
+    SpendingLimits,
 }
 
 impl SnapshotSection {
@@ -47,6 +48,7 @@ impl SnapshotSection {
         Self::PayrollRuns,
         Self::HoldMemos,
         Self::Assets,
+        Self::SpendingLimits,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -60,7 +62,7 @@ impl SnapshotSection {
             | Self::Heights
             | Self::Debts
             | Self::UncertainCredits => ClusterVersion::FIRST,
-            Self::Assets => ClusterVersion(8),
+            Self::Assets | Self::SpendingLimits => ClusterVersion(8),
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
         }
@@ -151,6 +153,7 @@ impl Ledger {
             SnapshotSection::Payroll => self.payroll.encode(output),
             SnapshotSection::PayrollRuns => encode_value(&self.payroll.runs, output),
             SnapshotSection::Assets => self.encode_assets(output),
+            SnapshotSection::SpendingLimits => encode_value(&self.spending_limits, output),
             SnapshotSection::Holds => self.holds.encode(output),
             SnapshotSection::HoldMemos => self.holds.encode_memos(output),
             SnapshotSection::ReceiptDetails => {
@@ -182,6 +185,7 @@ impl Ledger {
                 Arc::make_mut(&mut self.payroll).runs = take_value(input)?
             }
             SnapshotSection::Assets => self.decode_assets(input)?,
+            SnapshotSection::SpendingLimits => self.spending_limits = take_value(input)?,
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,
             SnapshotSection::HoldMemos => self.holds.decode_memos(input)?,
             SnapshotSection::ReceiptDetails => {

@@ -17,7 +17,7 @@ impl Ledger {
         }
         for index in 0..records.get_length() {
             let mut record = records.get_record(index);
-            self.apply_transfer(&mut record)?;
+            self.apply_transfer(&mut record, || records.details.get(index).is_seizure)?;
             (records.fee[index], records.sequence[index]) = (record.fee, record.sequence);
         }
         for (index, details) in records.details.as_slice() {
@@ -32,14 +32,14 @@ impl Ledger {
     }
 
     #[inline]
-    fn apply_transfer(&mut self, record: &mut Record) -> Result {
+    fn apply_transfer(&mut self, record: &mut Record, is_seizure: impl Fn() -> bool) -> Result {
         match record.kind {
             RecordKind::Local => {
-                self.apply_payment(record)?;
+                self.apply_payment(record, is_seizure)?;
                 self.progress.local_count += 1;
             }
             RecordKind::Debit => {
-                self.apply_payment(record)?;
+                self.apply_payment(record, is_seizure)?;
                 self.save_receipt(record)?;
                 self.progress.debit_count += 1;
             }
@@ -53,9 +53,10 @@ impl Ledger {
     }
 
     #[inline(always)]
-    fn apply_payment(&mut self, record: &Record) -> Result {
-        let may_pay =
-            !self.accounts.is_frozen(record.from) || self.closures.may_sweep_frozen(record.from);
+    fn apply_payment(&mut self, record: &Record, is_seizure: impl Fn() -> bool) -> Result {
+        let may_pay = !self.accounts.is_frozen(record.from)
+            || self.closures.may_sweep_frozen(record.from)
+            || is_seizure();
         ensure!(may_pay, "{record:?} debits a frozen account");
         ensure!(have_same_asset(record.from, record.to), "{record:?} mixes two assets");
         self.apply_postings(record)

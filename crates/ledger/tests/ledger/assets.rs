@@ -1,5 +1,7 @@
 //! Later assets, groups and house accounts.
 
+mod limits;
+
 use bursa_protocol::*;
 
 use crate::harness::*;

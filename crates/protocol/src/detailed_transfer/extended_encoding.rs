@@ -10,19 +10,24 @@ struct ExtendedDetails(
     TransferDetails,
     Option<u16>,
     #[serde(deserialize_with = "decode_list::<_, _, SOURCE_COUNT_MAX>")] Vec<(u8, PostingSource)>,
+    bool,
 );
 
 pub fn serialize<S: Serializer>(
     list: &[TransferDetails],
     serializer: S,
 ) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(list.iter().map(|details| (details, details.code, &details.sources)))
+    serializer.collect_seq(list.iter().map(|it| (it, it.code, &it.sources, it.is_seizure)))
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Vec<TransferDetails>, D::Error> {
-    let merge =
-        |ExtendedDetails(details, code, sources)| TransferDetails { code, sources, ..details };
+    let merge = |ExtendedDetails(details, code, sources, is_seizure)| TransferDetails {
+        code,
+        sources,
+        is_seizure,
+        ..details
+    };
     Ok(decode_batch(deserializer)?.into_iter().map(merge).collect())
 }

@@ -130,6 +130,9 @@ fn authorize_details(
     transfers: &[crate::Transfer],
     details: &[TransferDetails],
 ) -> Result<(), RequestError> {
+    if details.iter().any(|details| details.is_seizure) {
+        return token.require_scope(Scope::Admin);
+    }
     token.authorize_transfers(transfers)?;
     token.authorize_transfers(&Vec::from_iter(expand_legs(transfers.iter().zip(details))))
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use super::RequestCost;
 use crate::*;
 
-collect_operations!(transfers, holds, accounts, groups, history, admin, payroll);
+collect_operations!(transfers, holds, accounts, groups, limits, history, admin, payroll);
 
 const _: u128 = Operation::TAG_SET;
 

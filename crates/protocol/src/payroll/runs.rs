@@ -205,6 +205,11 @@ pub enum RunRefusal {
          available"
     )]
     InsufficientFunds { required: u128, available: Amount },
+    #[error(
+        "limit exceeded: the pending rows total {required} minor units, but the payer's spending \
+         limits leave {remaining}"
+    )]
+    LimitExceeded { required: u128, remaining: Amount },
 }
 
 impl RunAction {

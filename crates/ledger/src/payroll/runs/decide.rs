@@ -284,12 +284,15 @@ impl Planner<'_, '_> {
     fn reserve_funds(&mut self, required: u128) -> Result<(), RunRefusal> {
         let (ledger, payer) = (self.builder.ledger, self.key.0);
         let available = self.builder.get_spendable_balance(payer);
+        let remaining = self.builder.get_remaining_limit(payer);
         if ledger.closures.is_closed(payer) {
             Err(RunRefusal::PayerClosed)
         } else if ledger.accounts.is_frozen(payer) {
             Err(RunRefusal::PayerFrozen)
         } else if required > available.into() {
             Err(RunRefusal::InsufficientFunds { required, available })
+        } else if required > remaining.into() {
+            Err(RunRefusal::LimitExceeded { required, remaining })
         } else {
             self.builder.add_reservation(payer, required as Amount);
             Ok(())

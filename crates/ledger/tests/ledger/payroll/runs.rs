@@ -315,3 +315,29 @@ fn drafts_count_against_the_memory_of_their_payer_until_they_are_cancelled() {
     // An unfunded payer has 8 MiB.
     assert_eq!([fill_draft("a"), fill_draft("b")], [Some(7); 2]);
 }
+
+#[test]
+fn a_run_uses_the_spending_limit_at_its_start_and_then_pays_every_row() {
+    let mut cluster = activate_runs(Cluster::new(2, 1000));
+    let create_limit = |version, amount| LedgerOperation::SetLimits {
+        account: PAYER,
+        version,
+        limits: DebitLimits([Some(amount), None]),
+    };
+    cluster.execute(0, create_limit(0, 25));
+    cluster.schedule_run("jan", 10, 5000);
+    cluster.store_run("bonus", 1, &[1], 10);
+    let expected = Err(RunRefusal::LimitExceeded { required: 10, remaining: 5 });
+    assert_eq!(cluster.start_run("bonus", create_start(1)), expected);
+
+    // Neither a lower limit nor a seizure takes what is reserved.
+    cluster.execute(0, create_limit(1, 0));
+    let DetailedTransfer { transfer, details } =
+        DetailedTransfer::from(create_transfer(1, PAYER, 4, BALANCE - 19)).into_seizure();
+    let (transfers, details, wait) = (vec![transfer], vec![details], Wait::Saved);
+    let request =
+        cluster.submit(0, LedgerOperation::Movements { action: None, transfers, details, wait });
+    assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["insufficient_funds"]);
+    cluster.run_blocks(20);
+    assert_eq!(cluster.get_balance(PAYER), BALANCE - 20);
+}

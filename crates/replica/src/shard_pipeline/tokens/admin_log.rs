@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    CloseRequest, ClusterMap, LedgerOperation, Operation, PayrollAction, Transfer, expand_legs,
-    format_account, is_system_account,
+    CloseRequest, ClusterMap, DebitLimits, LedgerOperation, Operation, PayrollAction, Transfer,
+    expand_legs, format_account, is_system_account,
 };
 
 pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) -> Option<String> {
@@ -23,6 +23,15 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
         } => {
             let state = if may_sweep_frozen { "frozen " } else { "" };
             Some(format!("close {state}account {account} and sweep it to account {sweep_to}"))
+        }
+        LedgerOperation::SetLimits { account, limits: DebitLimits([day, month]), .. } => {
+            Some(format!("limit account {account} to {day:?} per day and {month:?} per month"))
+        }
+        LedgerOperation::Movements { ref transfers, ref details, .. }
+            if details.iter().any(|details| details.is_seizure) =>
+        {
+            let actions = Vec::from_iter(transfers.iter().copied().map(describe_transfer));
+            Some(format!("seize with {}", actions.join(", ")))
         }
         LedgerOperation::ResumePair { peer } => Some(format!("resume the pair with shard {peer}")),
         LedgerOperation::Payroll(ref request) if request.action == PayrollAction::Release => {
@@ -80,6 +89,8 @@ fn describe_map_update(current: &ClusterMap, update: &ClusterMap) -> String {
     if update.has_copysets() != current.has_copysets() {
         actions.push(format!("set has_copysets to {}", update.has_copysets()));
     }
+    let new_assets = update.get_assets().into_iter().skip(current.get_assets().len());
+    actions.extend(new_assets.map(|asset| format!("create asset {:?}", asset.code)));
     if update.last_backup_unix_ms != current.last_backup_unix_ms {
         actions.push("record a backup".into());
     }

@@ -151,6 +151,7 @@ mod tests {
                 first_payer: Some(u64::MAX),
                 is_partial: true,
                 is_capture: true,
+                is_seizure: true,
             };
             let event = Event {
                 index,
