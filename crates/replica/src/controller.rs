@@ -1,6 +1,7 @@
 //! Gathers the nodes' reports on the leader of the cluster map's shard, and plans placement.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use bursa_ledger::{InjectedBug, is_injected};
@@ -19,6 +20,9 @@ const LOAD_TIME_CONSTANT_MS: u64 = 10_000;
 /// After a plan, the reports show its handovers for about this long, and only then its effect.
 const SETTLING_DURATION: Duration = Duration::from_secs(5);
 
+/// Reports of congestion belong to one episode unless they are this far apart.
+const CONGESTION_GAP_MAX: Duration = Duration::from_secs(10);
+
 /// Lives for one leadership term. It starts out assuming that every node is alive.
 pub struct Controller {
     nodes: BTreeMap<NodeId, NodeObservation>,
@@ -35,6 +39,8 @@ pub struct Controller {
 struct NodeObservation {
     received: Duration,
     is_congested: bool,
+    /// From the first report of an episode until it ends without a further one.
+    congestion_episode: Range<Duration>,
     disk_full: bool,
     disk_stalled: bool,
     is_avoided: bool,
@@ -43,6 +49,26 @@ struct NodeObservation {
     /// Absent before the first report.
     versions: Option<NodeVersions>,
     retaining_nodes: Vec<NodeId>,
+}
+
+impl NodeObservation {
+    fn record_congestion(&mut self, is_congested: bool, now: Duration) {
+        self.is_congested = is_congested;
+        if is_congested {
+            let episode = &self.congestion_episode;
+            let start = if episode.contains(&now) { episode.start } else { now };
+            self.congestion_episode = start..now + CONGESTION_GAP_MAX;
+        }
+    }
+}
+
+/// Whether the congestion may have a cause that the nodes share, such as a disk. A handover then takes
+/// several slow commits, and gains nothing. The nodes report such a cause at different times.
+fn is_congestion_shared(nodes: &BTreeMap<NodeId, NodeObservation>, now: Duration) -> bool {
+    let episodes = nodes.values().map(|node| &node.congestion_episode);
+    let mut episodes = episodes.filter(|episode| episode.contains(&now));
+    episodes.clone().count() * 2 > nodes.len()
+        || episodes.any(|episode| now < episode.start + SETTLING_DURATION)
 }
 
 #[derive(Clone, Copy)]
@@ -91,7 +117,8 @@ impl Controller {
         let node = self.nodes.entry(report.node).or_default();
         (node.has_state, node.versions) = (Some(report.has_state), Some(report.versions));
         node.retaining_nodes.clone_from(&report.retaining_nodes);
-        (node.received, node.is_congested) = (now, report.is_congested);
+        node.received = now;
+        node.record_congestion(report.is_congested, now);
         (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
         node.is_avoided = report.is_avoided;
         for &shard_report in &report.shards {
@@ -163,9 +190,6 @@ impl Controller {
             self.nodes.iter().filter_map(|(&id, node)| is_match(node).then_some(id)).collect()
         };
         let find_silent_nodes = |timeout| find_nodes(&|node| now >= node.received + timeout);
-        // A handover takes several slow commits then, and no node has room for another leader.
-        let is_overloaded =
-            self.nodes.values().filter(|node| node.is_congested).count() * 2 > self.nodes.len();
         for (seen, nodes) in self.placements.iter_mut().zip(&map.placement) {
             if seen.0 != *nodes {
                 *seen = (nodes.clone(), map.version);
@@ -192,7 +216,7 @@ impl Controller {
                 .collect(),
             slow_nodes: find_nodes(&|node| node.is_avoided),
             congested_nodes: find_nodes(&|node| node.is_congested),
-            are_cold_leaders_pinned: is_overloaded || now < settled_at,
+            are_cold_leaders_pinned: is_congestion_shared(&self.nodes, now) || now < settled_at,
             is_converged: recent_reports.zip(&self.placements).map(is_converged).collect(),
             load: (self.shards.iter())
                 .map(|shard| shard.map_or(0, |shard| shard.estimate_rate(now)))
@@ -230,5 +254,32 @@ impl Controller {
                 && is_empty(node)
         })?;
         observation.is_converged.iter().all(|&is_converged| is_converged).then_some(node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the seconds in which cold leaders are pinned, out of 20.
+    fn list_pinned_seconds(is_congested: impl Fn(NodeId, u64) -> bool) -> Vec<u64> {
+        let mut nodes = BTreeMap::<NodeId, NodeObservation>::new();
+        let is_pinned = |&second: &u64| {
+            let now = Duration::from_secs(second);
+            for node in 0..6 {
+                nodes.entry(node).or_default().record_congestion(is_congested(node, second), now);
+            }
+            is_congestion_shared(&nodes, now)
+        };
+        (0..20).filter(is_pinned).collect()
+    }
+
+    #[test]
+    fn only_the_lasting_congestion_of_a_minority_moves_cold_leaders() {
+        assert!(list_pinned_seconds(|_, _| false).is_empty());
+        let one_node = list_pinned_seconds(|node, second| node == 1 && second % 3 == 2);
+        assert_eq!(one_node, Vec::from_iter(2..7));
+        let each_in_turn = list_pinned_seconds(|node, second| second % 6 == u64::from(node));
+        assert_eq!(each_in_turn, Vec::from_iter(0..20));
     }
 }
