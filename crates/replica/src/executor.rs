@@ -179,11 +179,11 @@ impl ShardExecutor {
                 self.replica.consensus.handle_peer_restart(peer);
                 self.leader_checker.invalidate(peer)
             }
-            ShardInput::LeaderChange(shard) => {
+            ShardInput::LeaderChanges(shards) => {
                 // Old replicas that return after a recovery could form a majority of their own. A
                 // stored hint stops nothing later on, since its epoch may have been lost in turn.
-                if shard == self.replica.shard {
-                    let hint = context.router.get_leader(shard);
+                if shards.contains(&self.replica.shard) {
+                    let hint = context.router.get_leader(self.replica.shard);
                     self.epoch_guard.check_recovery_epoch(
                         &mut self.replica,
                         hint.node,
@@ -193,7 +193,9 @@ impl ShardExecutor {
                 }
                 self.follower_delivery.next_delivery = Duration::ZERO;
                 self.replica.run_pipeline(context, |pipeline, context| {
-                    pipeline.handle_peer_leader_change(shard, context)
+                    shards
+                        .iter()
+                        .for_each(|&peer| pipeline.handle_peer_leader_change(peer, context))
                 });
             }
             ShardInput::LostNodes(nodes) => self.verifier.declare_lost_nodes(&self.replica, nodes),

@@ -20,6 +20,7 @@ mod follower_delivery;
 mod follower_flow;
 mod history_maintainer;
 mod id_prefetch;
+mod idle_ticks;
 mod inventory;
 mod io;
 mod job_class;

@@ -69,6 +69,8 @@ pub struct Node {
     raft_peers: BTreeSet<NodeId>,
     next_tick: Duration,
     tick_count: u64,
+    /// Of each replica, as of its last tick.
+    tick_summaries: Vec<ExecutorSummary>,
     /// When the next poll is due. Absent before the first one.
     deadline: Option<Duration>,
     next_data_probe: Duration,

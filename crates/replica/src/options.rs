@@ -50,6 +50,8 @@ pub struct NodeOptions {
     /// Entries of at least this size are built and applied by jobs of `JobClass::Shard`. Absent if
     /// the driver has no core for such jobs.
     pub large_step_bytes: Option<usize>,
+    /// With more replicas than this, the idle ones get only every third tick.
+    pub fully_ticked_replicas_max: usize,
     /// Messages between two shards that this node leads leave as packets to itself. Only for the
     /// simulator, which can then delay them like those of every other pair.
     pub sends_to_self: bool,
@@ -110,6 +112,7 @@ impl Default for NodeOptions {
             bulk_bytes_per_second_min: 32 << 20,
             disk_reserve_bytes: 512 << 20,
             entry_interval: None,
+            fully_ticked_replicas_max: 128,
             sends_to_self: false,
             trusts_rebooted_disks: false,
             routing: Routing::Automatic,

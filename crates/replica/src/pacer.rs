@@ -28,6 +28,12 @@ const RATE_POINTS: [(f64, Duration); 5] = [
 ];
 const RECORDS_PER_SECOND_MAX: f64 = 2_000_000.0;
 
+/// An entry costs its three replicas about 70 µs, whatever it holds. So each one beyond a free number
+/// delays the next round, up to a multiple of the rate's interval, which is zero on an idle node.
+const INTERVAL_PER_ENTRY: Duration = Duration::from_micros(450);
+const FREE_ENTRIES_PER_ROUND: u32 = 64;
+const ENTRY_INTERVAL_FACTOR_MAX: u32 = 4;
+
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
 
@@ -137,9 +143,12 @@ impl Pacer {
     }
 
     /// The round's append gathers nothing further, since its entries leave only after it.
-    pub fn record_round(&mut self, now: Duration) {
-        self.next_append = now;
-        (self.last_round, self.next_round) = (now, now + self.get_interval());
+    pub fn record_round(&mut self, now: Duration, entry_count: u32) {
+        let entry_interval = (INTERVAL_PER_ENTRY
+            * entry_count.saturating_sub(FREE_ENTRIES_PER_ROUND))
+        .min(self.get_rate_interval() * ENTRY_INTERVAL_FACTOR_MAX);
+        let interval = self.get_interval().max(self.limit_interval(entry_interval));
+        (self.last_round, self.next_round, self.next_append) = (now, now + interval, now);
     }
 
     /// Returns when a WAL append of `size_bytes` may start.
@@ -180,13 +189,17 @@ mod tests {
     use super::*;
 
     fn get_interval(peer_count: u32, busy_permille: u32, records_per_tick: u64) -> Duration {
+        create_pacer(peer_count, busy_permille, records_per_tick).get_interval()
+    }
+
+    fn create_pacer(peer_count: u32, busy_permille: u32, records_per_tick: u64) -> Pacer {
         let mut pacer = Pacer::new(None, Duration::from_millis(500));
         pacer.set_peer_count(peer_count);
         for tick in 1..100 {
             pacer.record_load(busy_permille);
             pacer.record_event_count(records_per_tick * u64::from(tick), TICK_INTERVAL * tick);
         }
-        pacer.get_interval()
+        pacer
     }
 
     #[test]
@@ -205,10 +218,21 @@ mod tests {
     }
 
     #[test]
+    fn only_many_entries_of_a_loaded_node_delay_its_next_round() {
+        let get_delay_ms = |records_per_tick, entry_count| {
+            let mut pacer = create_pacer(5, 0, records_per_tick);
+            pacer.record_round(Duration::ZERO, entry_count);
+            pacer.next_round.as_millis()
+        };
+        assert_eq!(get_delay_ms(0, 700), 0);
+        assert_eq!([1, 64, 164, 700].map(|count| get_delay_ms(21_000, count)), [16, 16, 45, 64]);
+    }
+
+    #[test]
     fn a_round_has_two_appends_and_the_second_does_not_delay_the_next_round() {
         let millis = Duration::from_millis;
         let mut pacer = Pacer::new(Some(millis(6)), millis(500));
-        pacer.record_round(millis(100));
+        pacer.record_round(millis(100), 1);
         assert_eq!(pacer.get_append_time(1), millis(100));
         pacer.record_append(millis(100));
         assert_eq!(pacer.get_append_time(1), millis(103));

@@ -1,5 +1,7 @@
 //! The inputs of a replica.
 
+use std::sync::Arc;
+
 use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPlan, ShardId};
 
@@ -56,8 +58,8 @@ pub enum ShardInput {
     PeerDown(NodeId),
     /// The peer has restarted, perhaps without closing its connections.
     PeerRestart(NodeId),
-    /// The named shard has a new leader, or this shard's leader has announced itself again.
-    LeaderChange(ShardId),
+    /// The named shards have new leaders, or this shard's leader has announced itself again.
+    LeaderChanges(Arc<[ShardId]>),
     /// An operator has declared these nodes lost, so the running verification does not wait for them.
     LostNodes(Vec<NodeId>),
     /// The node has run alone on an image from before its cluster grew, so the replica's history is a fork.

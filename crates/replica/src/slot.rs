@@ -14,6 +14,7 @@ use bursa_protocol::ShardId;
 
 use crate::context::NodeContext;
 use crate::executor::{ExecutorSummary, ShardExecutor};
+use crate::idle_ticks::IdleTicks;
 use crate::io::Outcome;
 use crate::message::LeaderHint;
 use crate::shard_input::ShardInput;
@@ -22,6 +23,7 @@ use crate::{Job, JobClass};
 pub struct ExecutorSlot {
     state: State,
     pub last_proposal: Duration,
+    pub idle_ticks: IdleTicks,
     /// Something that the executor depends on has changed since its last poll.
     is_poll_requested: bool,
     /// Absent if the executor may have changed since it was computed.
@@ -51,6 +53,7 @@ impl ExecutorSlot {
         Self {
             state: State::Idle(Box::new(executor)),
             last_proposal: Duration::ZERO,
+            idle_ticks: IdleTicks::default(),
             is_poll_requested: true,
             schedule: None,
         }
@@ -109,6 +112,7 @@ impl ExecutorSlot {
     ) -> Option<&mut ShardExecutor> {
         // The most frequent input only adds to the next entry.
         self.is_poll_requested |= !matches!(input, ShardInput::PairMessage { .. });
+        self.idle_ticks.observe_input(&input);
         self.schedule = None;
         match &mut self.state {
             State::Idle(executor) => {
@@ -156,6 +160,15 @@ impl ExecutorSlot {
             State::Idle(executor) => executor.summarize(context),
             State::Running { summary, .. } => ExecutorSummary::clone(summary),
         }
+    }
+
+    /// Returns the summary for a tick that the replica is about to get.
+    pub fn prepare_tick(&mut self, context: &NodeContext) -> ExecutorSummary {
+        let summary = self.get_summary(context);
+        let last_contact =
+            self.get_executor().map(|it| it.replica.consensus.get_last_quorum_contact());
+        self.idle_ticks.record_tick(&summary, last_contact.unwrap_or_default(), context);
+        summary
     }
 
     pub fn is_leading(&self) -> bool {

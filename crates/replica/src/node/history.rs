@@ -22,6 +22,9 @@ use crate::io::Outcome;
 use crate::scrub_pacer::ScrubPacer;
 use crate::shard_input::ShardInput;
 
+/// Most replicas decline their turn, since their next pass is not due.
+const SCRUB_TURNS_PER_TICK: usize = 64;
+
 /// In a segment with its indexes, for random ids. Version 7 ids take 26.
 const BYTES_PER_EVENT: f64 = 32.0;
 
@@ -141,7 +144,7 @@ impl Node {
         let turns =
             self.replicas.range(pacer.next_shard..).chain(self.replicas.range(..pacer.next_shard));
         let turns = turns.filter(|(_, slot)| slot.get_executor().is_some());
-        for shard in turns.map(|(&shard, _)| shard).collect::<Vec<_>>() {
+        for shard in turns.map(|(&shard, _)| shard).take(SCRUB_TURNS_PER_TICK).collect::<Vec<_>>() {
             if permits.try_acquire().is_none() {
                 break;
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{CLUSTER_MAP_SHARD, IdIndexState, NodeId, NodeState, ReplicaStatus};
+use bursa_protocol::{CLUSTER_MAP_SHARD, IdIndexState, NodeId, NodeState, ReplicaStatus, ShardId};
 use bursa_storage::adjust_reserved_space;
 use rand::seq::IteratorRandom;
 
@@ -13,6 +13,7 @@ use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
 use crate::node_services::NodeServices;
 use crate::shard_input::ShardInput;
+use crate::slot::ExecutorSlot;
 use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
 
 const TICKS_PER_REPORT: u64 = 10;
@@ -21,6 +22,8 @@ const TICKS_PER_DISK_CHECK: u64 = 2;
 /// Relays are chosen among the neighbors that were heard from, so each is sent something this
 /// often.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(400);
+
+const TRIM_MARGIN_DIVISOR: usize = 32;
 
 const SNAPSHOT_BASE_BYTES: u64 = 128 << 10;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 16;
@@ -34,7 +37,9 @@ impl Node {
         self.next_tick = self.services.get_time() + TICK_INTERVAL;
         self.tick_count += 1;
         self.update_replica_set();
-        let summaries = &self.get_summaries();
+        let due_shards = self.prepare_replica_ticks();
+        let tick_summaries = std::mem::take(&mut self.tick_summaries);
+        let summaries = &tick_summaries;
         self.update_raft_peers(summaries);
         self.observe_replica_versions(summaries);
         self.pacer.set_peer_count(
@@ -57,7 +62,7 @@ impl Node {
         if self.tick_count == 1 {
             self.broadcast(|| ShardInput::Start);
         }
-        self.broadcast(|| ShardInput::Tick);
+        due_shards.into_iter().for_each(|shard| self.dispatch(shard, ShardInput::Tick));
         self.trim_logs(summaries);
         self.tick_wal(summaries);
         self.tick_history(summaries);
@@ -66,10 +71,34 @@ impl Node {
             self.report_retentions(summaries);
             self.measure_growth(summaries);
         }
+        self.tick_summaries = tick_summaries;
+    }
+
+    /// Returns the shards that get this tick, and updates their summaries.
+    fn prepare_replica_ticks(&mut self) -> Vec<ShardId> {
+        let (context, summaries) = (&self.services.context, &mut self.tick_summaries);
+        let may_skip = self.replicas.len() > context.options.fully_ticked_replicas_max
+            && context.can_lead()
+            && !context.is_avoided
+            && summaries.iter().map(|it| &it.status.shard).eq(self.replicas.keys());
+        if !may_skip {
+            *summaries =
+                self.replicas.values_mut().map(|slot| slot.prepare_tick(context)).collect();
+            return self.replicas.keys().copied().collect();
+        }
+        let slots = (self.tick_count..).zip(self.replicas.values_mut().zip(summaries));
+        let due_slots = slots.filter(|(number, (slot, _))| slot.idle_ticks.is_tick_due(*number));
+        let prepare_tick =
+            |(_, (slot, summary)): (_, (&mut ExecutorSlot, &mut ExecutorSummary))| {
+                *summary = slot.prepare_tick(context);
+                summary.status.shard
+            };
+        due_slots.map(prepare_tick).collect()
     }
 
     fn update_raft_peers(&mut self, summaries: &[ExecutorSummary]) {
-        self.raft_peers = summaries.iter().flat_map(|summary| summary.peer_nodes.clone()).collect();
+        self.raft_peers.clear();
+        self.raft_peers.extend(summaries.iter().flat_map(|summary| &summary.peer_nodes));
     }
 
     /// Creates the replicas that the map has newly placed here.
@@ -198,6 +227,8 @@ impl Node {
         let total_bytes: usize = summaries.iter().map(|summary| summary.log_bytes).sum();
         let budget_bytes = self.services.context.options.log_cache_bytes;
         if total_bytes > budget_bytes {
+            // Idle logs grow slowly, and would otherwise be trimmed at every tick.
+            let budget_bytes = budget_bytes - budget_bytes / TRIM_MARGIN_DIVISOR;
             for &ExecutorSummary { log_bytes, status: ReplicaStatus { shard, .. }, .. } in summaries
             {
                 let share_bytes = log_bytes as u128 * budget_bytes as u128 / total_bytes as u128;

@@ -125,7 +125,7 @@ impl Node {
             RoutedMessage::Leader { shard, hint } if is_valid(shard) => {
                 let is_repeated = self.services.context.router.get_leader(shard) == hint;
                 if is_repeated && self.replicas.contains_key(&shard) {
-                    self.dispatch(shard, ShardInput::LeaderChange(shard));
+                    self.dispatch(shard, ShardInput::LeaderChanges([shard].into()));
                 }
                 self.services.learn_leader(shard, hint)
             }

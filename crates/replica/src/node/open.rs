@@ -212,6 +212,7 @@ impl Node {
             raft_peers: BTreeSet::new(),
             next_tick: Duration::ZERO,
             tick_count: 0,
+            tick_summaries: Vec::new(),
             deadline: None,
             next_silence_check: None,
             next_data_probe: Duration::ZERO,

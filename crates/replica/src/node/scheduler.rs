@@ -122,8 +122,9 @@ impl Node {
         if mem::take(&mut self.services.should_abandon_replicas) {
             self.broadcast(|| ShardInput::Abandon);
         }
-        for shard in mem::take(&mut self.services.leader_changes) {
-            self.broadcast(|| ShardInput::LeaderChange(shard));
+        if !self.services.leader_changes.is_empty() {
+            let shards = Arc::<[_]>::from(mem::take(&mut self.services.leader_changes));
+            self.broadcast(|| ShardInput::LeaderChanges(shards.clone()));
         }
         self.propose_entries(now, &applied_shards, &mut shared);
     }
@@ -139,7 +140,7 @@ impl Node {
         shared: &mut SharedContext,
     ) {
         let (services, pacer, mut proposed_bytes) = (&mut self.services, &mut self.pacer, 0);
-        let mut has_proposed = self.round_cursor.is_some();
+        let (is_continued, mut entry_count) = (self.round_cursor.is_some(), 0);
         for (&shard, slot) in self.replicas.range_mut(self.round_cursor.take().unwrap_or(0)..) {
             let schedule = slot.update_schedule(&services.context);
             if get_next_entry_time(slot, schedule, pacer).is_none_or(|time| time > now) {
@@ -153,7 +154,7 @@ impl Node {
             if is_large && applied_shards.contains(&shard) {
                 continue;
             }
-            (slot.last_proposal, has_proposed) = (now, true);
+            (slot.last_proposal, entry_count) = (now, entry_count + 1);
             let executor = slot.get_executor_mut().expect("only an idle executor is due");
             if is_large {
                 start_job(
@@ -169,8 +170,8 @@ impl Node {
                 services.take_output(shard, &mut executor.replica.output);
             }
         }
-        if has_proposed && now >= pacer.next_round {
-            pacer.record_round(now);
+        if (is_continued || entry_count > 0) && now >= pacer.next_round {
+            pacer.record_round(now, entry_count);
         }
     }
 

@@ -1,0 +1,75 @@
+//! Lets a node with many replicas skip most ticks of the idle ones, and so their heartbeats.
+//!
+//! That delays their periodic work by at most two ticks. A failed node is noticed as early as ever,
+//! by `NodeHealth`. See journal/sparse-pairs.md.
+
+use std::time::Duration;
+
+use bursa_protocol::{ReplicaStatus, Role};
+
+use crate::context::NodeContext;
+use crate::executor::ExecutorSummary;
+use crate::message::ShardMessage;
+use crate::shard_input::ShardInput;
+use crate::timing::TICK_INTERVAL;
+
+/// An idle replica gets one of this many ticks. Its followers campaign only after seven.
+const TICKS_PER_IDLE_TICK: u32 = 3;
+
+/// The work that follows a change, such as persisting the last commit, has this many ticks.
+const SETTLING_TICKS: u32 = 10;
+
+#[derive(Default)]
+pub struct IdleTicks {
+    /// The ticks in a row that have found the replica idle.
+    idle_tick_count: u32,
+    /// The term and the event count at the last tick.
+    last_state: (u64, u64),
+    /// The applied index, and the first tick that saw it.
+    last_applied: (u64, Duration),
+}
+
+impl IdleTicks {
+    /// `tick_number` should differ between the replicas of a node, which spreads their ticks.
+    pub fn is_tick_due(&self, tick_number: u64) -> bool {
+        self.idle_tick_count < SETTLING_TICKS
+            || tick_number.is_multiple_of(TICKS_PER_IDLE_TICK.into())
+    }
+
+    pub fn observe_input(&mut self, input: &ShardInput) {
+        use ShardMessage::{Committed, PeersChecked, Raft};
+        let is_periodic = matches!(
+            input,
+            ShardInput::Tick
+                | ShardInput::Scrub(_)
+                | ShardInput::Message { message: Raft(_) | Committed(_) | PeersChecked, .. }
+        );
+        if !is_periodic {
+            self.idle_tick_count = 0;
+        }
+    }
+
+    /// `last_contact` is with the leader, or on a leader with any follower.
+    pub fn record_tick(
+        &mut self,
+        summary: &ExecutorSummary,
+        last_contact: Duration,
+        context: &NodeContext,
+    ) {
+        let (now, status) = (context.get_time(), &summary.status);
+        let ReplicaStatus { term, event_count, applied_index, .. } = *status;
+        if self.last_applied.0 != applied_index {
+            self.last_applied = (applied_index, now);
+        }
+        let is_idle = std::mem::replace(&mut self.last_state, (term, event_count))
+            == (term, event_count)
+            && now < last_contact + TICK_INTERVAL * (TICKS_PER_IDLE_TICK + 2)
+            && now < self.last_applied.1 + 2 * context.map.ledger.get_block_interval()
+            && matches!(status.role, Role::Leader | Role::Follower)
+            && status.summary.is_some_and(|it| it.outbox_receipts == 0 && it.backlog == 0)
+            && summary.report.is_none_or(|report| report.is_converged)
+            && summary.is_ready
+            && !summary.is_checkpoint_requested;
+        self.idle_tick_count = if is_idle { self.idle_tick_count.saturating_add(1) } else { 0 };
+    }
+}
