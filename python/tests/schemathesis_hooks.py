@@ -39,7 +39,8 @@ def filter_failure(
         or re.search(r"reference: .* but this one has \d+$", detail)
         # JSON Schema counts 12.0 as an integer, but its sender may mean major units.
         or re.search(r"invalid type: floating point `\d+\.0`", detail)
-        or detail.startswith("cursor: the cursor is not a next_cursor")
+        or re.match("cursor: (the cursor is )?not a next_cursor", detail)
+        or re.search(r"is an earlier source too$|they name \d+ payers|total of the legs$", detail)
         or re.match(r"as_of: \S+ is in the future|to: the period ends", detail)
         or re.match(r"shards: (expected shard|shard \d+ is)|wait_ms: must be 0 with order", detail)
         # A payroll's reference follows the rules of a file, and its row needs one of two fields.

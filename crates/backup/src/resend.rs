@@ -39,13 +39,15 @@ pub enum ResendOutcome {
     Postponed,
 }
 
-/// How a transfer with a payroll id is resent.
+/// How a transfer with a payroll id, or a capture with details, is resent.
 #[derive(Clone, Copy)]
 pub enum RowPlan<'a> {
     /// As a row of this batch.
     Pay(&'a PayrollClient),
     /// Only replayed. Otherwise it is [`ResendOutcome::Unidentified`].
     Replay,
+    /// As the capture of the hold with its id. If that is lost, as an ordinary transfer.
+    Capture,
     /// Not at all.
     Report(ResendOutcome),
 }
@@ -171,9 +173,8 @@ impl Resender<'_> {
                 let settled = indexes.iter().zip(statuses).filter_map(|(&index, status)| {
                     let (status, DetailedTransfer { transfer, details }) =
                         (status?, &transfers[index]);
-                    let may_be_capture = (status.event.record.to == transfer.to
-                        || !details.legs.is_empty())
-                        && details.refund_of.is_none();
+                    let may_be_capture =
+                        status.event.record.to == transfer.to || !details.legs.is_empty();
                     let may_lack_legs = matches!(status.result, TransferResult::Unknown { .. });
                     Some(SettledId { index, may_be_capture, may_lack_legs })
                 });
@@ -219,7 +220,10 @@ impl Resender<'_> {
             let Transfer { id, from, amount, max_fee, .. } = *transfer;
             let may_be_capture = self.outcomes[index] == ResendOutcome::Sent(conflict)
                 && !is_system_account(from)
-                && details.sources.is_empty();
+                && details.sources.is_empty()
+                && details.refund_of.is_none()
+                && (details.is_empty()
+                    || matches!(self.row_plans.get(&index), Some(RowPlan::Capture)));
             let capture = Capture { id, from, amount: Some(amount), max_fee };
             may_be_capture.then(|| {
                 (index, capture.to_detailed_row(details.legs.clone()).with_memo(details.get_memo()))

@@ -21,6 +21,7 @@ mod replicas;
 mod reports;
 mod retained;
 mod timeline;
+mod transactions;
 mod transfers;
 mod versions;
 
@@ -48,6 +49,7 @@ pub use self::recovery::Loss;
 use self::recovery::RecoveryChecker;
 use self::replicas::{ReplicaCursor, ShardTrace};
 use self::retained::RetainedTrace;
+use self::transactions::TransactionChecker;
 use self::transfers::KeyHistory;
 use self::versions::VersionTrace;
 use crate::counters::Counters;
@@ -59,6 +61,7 @@ pub struct Checker {
     open_requests: BTreeMap<RequestId, OpenRequest>,
     keys: BTreeMap<TransferKey, KeyHistory>,
     details: DetailChecker,
+    transactions: TransactionChecker,
     holds: HoldChecker,
     fees: FeeChecker,
     payroll: PayrollChecker,
@@ -117,6 +120,7 @@ impl Checker {
             freezes: FreezeHistory::default(),
             audit_captures: BTreeMap::new(),
             first_audit_epoch: 0,
+            transactions: TransactionChecker::default(),
             cursors: Vec::new(),
             backlogs: BTreeMap::new(),
             traces: (0..config.shard_count).map(|_| ShardTrace::default()).collect(),
@@ -147,6 +151,10 @@ impl Checker {
             Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, .. }) => {
                 self.record_detailed_attempts(id, transfers, details);
                 results.resize(transfers.len(), None);
+            }
+            Operation::Ledger(operation @ LedgerOperation::Movements { .. }) => {
+                self.record_transaction(id, operation);
+                results.push(None);
             }
             &Operation::Ledger(LedgerOperation::Cancel { from, id }) => {
                 self.record_cancel((from, id))

@@ -95,6 +95,8 @@ class Client(_BaseClient):
 
     send_transfer = make_blocking(Calls.send_transfer)
     send_transfers = make_blocking(Calls.send_transfers)
+    send_transaction = make_blocking(Calls.send_transaction)
+    send_transactions = make_blocking(Calls.send_transactions)
     get_transfer = make_blocking(Calls.get_transfer)
     cancel_transfer = make_blocking(Calls.cancel_transfer)
     trace_transfer = make_blocking(Calls.trace_transfer)
@@ -107,6 +109,7 @@ class Client(_BaseClient):
     void_hold = make_blocking(Calls.void_hold)
     void_holds = make_blocking(Calls.void_holds)
     get_hold = make_blocking(Calls.get_hold)
+    iterate_holds = make_blocking_iterator(Calls.iterate_holds)
 
     open_payroll = make_blocking(Calls.open_payroll)
     upload_payroll_rows = make_blocking(Calls.upload_payroll_rows)

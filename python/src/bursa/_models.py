@@ -44,6 +44,7 @@ class Transfer(Struct, frozen=True, gc=False, omit_defaults=True):
     id: UUID = field(default_factory=create_transfer_id)
     reference: str | None = None
     refund_of: UUID | None = None
+    code: int | None = None
 
 
 class Leg(Struct, frozen=True, gc=False):
@@ -59,6 +60,52 @@ class Split(Struct, frozen=True, gc=False, omit_defaults=True):
     max_fee: int = 0
     id: UUID = field(default_factory=create_transfer_id)
     reference: str | None = None
+    code: int | None = None
+
+
+class Source(Struct, frozen=True, gc=False, omit_defaults=True):
+    """An account that a posting draws on, for at most `max`."""
+
+    account: int
+    max: int | None = None
+
+
+class Posting(Struct, frozen=True, gc=False):
+    """One payment of a transaction."""
+
+    payer: int = field(name="from")
+    payee: int = field(name="to")
+    amount: int
+
+
+class SourcedPosting(Struct, frozen=True, gc=False):
+    """A posting of which each source pays what it can before the next one is drawn on."""
+
+    sources: Sequence[Source]
+    payee: int = field(name="to")
+    amount: int
+
+
+class Transaction(Struct, frozen=True, gc=False, omit_defaults=True):
+    """Up to 16 postings, which are saved in order, or none is. `max_fee` is for all."""
+
+    postings: Sequence[Posting | SourcedPosting]
+    max_fee: int = 0
+    id: UUID = field(default_factory=create_transfer_id)
+    reference: str | None = None
+    code: int | None = None
+
+    def __post_init__(self) -> None:
+        if not self.postings:
+            raise ValueError("postings is empty, but a transaction needs at least one")
+        if any(isinstance(it, SourcedPosting) and not it.sources for it in self.postings):
+            raise ValueError("sources is empty, but a posting needs at least one")
+
+    @property
+    def payer(self) -> int:
+        """The first payer, under which the transaction is looked up and cancelled."""
+        first = self.postings[0]
+        return first.payer if isinstance(first, Posting) else first.sources[0].account
 
 
 class TransferResult(Struct, frozen=True, gc=False):
@@ -80,7 +127,7 @@ class TransferResult(Struct, frozen=True, gc=False):
         return self.status in ("saved", "credited")
 
 
-class Hold(Struct, frozen=True, gc=False):
+class Hold(Struct, frozen=True, gc=False, omit_defaults=True):
     """A reservation. Its id is fixed at construction, so sending it again never reserves twice."""
 
     payer: int = field(name="from")
@@ -88,15 +135,23 @@ class Hold(Struct, frozen=True, gc=False):
     amount: int
     expires_in_ms: int
     id: UUID = field(default_factory=create_transfer_id)
+    reference: str | None = None
+    code: int | None = None
 
 
 class Capture(Struct, frozen=True, gc=False, omit_defaults=True):
-    """The payment of the hold `id`. Without an `amount`, it pays the whole hold."""
+    """The payment of the hold `id`. Without an `amount`, it pays the whole hold.
+
+    `legs` are paid in place of the hold's payee. `reference` and `code` default to the hold's.
+    """
 
     payer: int = field(name="from")
     id: UUID
     amount: int | None = None
     max_fee: int = 0
+    legs: Sequence[Leg] | None = None
+    reference: str | None = None
+    code: int | None = None
 
 
 class HoldStatus(Struct, frozen=True, gc=False):
@@ -108,14 +163,21 @@ class HoldStatus(Struct, frozen=True, gc=False):
     expires_at_ms: int | None = None
     captured_amount: int | None = None
     capture: TransferResult | None = None
+    reference: str | None = None
+    code: int | None = None
 
 
 class _Details(Struct, frozen=True, gc=False, kw_only=True):
     reference: str | None = None
     refund_of: UUID | None = None
-    # For a leg of a split, its index from 0.
+    code: int | None = None
+    # For a posting of a transaction, or a leg of a split or a capture, its index from 0.
     leg_index: int | None = None
     leg_count: int | None = None
+    # The account that the id is scoped to, if that is not the payer.
+    first_payer: int | None = None
+    # A later source has paid the rest of the posting.
+    is_partial: bool = False
 
 
 class Trace(_Details, frozen=True, gc=False):
@@ -213,6 +275,8 @@ class Statement(Struct, frozen=True, gc=False):
     next_cursor: str
     # The shard has reached `end`, so the period can gain no line.
     is_final: bool = False
+    # The page is empty only because a filtered search has stopped early.
+    has_more: bool = False
 
 
 class Event(_Movement, frozen=True, gc=False):

@@ -44,7 +44,7 @@ async def settle_transfers(
         for index, answer in zip(open_indexes, answers, strict=True):
             if answer.status == "unknown" and answer.reason == "overloaded":
                 shed_results[index] = answer
-            elif answer.status == "unknown":
+            elif answer.status == "unknown" and answer.reason != "incomplete":
                 doubtful_indexes.add(index)
             elif answer.status != "retry_later" or index not in doubtful_indexes:
                 results[index] = answer

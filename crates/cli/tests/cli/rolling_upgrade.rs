@@ -146,6 +146,21 @@ impl Upgrade {
             }
         }
         self.assert_versions(OLD_VERSION);
+        if binary == Binary::New {
+            self.assert_wallet_requests_are_refused();
+        }
+    }
+
+    fn assert_wallet_requests_are_refused(&self) {
+        for command in [
+            "transaction --posting 0=0,1 2 1",
+            "transfer --from 0 --to 1 --amount 1 --code 1",
+            "hold create --from 0 --to 1 --amount 1 --reference order",
+            "hold list 0",
+        ] {
+            let output = self.cluster.run_command(command).assert_code(1);
+            output.assert_contains(&format!("needs cluster version {NEW_VERSION}"));
+        }
     }
 
     fn kill_and_restart(&mut self, node: NodeId) {

@@ -127,6 +127,15 @@ fn create_split(from: AccountId, to: AccountId) -> LedgerOperation {
     LedgerOperation::DetailedTransfer { transfers, details, wait: Wait::Saved }
 }
 
+/// The first source is `OWN`, and pays all of it.
+fn create_transaction(second_source: AccountId) -> LedgerOperation {
+    let postings =
+        [TransactionPosting { sources: vec![OWN.into(), second_source.into()], to: 3, amount: 1 }];
+    let DetailedTransfer { transfer, details } =
+        DetailedTransfer::from_postings(create_transfer_id(), &postings, 0).unwrap();
+    LedgerOperation::from_rows(None, vec![transfer], vec![details], Wait::Saved)
+}
+
 fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
     use PayrollAction::*;
     let opening = PayrollOpening {
@@ -214,6 +223,8 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         (create_split(OWN, OTHER), WRITE_OWN),
         (create_split(OTHER, OWN), WRITE_ALL),
         (create_split(OWN, ISSUER_ACCOUNT), ADMIN),
+        (create_transaction(OTHER), WRITE_ALL),
+        (create_transaction(ISSUER_ACCOUNT), ADMIN),
         (Cancel { from: OWN, id }, WRITE_OWN),
         (Cancel { from: OTHER, id }, WRITE_ALL),
         (Cancel { from: ISSUER_ACCOUNT, id }, MINT_ALL),
@@ -248,6 +259,18 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         cases.extend([HoldAction::Create, HoldAction::Capture, HoldAction::Void].map(|action| {
             (Hold { action, rows: create_transfers(from, 3), wait: Wait::Saved }, expected)
         }));
+        cases.extend([None, Some(HoldAction::Create), Some(HoldAction::Capture)].map(|action| {
+            let details = vec![TransferDetails { code: Some(1), ..Default::default() }];
+            (
+                Movements {
+                    action,
+                    transfers: create_transfers(from, 3),
+                    details,
+                    wait: Wait::Saved,
+                },
+                expected,
+            )
+        }));
     }
     cases.extend(list_payroll_cases());
     cases
@@ -272,6 +295,8 @@ fn list_history_cases() -> Vec<(HistoryQuery, &'static str)> {
             (GetTransfer { from: account, id }, lookup),
             (GetLegs { from: account, id }, read),
             (GetHold { from: account, id }, read),
+            (GetDetailedHold { from: account, id }, read),
+            (ListHolds { from: account, first_id: id, limit: 1 }, read),
             (GetTransfers { from: account, ids: vec![id] }, lookup),
             (
                 GetStatement {
@@ -402,7 +427,13 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
         |from| json!({"transfers": [create_transfer(json!({"from": from, "to": 3}))]});
     let create_hold = |from| json!({"holds": [create_transfer(json!({"from": from, "to": 3, "expires_in_ms": 1}))]});
     let name_hold = |key: &str, from| json!({key: [{"id": create_transfer_id(), "from": from}]});
+    let create_transaction = |payers: [AccountId; 2]| {
+        let postings = payers.map(|from| json!({"from": from, "to": 3, "amount": 1}));
+        json!({"transactions": [{"id": create_transfer_id(), "postings": postings}]})
+    };
     let with_body = [
+        ("POST /v1/transactions", create_transaction([OWN, OWN]), WRITE_OWN),
+        ("POST /v1/transactions", create_transaction([OWN, OTHER]), WRITE_ALL),
         ("POST /v1/holds", create_hold(OWN), WRITE_OWN),
         ("POST /v1/holds", create_hold(OTHER), WRITE_ALL),
         ("POST /v1/holds/capture", name_hold("captures", OWN), WRITE_OWN),
@@ -457,6 +488,7 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
             ("POST /v1/accounts/{id}/holds/{uuid}/capture", account, write),
             ("POST /v1/accounts/{id}/holds/{uuid}/void", account, write),
             ("GET /v1/accounts/{id}/holds/{uuid}", account, read),
+            ("GET /v1/accounts/{id}/holds", account, read),
         ]);
     }
     let without_body =

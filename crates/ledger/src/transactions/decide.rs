@@ -160,8 +160,11 @@ fn inject_bugs(builder: &EntryBuilder, context: &TransferContext, payments: &mut
         true => InjectedBug::PartialSplit,
         false => InjectedBug::HalfAppliedTransaction,
     };
-    if is_injected(bug) && last.destination == builder.ledger.shard && payments.len() > 1 {
-        payments.pop();
+    if is_injected(bug)
+        && last.destination == builder.ledger.shard
+        && payments[0].leg_index < last.leg_index
+    {
+        payments.retain(|payment| payment.leg_index < last.leg_index);
     }
 }
 

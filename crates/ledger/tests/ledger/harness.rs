@@ -139,10 +139,12 @@ impl Shard {
         );
         for (index, &record) in (first..).zip(&records[first..]).filter(|it| it.1.kind.settles_id())
         {
-            let (earlier, details) =
-                (settled.entry((record.from, record.id)).or_default(), *details.get(index));
+            let details = *details.get(index);
+            let earlier =
+                settled.entry((details.get_id_owner(record.from), record.id)).or_default();
             let is_other_leg = |it: &&DetailedRecord| {
                 it.details.leg.zip(details.leg).is_some_and(|legs| legs.0.index != legs.1.index)
+                    || it.details.is_partial
             };
             let previous = earlier
                 .iter()

@@ -21,6 +21,7 @@ mod receipts;
 mod recording;
 mod rewinds;
 mod steady_floods;
+mod transactions;
 mod transfer_rules;
 mod window_allocation;
 mod witnesses;

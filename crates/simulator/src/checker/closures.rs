@@ -43,6 +43,7 @@ impl Checker {
             && record.fee == 0
             && !self.keys.contains_key(&(record.from, record.id))
             && !self.details.has_attempt((record.from, record.id))
+            && !self.transactions.has_id(record.id)
             && !self.holds.is_origin(record)
             && self.closures.is_requested(record)
     }
@@ -77,8 +78,10 @@ impl Checker {
                 payee_status != AccountStatus::Closed
             }
             RecordKind::Rejected(RejectReason::AccountClosed) => {
-                let mut payees =
-                    self.details.get_leg_payees((record.from, record.id)).chain([record.to]);
+                let key = (record.from, record.id);
+                let legs =
+                    self.details.get_leg_payees(key).chain(self.transactions.get_accounts(key));
+                let mut payees = legs.chain([record.to]);
                 payer_status != AccountStatus::Open
                     || payees.any(|to| self.may_be_refused(shard, to))
             }

@@ -106,6 +106,9 @@ impl Checker {
 
     /// Checks that a client asked for the settling `event`, in an attempt that was not refused.
     pub(super) fn check_event_origin(&self, event: &Event) -> Verdict {
+        if self.check_transaction_event(event, false)? {
+            return Ok(());
+        }
         let record = &event.record;
         // Each debit that only resembles a payroll row needs the mark.
         let unmarked =
@@ -134,7 +137,12 @@ impl Checker {
     ) -> Verdict<bool> {
         use {HistoryQuery::*, LedgerOperation::Cancel, Operation::*};
         let (from, id) = match (&request.operation, response) {
-            (Ledger(LedgerOperation::DetailedTransfer { .. }), Response::Transfers(updates)) => {
+            (
+                Ledger(
+                    LedgerOperation::DetailedTransfer { .. } | LedgerOperation::Movements { .. },
+                ),
+                Response::Transfers(updates),
+            ) => {
                 return self.check_detailed_updates(request, updates).map(|()| true);
             }
             (
@@ -223,7 +231,7 @@ impl Checker {
         let Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, .. }) =
             &request.operation
         else {
-            unreachable!("{:?} has no details", request.operation)
+            return self.check_transaction_result(request, result);
         };
         let sent = DetailedTransfer { transfer: transfers[index], details: details[index].clone() };
         let (key, answer) = ((sent.transfer.from, sent.transfer.id), self.find_answer(&sent));
@@ -304,7 +312,7 @@ impl Checker {
     }
 
     /// Checks that `result` describes a rejection, or all `events` of a payment.
-    fn check_settled_result(&self, events: &[Event], result: TransferResult) -> Verdict {
+    pub(super) fn check_settled_result(&self, events: &[Event], result: TransferResult) -> Verdict {
         let records = || events.iter().map(|event| &event.record);
         let total_fee = records().map(|record| record.fee).sum();
         let sequences = Vec::from_iter(

@@ -29,10 +29,10 @@ struct Bid {
 
 impl FeeChecker {
     pub fn record_bids(&mut self, shard: ShardId, request: RequestId, operation: &LedgerOperation) {
-        let is_capture = match operation {
-            LedgerOperation::Hold { action: HoldAction::Capture, .. } => true,
-            LedgerOperation::Hold { .. } => return,
-            _ => false,
+        let is_capture = match operation.get_hold_action() {
+            Some(HoldAction::Capture) => true,
+            Some(_) => return,
+            None => false,
         };
         for (index, &transfer) in (0..).zip(operation.get_transfers().unwrap_or_default()) {
             if transfer.max_fee > 0 {

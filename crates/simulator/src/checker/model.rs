@@ -7,17 +7,23 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::Limits;
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, Details, Event, HoldState, ISSUER_ACCOUNT,
-    LedgerConfig, Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId,
-    get_fee_account, get_shard,
+    Account, AccountId, AccountStatus, Amount, Details, Event, ISSUER_ACCOUNT, LedgerConfig,
+    Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId, get_fee_account,
+    get_shard,
 };
 
+pub use self::details::select_legs;
 use self::holds::HoldEvents;
+pub use self::holds::get_captured_funds;
 use super::timeline::{Payment, get_payment};
 use crate::violation::{Verdict, require, violate};
 
 /// The scope of a transfer id.
 pub type TransferKey = (AccountId, TransferId);
+
+pub fn get_key(Event { record, details, .. }: &Event) -> TransferKey {
+    (details.get_id_owner(record.from), record.id)
+}
 
 /// The one history of each shard, and the state after every prefix of it. A prefix is named by
 /// its length, which is called a version.
@@ -182,15 +188,16 @@ impl Model {
     }
 
     /// Checks that the ledger's rules allow `event` as the next of `shard`, and applies it.
-    pub fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
+    /// `is_judged` says that the caller has checked the reason, if it is a rejection.
+    pub fn append_event(&mut self, shard: ShardId, event: Event, is_judged: bool) -> Verdict {
         self.check_block(shard, &event)?;
         let record = event.record;
-        let continues_hold = self.check_hold_rules(shard, &record)?;
+        let continues_hold = self.check_hold_rules(shard, &event)?;
         let continues_split = self.check_detail_rules(shard, &event)?;
         if record.kind.settles_id() && !continues_hold && !continues_split {
             let index = self.get_version(shard);
             require!(self.get_shard(record.from) == shard, "P1", "{record:?} is on shard {shard}");
-            let earlier = self.settled.insert((record.from, record.id), index);
+            let earlier = self.settled.insert(get_key(&event), index);
             require!(earlier.is_none(), "P1", "{record:?} settles an id for the second time");
         }
         self.track_hold(shard, event)?;
@@ -198,6 +205,7 @@ impl Model {
             RecordKind::Hold(_) => {}
             RecordKind::Local | RecordKind::Debit => self.apply_debit(shard, &record)?,
             RecordKind::Credit => self.apply_credit(shard, &record)?,
+            RecordKind::Rejected(_) if is_judged => {}
             RecordKind::Rejected(reason) => match self.judge_detailed_rejection(&event, reason) {
                 Some(is_justified) => {
                     require!(is_justified, "rejection", "{event:?} is not justified")
@@ -221,10 +229,10 @@ impl Model {
     /// Applies a history that the recovery checker has judged, and that ends at `height`.
     pub fn import_history(&mut self, shard: ShardId, events: &[Event], height: u64) -> Verdict {
         for &event @ Event { record, .. } in events {
-            let previous = self.get_settling_event((record.from, record.id));
+            let previous = self.get_settling_event(get_key(&event));
             if record.kind.settles_id() && previous.is_none_or(|event| event.record.is_rejection())
             {
-                self.settled.insert((record.from, record.id), event.index as usize);
+                self.settled.insert(get_key(&event), event.index as usize);
             } else if record.kind == RecordKind::Debit {
                 self.restored_payments.insert(get_payment(&record), event.index as usize);
             }
@@ -310,12 +318,13 @@ impl Model {
         require!(record.fee <= fee_limit, "P5", "the fee of {record:?} exceeds {fee_limit}");
 
         let (payer, cost) = (self.get_account(record.from), record.amount + record.fee);
-        let previous = self.get_events(shard).last().map(|event| event.record);
-        let capture = previous.filter(|it| it.kind == RecordKind::Hold(HoldState::Captured));
-        let captured = capture.map_or(0, |capture| capture.amount);
+        let captured = get_captured_funds(
+            &self.get_events(shard)[self.shards[shard as usize].imported_count..],
+            record,
+        );
         // The rules of closures say when a frozen account may be swept.
         let can_pay = payer.is_some_and(|payer| {
-            // A capture spends its hold, which the previous event has released, despite a debt.
+            // A capture spends its hold, which an earlier event has released, despite a debt.
             let unheld = payer.balance.saturating_sub(payer.held);
             let funds = unheld.saturating_sub(captured).saturating_sub(payer.debt) + captured;
             (!payer.frozen || payer.status == AccountStatus::Closing) && funds.min(unheld) >= cost

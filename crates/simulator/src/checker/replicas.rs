@@ -258,12 +258,18 @@ impl Checker {
     fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
         self.check_closure_rules(shard, &event.record)?;
         self.freezes.check_record(&event.record)?;
-        self.model.append_event(shard, event)?;
+        let is_checked =
+            event.record.kind.settles_id() && self.check_transaction_event(&event, true)?;
+        self.model.append_event(shard, event, is_checked && event.details.leg.is_some())?;
         self.check_hold_times(shard, &event)?;
         self.check_payroll_event(&event)?;
         self.counters.add("checks/events", 1);
         let record = event.record;
-        if record.kind.settles_id() { self.check_event_origin(&event) } else { Ok(()) }
+        if record.kind.settles_id() && !is_checked {
+            self.check_event_origin(&event)
+        } else {
+            Ok(())
+        }
     }
 
     fn check_accounts(

@@ -8,6 +8,7 @@ use bursa_protocol::{
 };
 
 use super::TransferKey;
+use super::model::{get_captured_funds, get_key};
 use crate::violation::{Verdict, require, violate};
 
 /// A transfer's payer, id, payee and amount.
@@ -59,7 +60,10 @@ impl Timeline {
         if record.kind.settles_id() && !continues_hold {
             // A debit that its payee has is restored even if the id was used again meanwhile.
             let leg = event.details.leg.filter(|_| !record.is_rejection()).map(|leg| leg.index);
-            let is_first = self.settled.insert(((record.from, record.id), leg));
+            let is_first = match event.details.is_partial {
+                true => !self.settled.contains(&(get_key(&event), leg)),
+                false => self.settled.insert((get_key(&event), leg)),
+            };
             require!(is_first || is_restored, "P1", "{record:?} settles an id for the second time");
         }
         if let RecordKind::Debit | RecordKind::Credit = record.kind {
@@ -70,7 +74,8 @@ impl Timeline {
             *count += 1;
         }
         self.apply_record(&record)?;
-        self.track_debt(&record, is_restored || continues_hold)?;
+        let is_captured = get_captured_funds(&self.events, &record) > 0;
+        self.track_debt(&record, is_restored || continues_hold || is_captured)?;
         if let Some(Event { record: shortfall, .. }) =
             self.events.last().filter(|last| last.record.kind == RecordKind::Shortfall)
         {

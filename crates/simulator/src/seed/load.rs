@@ -6,6 +6,7 @@ mod duplicates;
 mod holds;
 mod payroll;
 mod replica_reads;
+mod transactions;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,6 +23,7 @@ use self::closures::ClosureLoad;
 use self::duplicates::Duplicates;
 pub use self::holds::has_holds;
 use self::payroll::PayrollLoad;
+use self::transactions::TransactionLoad;
 use super::past_reads::draw_past_read;
 use super::pick;
 use crate::harness::{Call, Harness, create_transfer_operation};
@@ -48,6 +50,7 @@ pub struct Load {
     closures: ClosureLoad,
     duplicates: Duplicates,
     payroll: PayrollLoad,
+    transactions: Option<TransactionLoad>,
     /// As the latest responses have shown them.
     freeze_versions: BTreeMap<AccountId, u64>,
     rng: StdRng,
@@ -75,6 +78,7 @@ impl Load {
             closures: ClosureLoad::new(config, seed),
             duplicates: Duplicates::new(seed),
             payroll: PayrollLoad::new(config, seed),
+            transactions: None,
             freeze_versions: BTreeMap::new(),
             rng,
         }
@@ -93,6 +97,9 @@ impl Load {
     pub fn forget_positions(&mut self, unused_audit_epoch: u64) {
         self.next_audit_epoch = self.next_audit_epoch.max(unused_audit_epoch);
         self.schedule_split_resends();
+        for operation in self.transactions.iter_mut().flat_map(TransactionLoad::create_resends) {
+            self.scheduled.push(Duration::ZERO, operation);
+        }
         for queue in [&mut self.scheduled, &mut self.duplicates.scheduled] {
             queue.retain(|(_, operation)| {
                 !matches!(operation, Operation::History(HistoryQuery::GetStatement { .. }))
@@ -119,6 +126,11 @@ impl Load {
             }
             if let Some(operation) = self.closures.draw_operation(&self.freeze_versions) {
                 self.scheduled.push(now, operation);
+            }
+            for (delay, operation) in
+                self.transactions.iter_mut().flat_map(TransactionLoad::draw_operations)
+            {
+                self.scheduled.push(now + delay, operation);
             }
         }
         while let Some((_, (shard, operation))) = self.scheduled.pop_due(now) {

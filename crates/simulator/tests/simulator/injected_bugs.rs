@@ -134,6 +134,11 @@ fn a_partial_split() {
 }
 
 #[test]
+fn a_half_applied_transaction() {
+    assert_detected(Some(InjectedBug::HalfAppliedTransaction), None, &["splits", "transactions"]);
+}
+
+#[test]
 fn an_accepted_duplicate_id() {
     assert_detected(Some(InjectedBug::DuplicateIdAccepted), None, &["P1"]);
 }

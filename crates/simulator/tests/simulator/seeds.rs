@@ -99,6 +99,10 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "results/saved with a fee",
     "results/split paid",
     "results/split paid with a fee",
+    "results/transaction paid",
+    "results/transaction paid with a fee",
+    "results/posting paid by several sources",
+    "results/capture with legs paid",
 ];
 
 #[test]

@@ -70,6 +70,12 @@ def get_account_path(account: AccountReference) -> str:
     return f"/v1/accounts/{account}"
 
 
+def create_memo(reference: str | None, code: int | None) -> dict[str, str | int]:
+    """Return the fields that are given, since an older server refuses them."""
+    fields = {"reference": reference, "code": code}
+    return {name: value for name, value in fields.items() if value is not None}
+
+
 def split_batches(items: Iterable[T], length: int) -> Iterator[list[T]]:
     iterator = iter(items)
     while batch := list(islice(iterator, length)):

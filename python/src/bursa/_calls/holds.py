@@ -1,6 +1,6 @@
 """Holds."""
 
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable, Sequence
 from urllib.parse import quote
 from uuid import UUID
 
@@ -8,13 +8,18 @@ from msgspec import Struct, field
 
 from bursa._calls.base import get_account_path
 from bursa._calls.rows import RowCalls
-from bursa._models import Capture, Hold, HoldStatus, TransferResult, Wait
+from bursa._models import Capture, Hold, HoldStatus, Leg, TransferResult, Wait
 from bursa._transport import Request
 
 
 class _Void(Struct):
     payer: int = field(name="from")
     id: UUID
+
+
+class _HoldPage(Struct):
+    holds: list[HoldStatus]
+    next_cursor: str | None
 
 
 class HoldCalls(RowCalls):
@@ -31,11 +36,15 @@ class HoldCalls(RowCalls):
         id: UUID,
         amount: int | None = None,
         *,
+        legs: Sequence[Leg] | None = None,
+        reference: str | None = None,
+        code: int | None = None,
         max_fee: int = 0,
         wait: Wait = "saved",
     ) -> TransferResult:
-        """Pay `amount`, or else the whole hold, and release the rest."""
-        return (await self.capture_holds([Capture(payer, id, amount, max_fee)], wait=wait))[0]
+        """Pay `legs`, `amount` or else the whole hold, and release the rest."""
+        capture = Capture(payer, id, amount, max_fee, legs, reference, code)
+        return (await self.capture_holds([capture], wait=wait))[0]
 
     async def capture_holds(
         self, captures: Iterable[Capture], *, wait: Wait = "saved"
@@ -54,3 +63,13 @@ class HoldCalls(RowCalls):
         """Return `None` if the hold is not created yet, which is not final."""
         path = f"{get_account_path(payer)}/holds/{quote(str(id), safe='')}"
         return await self._find(Request("GET", path), HoldStatus)
+
+    async def iterate_holds(self, payer: int) -> AsyncIterator[HoldStatus]:
+        """Yield the open holds of `payer`, by ascending id."""
+        cursor: str | None = ""
+        while cursor is not None:
+            request = Request("GET", f"{get_account_path(payer)}/holds", query={"cursor": cursor})
+            page = await self._transport.send(request, _HoldPage)
+            for hold in page.holds:
+                yield hold
+            cursor = page.next_cursor

@@ -10,13 +10,15 @@ from msgspec import Struct
 
 from bursa._calls.base import BaseCalls, split_batches
 from bursa._errors import ApiError
-from bursa._models import AccountReference, Split, Transfer, TransferResult, Wait
+from bursa._models import AccountReference, Transaction, TransferResult, Wait
 from bursa._resend import ReportResult, settle_transfers
 from bursa._transport import Request, Transport
 
 BATCH_LENGTH_MAX = 16_384
 # A body is limited to 4 MiB, and a row can have an escaped reference and 16 legs.
 DETAILED_BATCH_LENGTH_MAX = 2048
+# A transaction can name 64 payers.
+TRANSACTION_BATCH_LENGTH_MAX = 512
 UNSETTLED_ID_COUNT_MAX = 65_536
 
 
@@ -90,7 +92,9 @@ def is_unknown(result: TransferResult) -> bool:
 
 def _split_rows(rows: Iterable[Row]) -> Iterator[list[Row]]:
     for batch in split_batches(rows, BATCH_LENGTH_MAX):
-        is_detailed = any(
-            row.reference if isinstance(row, Transfer) else isinstance(row, Split) for row in batch
-        )
-        yield from split_batches(batch, DETAILED_BATCH_LENGTH_MAX) if is_detailed else [batch]
+        if isinstance(batch[0], Transaction):
+            yield from split_batches(batch, TRANSACTION_BATCH_LENGTH_MAX)
+        elif any(getattr(row, "reference", None) or getattr(row, "legs", None) for row in batch):
+            yield from split_batches(batch, DETAILED_BATCH_LENGTH_MAX)
+        else:
+            yield batch

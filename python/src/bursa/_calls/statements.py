@@ -7,7 +7,7 @@ from functools import partial
 
 from msgspec import Struct
 
-from bursa._calls.base import DEFAULT_PAGE_LENGTH, BaseCalls, get_account_path
+from bursa._calls.base import DEFAULT_PAGE_LENGTH, BaseCalls, create_memo, get_account_path
 from bursa._errors import UnavailableError
 from bursa._models import AccountReference, Order, Statement, StatementLine
 from bursa._transport import Request
@@ -38,15 +38,20 @@ class StatementCalls(BaseCalls):
         order: Order = "asc",
         start: datetime | None = None,
         end: datetime | None = None,
+        reference: str | None = None,
+        code: int | None = None,
         wait_seconds: float = 0.0,
     ) -> Statement:
         """Return one page of the lines at or after `start` and before `end`.
+
+        With `reference` or `code`, the page has only the lines that match.
 
         `cursor` is the `next_cursor` of a page with the same `order`, `start` and `end`. If there
         is no line yet, wait for up to `wait_seconds`, which may be infinite.
         """
         has_ended = end is not None and _has_passed("end", end)
         query: dict[str, str | int] = {"cursor": cursor, "limit": limit, "order": order}
+        query |= create_memo(reference, code)
         if start is not None:
             query["from"] = _format_time("start", start)
         if end is not None:
@@ -55,6 +60,9 @@ class StatementCalls(BaseCalls):
         for wait_ms, _ in self._schedule_long_polls(wait_seconds):
             request = Request("GET", path, query=query | ({"wait_ms": wait_ms} if wait_ms else {}))
             page = await self._transport.send(request, Statement)
+            while page.has_more:
+                query["cursor"] = page.next_cursor
+                page = await self._transport.send(Request("GET", path, query=query), Statement)
             if page.lines or page.is_final:
                 break
         # A node whose clock is behind takes the period for an open one. The later pages of "desc"
@@ -74,11 +82,21 @@ class StatementCalls(BaseCalls):
         order: Order = "asc",
         start: datetime | None = None,
         end: datetime | None = None,
+        reference: str | None = None,
+        code: int | None = None,
     ) -> AsyncIterator[StatementLine]:
         """Yield the lines that the account has now, oldest first or with "desc" newest first."""
         # A reader of the newest lines often stops early, so its pages start short.
         limit = STREAM_PAGE_LENGTH if order == "asc" else FIRST_DESCENDING_PAGE_LENGTH
-        get_page = partial(self.get_statement, account, order=order, start=start, end=end)
+        get_page = partial(
+            self.get_statement,
+            account,
+            order=order,
+            start=start,
+            end=end,
+            reference=reference,
+            code=code,
+        )
         last_height: float | None = None if order == "asc" else math.inf
         while (page := await get_page(cursor=cursor, limit=limit)).lines:
             # An account that is being paid never has an empty page.

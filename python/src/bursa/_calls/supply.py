@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from uuid import UUID
 
+from bursa._calls.base import create_memo
 from bursa._calls.rows import RowCalls, is_unknown
 from bursa._models import AccountReference, Audit, TransferResult, Wait
 from bursa._resend import settle_transfers
@@ -11,10 +12,25 @@ from bursa._transport import AUDIT_ATTEMPT_TIMEOUT_SECONDS, Request
 
 class SupplyCalls(RowCalls):
     async def mint_money(
-        self, id: UUID, payee: int, amount: int, *, max_fee: int = 0, wait: Wait = "saved"
+        self,
+        id: UUID,
+        payee: int,
+        amount: int,
+        *,
+        max_fee: int = 0,
+        reference: str | None = None,
+        code: int | None = None,
+        wait: Wait = "saved",
     ) -> TransferResult:
         return await self._change_supply(
-            "/v1/mint", "issuer", id, {"to": payee}, amount, max_fee, wait
+            "/v1/mint",
+            "issuer",
+            id,
+            {"to": payee},
+            amount,
+            max_fee,
+            create_memo(reference, code),
+            wait,
         )
 
     async def burn_money(
@@ -24,10 +40,19 @@ class SupplyCalls(RowCalls):
         amount: int,
         *,
         max_fee: int = 0,
+        reference: str | None = None,
+        code: int | None = None,
         wait: Wait = "saved",
     ) -> TransferResult:
         return await self._change_supply(
-            "/v1/burn", payer, id, {"from": payer}, amount, max_fee, wait
+            "/v1/burn",
+            payer,
+            id,
+            {"from": payer},
+            amount,
+            max_fee,
+            create_memo(reference, code),
+            wait,
         )
 
     async def collect_fees(
@@ -38,11 +63,20 @@ class SupplyCalls(RowCalls):
         amount: int,
         *,
         max_fee: int = 0,
+        reference: str | None = None,
+        code: int | None = None,
         wait: Wait = "saved",
     ) -> TransferResult:
         payer, parties = f"fees:{shard}", {"shard": shard, "to": payee}
         return await self._change_supply(
-            "/v1/fees/collect", payer, id, parties, amount, max_fee, wait
+            "/v1/fees/collect",
+            payer,
+            id,
+            parties,
+            amount,
+            max_fee,
+            create_memo(reference, code),
+            wait,
         )
 
     async def run_audit(self) -> Audit:
@@ -62,9 +96,10 @@ class SupplyCalls(RowCalls):
         parties: Mapping[str, AccountReference],
         amount: int,
         max_fee: int,
+        memo: Mapping[str, str | int],
         wait: Wait,
     ) -> TransferResult:
-        body = {"id": id, **parties, "amount": amount, "max_fee": max_fee}
+        body = {"id": id, **parties, "amount": amount, "max_fee": max_fee, **memo}
         request = Request("POST", path, body, {"wait": wait})
 
         async def send_attempt(_indexes: list[int], seconds_left: float) -> list[TransferResult]:

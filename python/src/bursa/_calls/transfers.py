@@ -11,7 +11,16 @@ from msgspec import json
 from bursa._batcher import Batcher
 from bursa._calls.base import get_account_path
 from bursa._calls.rows import DETAILED_BATCH_LENGTH_MAX, RowCalls
-from bursa._models import AccountReference, Quote, Split, Trace, Transfer, TransferResult, Wait
+from bursa._models import (
+    AccountReference,
+    Quote,
+    Split,
+    Trace,
+    Transaction,
+    Transfer,
+    TransferResult,
+    Wait,
+)
 from bursa._transport import Request, Transport
 
 
@@ -49,6 +58,17 @@ class TransferCalls(RowCalls):
         refusal that follows other results ends the call with the remaining ones `unknown`.
         """
         return await self._send_rows("/v1/transfers", "transfers", transfers, wait)
+
+    async def send_transaction(
+        self, transaction: Transaction, *, wait: Wait = "saved"
+    ) -> TransferResult:
+        return (await self.send_transactions([transaction], wait=wait))[0]
+
+    async def send_transactions(
+        self, transactions: Iterable[Transaction], *, wait: Wait = "saved"
+    ) -> list[TransferResult]:
+        """Like `send_transfers`. Each is a transfer of its `payer` to the calls below."""
+        return await self._send_rows("/v1/transactions", "transactions", transactions, wait)
 
     async def get_transfer(self, payer: AccountReference, id: UUID) -> TransferResult | None:
         """Return `None` if no outcome is committed yet, which is not final."""

@@ -1,6 +1,6 @@
 //! The CSV files that `resend` reads.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
@@ -38,6 +38,7 @@ struct TransferRow {
     code: Option<u16>,
     first_payer: Option<AccountId>,
     is_partial: Option<String>,
+    is_capture: Option<String>,
 }
 
 #[derive(Default)]
@@ -45,6 +46,8 @@ pub struct ListedTransfers {
     pub complete: Vec<DetailedTransfer>,
     /// The payer and the id of each split of which the files lack a leg.
     pub incomplete_splits: Vec<(AccountId, TransferId)>,
+    /// The payer and the id of each payment that the files declare to be a capture.
+    pub captures: BTreeSet<(AccountId, TransferId)>,
     pub declarations: Declarations,
 }
 
@@ -57,7 +60,7 @@ struct AccountRow {
     account: String,
 }
 
-const OPTIONAL_COLUMNS: [&str; 11] = [
+const OPTIONAL_COLUMNS: [&str; 12] = [
     "kind",
     "reference",
     "refund_of",
@@ -69,6 +72,7 @@ const OPTIONAL_COLUMNS: [&str; 11] = [
     "code",
     "first_payer",
     "is_partial",
+    "is_capture",
 ];
 
 /// The `statement.csv` of the HTTP API has these, besides all that `resend` requires.
@@ -122,6 +126,9 @@ pub fn read_transfers(
                         *known = declaration;
                     }
                 }
+                if parse_flag("is_capture", &row.is_capture)? {
+                    listed.captures.insert((from, id));
+                }
                 list.push((Transfer { id, from, to, amount, max_fee }, details));
                 Ok(())
             },
@@ -150,6 +157,10 @@ impl TransferRow {
         };
         parse_boolean("is_payroll", cell).map(Some)
     }
+}
+
+fn parse_flag(column: &str, cell: &Option<String>) -> anyhow::Result<bool> {
+    cell.as_deref().map_or(Ok(false), |cell| parse_boolean(column, cell))
 }
 
 fn parse_boolean(column: &str, cell: &str) -> anyhow::Result<bool> {
@@ -202,8 +213,7 @@ fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
         _ => anyhow::bail!("a leg needs leg_index < leg_count <= {LEG_COUNT_MAX}"),
     };
     ensure!(leg.is_none() || row.refund_of.is_none(), "a leg cannot have refund_of");
-    let is_partial =
-        row.is_partial.as_deref().map_or(Ok(false), |it| parse_boolean("is_partial", it))?;
+    let is_partial = parse_flag("is_partial", &row.is_partial)?;
     let TransferRow { refund_of, code, first_payer, .. } = *row;
     ensure!(
         leg.is_some() || first_payer.is_none() && !is_partial,

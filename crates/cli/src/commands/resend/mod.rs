@@ -1,11 +1,11 @@
 mod files;
 mod payroll_rows;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::bail;
-use bursa_backup::{ResendOutcome, resend_transfers};
+use bursa_backup::{ResendOutcome, RowPlan, resend_transfers};
 use bursa_client::Client;
 use bursa_protocol::{
     AccountId, DetailedTransfer, RejectReason, Transfer, TransferId, TransferResult, format_account,
@@ -57,7 +57,7 @@ const ADVICE: [(&str, &str); 4] = [
 #[derive(clap::Args)]
 pub struct Arguments {
     /// CSV files with the columns id, from, to and amount (in major units), oldest row first.
-    /// The columns reference, code, refund_of, leg_index, leg_count, first_payer and is_partial are optional. A version 8 id
+    /// The columns reference, code, refund_of, leg_index, leg_count, first_payer, is_partial and is_capture are optional. A version 8 id
     /// needs is_payroll=false, or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -99,8 +99,12 @@ struct RenumberedAccount {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let max_fee = context.parse_amount("--max-fee", &arguments.max_fee)?;
-    let files::ListedTransfers { complete: mut transfers, incomplete_splits, declarations } =
-        files::read_transfers(&context, &arguments.files, max_fee)?;
+    let files::ListedTransfers {
+        complete: mut transfers,
+        incomplete_splits,
+        captures,
+        declarations,
+    } = files::read_transfers(&context, &arguments.files, max_fee)?;
     let external_ids = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
     let external_ids = external_ids.unwrap_or_default();
     let renumbered_accounts = recreate_accounts(&context.client, &external_ids).await?;
@@ -118,7 +122,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let declarations = declarations.into_iter();
     let declarations = declarations.map(|((from, id), it)| ((get_new_id(from), id), it)).collect();
     let planner = RowPlanner::prepare(&context.client, &mut transfers, &declarations).await?;
-    let outcomes = resend_transfers(&context.client, &transfers, &planner.get_plans()).await?;
+    let captures =
+        BTreeSet::from_iter(captures.into_iter().map(|(from, id)| (get_new_id(from), id)));
+    let mut plans = planner.get_plans();
+    for (index, DetailedTransfer { transfer, .. }) in transfers.iter().enumerate() {
+        if captures.contains(&(transfer.from, transfer.id)) {
+            plans.entry(index).or_insert(RowPlan::Capture);
+        }
+    }
+    let outcomes = resend_transfers(&context.client, &transfers, &plans).await?;
     let mut report = Report { renumbered_accounts, ..Report::default() };
     let exits = transfers
         .iter()

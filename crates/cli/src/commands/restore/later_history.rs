@@ -89,14 +89,15 @@ pub fn export_events(
         "amount",
         "fee",
         "reason",
+        "code",
+        "first_payer",
+        "is_partial",
+        "is_capture",
         "refund_of",
         "leg_index",
         "leg_count",
         "reference",
         "is_payroll",
-        "code",
-        "first_payer",
-        "is_partial",
     ])?;
     history.visit_events(|shard, Event { index, stamp, record, details }| {
         let (time, kind) = (format_time(stamp.unix_ms), get_kind_name(record.kind));
@@ -113,16 +114,9 @@ pub fn export_events(
         let is_payroll = is_payroll_id(record.id)
             .then_some(!details.is_non_payroll && details.refund_of.is_none() && leg.is_none());
         let fields = (shard, index, time, kind, record.id, from, to, amount, fee, reason);
-        let posting = (details.code, details.first_payer, details.is_partial.then_some(true));
-        Ok(writer.serialize((
-            fields,
-            details.refund_of,
-            leg,
-            leg_count,
-            reference,
-            is_payroll,
-            posting,
-        ))?)
+        let flags = [details.is_partial, details.is_capture].map(|is_set| is_set.then_some(true));
+        let fields = (fields, details.code, details.first_payer, flags);
+        Ok(writer.serialize((fields, details.refund_of, leg, leg_count, reference, is_payroll))?)
     })?;
     writer.into_inner().map_err(|error| error.into_error())?.sync_all()?;
     Ok(file)

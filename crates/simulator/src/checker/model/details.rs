@@ -4,29 +4,19 @@ use bursa_protocol::{
     AccountId, Amount, Details, Event, Record, RecordKind, RejectReason, ShardId, TransferId,
 };
 
-use super::{Model, TransferKey};
+use super::{Model, TransferKey, get_key};
 use crate::violation::{Verdict, require};
 
 impl Model {
     /// Returns the payments under `key`, oldest first.
     pub fn get_payments(&self, key: TransferKey) -> Vec<Event> {
         let events = self.get_events(self.get_shard(key.0)).iter().copied();
-        events
-            .filter(|it| is_payment(&it.record) && (it.record.from, it.record.id) == key)
-            .collect()
+        events.filter(|it| is_payment(&it.record) && get_key(it) == key).collect()
     }
 
-    /// If the first payment under `key` is a leg, returns the first payment of each leg.
+    /// Returns [`select_legs`] of the payments under `key`.
     pub fn get_legs(&self, key: TransferKey) -> Vec<Option<Event>> {
-        let payments = self.get_payments(key);
-        let count = payments.first().and_then(|first| first.details.leg).map_or(0, |leg| leg.count);
-        let find_leg = |index| {
-            let is_leg = |it: &&Event| {
-                it.details.leg.is_some_and(|leg| (leg.index, leg.count) == (index, count))
-            };
-            payments.iter().find(is_leg).copied()
-        };
-        (0..count).map(find_leg).collect()
+        select_legs(&self.get_payments(key))
     }
 
     /// Returns what `payer` has paid to `payee` under `id`.
@@ -44,13 +34,13 @@ impl Model {
     /// Checks the details of the next event of `shard`. Returns whether it is a further leg of a split.
     pub(super) fn check_detail_rules(&mut self, shard: ShardId, event: &Event) -> Verdict<bool> {
         let Event { record, details, .. } = event;
-        let key = (record.from, record.id);
+        let key = get_key(event);
         if let Some(last) = self.get_events(shard).last()
             && is_paid_leg(last)
             && !self.is_imported(last)
-            && self.get_legs((last.record.from, last.record.id)).contains(&None)
+            && self.get_legs(get_key(last)).contains(&None)
         {
-            let is_next_leg = is_paid_leg(event) && key == (last.record.from, last.record.id);
+            let is_next_leg = is_paid_leg(event) && key == get_key(last);
             require!(is_next_leg, "splits", "{event:?} follows the partial split of {last:?}");
         }
         self.check_receipt_details(event)?;
@@ -65,11 +55,10 @@ impl Model {
         let Some(leg) = details.leg.filter(|_| is_payment(record)) else { return Ok(false) };
         let earlier = self.get_payments(key);
         let is_other_leg = |it: &Event| {
-            it.details.reference == details.reference
-                && it
-                    .details
-                    .leg
-                    .is_some_and(|other| other.count == leg.count && other.index != leg.index)
+            it.details.get_memo() == details.get_memo()
+                && it.details.leg.is_some_and(|other| {
+                    other.count == leg.count && (other.index != leg.index || it.details.is_partial)
+                })
         };
         require!(earlier.iter().all(is_other_leg), "P1", "{event:?} repeats one of {earlier:?}");
         Ok(!earlier.is_empty())
@@ -117,6 +106,25 @@ impl Model {
         let refunded = refunds.map(|event| event.record.amount).sum();
         self.get_paid_amount((refund.to, id), refund.from).saturating_sub(refunded)
     }
+}
+
+/// If the first of `payments` is of a leg, returns those of each leg up to its last source, or else
+/// followed by `None`.
+pub fn select_legs(payments: &[Event]) -> Vec<Option<Event>> {
+    let count = payments.first().and_then(|first| first.details.leg).map_or(0, |leg| leg.count);
+    let mut selected = Vec::new();
+    for index in 0..count {
+        let is_of_leg = |it: &&Event| {
+            it.details.leg.is_some_and(|leg| (leg.index, leg.count) == (index, count))
+        };
+        for event in payments.iter().filter(is_of_leg).copied().map(Some).chain([None]) {
+            selected.push(event);
+            if event.is_some_and(|event| !event.details.is_partial) {
+                break;
+            }
+        }
+    }
+    selected
 }
 
 fn is_payment(record: &Record) -> bool {

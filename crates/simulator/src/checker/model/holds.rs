@@ -1,6 +1,6 @@
 //! The model's holds: each reserves available funds, and ends at most once.
 
-use bursa_protocol::{Event, HoldState, Record, RecordKind, SUPPLY_MAX, ShardId};
+use bursa_protocol::{Amount, Event, HoldState, Record, RecordKind, SUPPLY_MAX, ShardId};
 
 use super::{Model, TransferKey};
 use crate::violation::{Verdict, require};
@@ -27,20 +27,41 @@ impl HoldEvents {
     }
 }
 
+/// Returns what the hold that `payment` captures has left, if `events` end with that hold's ending and
+/// the earlier legs.
+pub fn get_captured_funds(events: &[Event], payment: &Record) -> Amount {
+    let records = events.iter().rev().map(|event| event.record);
+    let mut spent_amount = 0;
+    for record in records.take_while(|it| (it.from, it.id) == (payment.from, payment.id)) {
+        match record.kind {
+            RecordKind::Hold(HoldState::Captured) => {
+                return record.amount.saturating_sub(spent_amount);
+            }
+            _ => spent_amount += record.amount + record.fee,
+        }
+    }
+    0
+}
+
 impl Model {
     pub fn get_hold(&self, key: TransferKey) -> Option<HoldEvents> {
         self.holds.get(&key).copied()
     }
 
-    /// Checks what the rules of holds say of `record`, the next one of `shard`. Returns whether it
+    /// Checks what the rules of holds say of an event, the next one of `shard`. Returns whether it
     /// continues an existing hold, and so may reuse its id.
-    pub(super) fn check_hold_rules(&self, shard: ShardId, record: &Record) -> Verdict<bool> {
+    pub(super) fn check_hold_rules(
+        &self,
+        shard: ShardId,
+        Event { record, details, .. }: &Event,
+    ) -> Verdict<bool> {
         let Record { id, from, to, amount, fee, sequence, .. } = *record;
         if let Some(Event { record: capture, .. }) = self.get_events(shard).last()
             && capture.kind == RecordKind::Hold(HoldState::Captured)
         {
             let is_its_payment = record.kind.debits_payer()
-                && (id, from, to) == (capture.id, capture.from, capture.to)
+                && (id, from) == (capture.id, capture.from)
+                && (to == capture.to || details.leg.is_some())
                 && amount <= capture.amount;
             require!(is_its_payment, "holds", "{record:?} follows {capture:?}");
             return Ok(true);

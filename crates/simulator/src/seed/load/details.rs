@@ -9,14 +9,15 @@ use bursa_protocol::{
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
-use super::Load;
+use super::{Load, TransactionLoad};
 use crate::harness::{Harness, create_detailed_operation};
 use crate::seed::pick;
 
 impl Load {
     /// Half of the runs have details. The others keep the load of plain transfers alone.
     pub fn with_details(self, seed: u64) -> Self {
-        Self { has_details: seed % 4 >= 2, ..self }
+        let transactions = TransactionLoad::new(self.config, seed);
+        Self { has_details: seed % 4 >= 2, transactions, ..self }
     }
 
     pub(super) fn draw_detailed_operation(&mut self, shard: ShardId) -> (ShardId, Operation) {
