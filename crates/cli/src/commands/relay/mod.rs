@@ -1,17 +1,19 @@
 //! `relay`: delivers the event feed to a webhook, at least once.
 //!
 //! The cursor is stored only after the receiver has accepted the whole page, so a crash repeats
-//! at most one page. See journal/webhook-relay.md.
+//! at most two pages. See journal/webhook-relay.md.
 
 mod signer;
 mod state;
 mod webhook;
 
+use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, anyhow};
-use bursa_api::{EventKind, FeedEvent, create_feed_events};
+use bursa_api::{EventKind, create_feed_events};
 use bursa_client::{
     Client, ClientError, FEED_WAIT_MAX, FeedPage, LATEST_FEED_CURSOR, ShardSelection, Timestamp,
 };
@@ -27,7 +29,7 @@ use crate::context::{ClientOptions, parse_duration};
 use crate::exit::Exit;
 
 /// More would repeat more after a crash, and fewer would leave connections idle between pages.
-const REQUESTS_PER_LANE_AND_PAGE: u32 = 8;
+const REQUESTS_PER_LANE_AND_PAGE: u32 = 4;
 const FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -93,7 +95,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     eprintln!("relaying events, signed with the secret in {}", secret_file.display());
 
     let relay = Relay { arguments, client, shards, state, webhook };
-    let Err(error) = relay.deliver_feed(&cursor).await;
+    let Err(error) = Arc::new(relay).deliver_feed(cursor).await;
     if !error.is::<Gone>() {
         return Err(error);
     }
@@ -121,17 +123,24 @@ struct Relay {
 }
 
 impl Relay {
-    async fn deliver_feed(&self, cursor: &str) -> anyhow::Result<std::convert::Infallible> {
-        let mut page = self.read_page(cursor).await?;
+    /// While one page is delivered, the cursor before it is stored and the page after it is read.
+    async fn deliver_feed(self: Arc<Self>, mut cursor: String) -> anyhow::Result<Infallible> {
+        let start_read = |cursor: String| {
+            let relay = Arc::clone(&self);
+            tokio::spawn(async move { relay.read_page(&cursor).await })
+        };
+        let mut next_page = start_read(cursor.clone());
         loop {
-            let FeedPage { events, next_cursor, .. } = page;
-            let deliver_page = async {
-                self.deliver_events(events).await?;
-                tokio::task::block_in_place(|| self.state.store_cursor(&next_cursor))
-            };
-            // A failed read must not interrupt the delivery of the page before it.
-            let read_next_page = async { Ok(self.read_page(&next_cursor).await) };
-            page = tokio::try_join!(deliver_page, read_next_page)?.1?;
+            let relay = Arc::clone(&self);
+            let store = tokio::task::spawn_blocking(move || relay.state.store_cursor(&cursor));
+            let result = async {
+                let FeedPage { events, next_cursor, .. } = (&mut next_page).await??;
+                next_page = start_read(next_cursor.clone());
+                self.deliver_events(&events).await.map(|()| next_cursor)
+            }
+            .await;
+            store.await??;
+            cursor = result?;
         }
     }
 
@@ -167,20 +176,28 @@ impl Relay {
     }
 
     /// The events of a shard share one lane of requests, which keeps them in order.
-    async fn deliver_events(&self, events: Vec<(ShardId, Event)>) -> anyhow::Result<()> {
-        let Arguments { ref kinds, batch_size, concurrency, .. } = self.arguments;
-        let mut lanes = Vec::from_iter((0..concurrency).map(|_| Vec::<FeedEvent>::new()));
+    async fn deliver_events(&self, events: &[(ShardId, Event)]) -> anyhow::Result<()> {
+        let mut lanes = vec![(0, Vec::new()); self.arguments.concurrency as usize];
         for shard_events in events.chunk_by(|left, right| left.0 == right.0) {
-            let lane = lanes.iter_mut().min_by_key(|lane| lane.len()).expect("concurrency > 0");
-            let views = shard_events.iter().flat_map(|&(shard, it)| create_feed_events(shard, it));
-            lane.extend(views.filter(|it| kinds.is_empty() || kinds.contains(&it.event.kind)));
+            let lane = lanes.iter_mut().min_by_key(|lane| lane.0).expect("concurrency is positive");
+            lane.0 += shard_events.len();
+            lane.1.push(shard_events);
         }
-        let deliver_lane = async |lane: &Vec<FeedEvent>| {
-            for batch in lane.chunks(batch_size as usize) {
-                self.webhook.deliver_batch(batch).await?;
+        try_join_all(lanes.iter().map(|(_, slices)| self.deliver_lane(slices))).await?;
+        Ok(())
+    }
+
+    async fn deliver_lane(&self, slices: &[&[(ShardId, Event)]]) -> Result<(), Gone> {
+        let Arguments { ref kinds, batch_size, .. } = self.arguments;
+        let events = slices.iter().copied().flatten();
+        let mut views = (events.flat_map(|&(shard, event)| create_feed_events(shard, event)))
+            .filter(|view| kinds.is_empty() || kinds.contains(&view.event.kind));
+        loop {
+            let batch = Vec::from_iter(views.by_ref().take(batch_size as usize));
+            if batch.is_empty() {
+                return Ok(());
             }
-            anyhow::Ok(())
-        };
-        try_join_all(lanes.iter().map(&deliver_lane)).await.map(drop)
+            self.webhook.deliver_batch(&batch).await?;
+        }
     }
 }

@@ -51,7 +51,7 @@ fn every_event_arrives_in_order_through_kills_of_the_relay_the_receiver_and_each
     let expected = read_feed(&cluster);
     wait_until("every event is delivered", || receiver.get_unique_events().len() >= expected.len());
     assert!(receiver.get_unique_events() == expected, "the events differ from the feed");
-    // A kill repeats at most one page of 6,400 records, each with up to two events.
+    // A kill repeats at most two pages of 3,200 records, each with up to two events.
     let repeated_count = receiver.lock_recording().events.len() - expected.len();
     assert!(repeated_count <= 9 * 12_800, "{repeated_count} events were repeated");
 }

@@ -33,9 +33,13 @@ fn a_relay_stops_at_a_rewind_and_the_events_that_reuse_an_index_have_new_ids() {
     let new_events = read_feed(&cluster);
     // The first transfer is in both histories, and precedes `--since`.
     let expected_count = old_events.len() + new_events.len() - 2;
-    receiver.wait_for_events(expected_count);
+    wait_until("every event is delivered", || receiver.get_unique_events().len() >= expected_count);
     let events = receiver.get_unique_events();
-    assert_eq!([events.len(), receiver.lock_recording().events.len()], [expected_count; 2]);
+    assert_eq!(events.len(), expected_count);
+    // The first relay may have delivered the other shard's new events, so only these have one copy.
+    let count_copies =
+        |event| receiver.lock_recording().events.iter().filter(|&it| it == event).count();
+    assert!(old_events.iter().all(|event| count_copies(event) == 1));
     assert!(new_events.iter().all(|event| events.contains(event)));
     let at_reused_index = events.iter().filter(|it| it["shard"] == 1 && it["index"] == 1);
     assert!(BTreeSet::from_iter(at_reused_index.map(|it| it["event_id"].as_str())).len() > 2);

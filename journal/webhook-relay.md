@@ -1,0 +1,44 @@
+# Telling payees of their money
+
+## Problem
+
+The feed needs a token for the whole cluster, so a merchant's token got 403, and could only poll its statement. Nothing pushed events.
+
+## Waiting on a statement
+
+| Option | Cost | Verdict |
+|---|---|---|
+| The shard holds each request | State per waiter on the shard's thread, checked after every entry, and a new operation | Not built |
+| The node wakes all waiters of a shard when its head moves | A statement read per waiter and entry | Right for few waiters on a busy shard |
+| The node scans the shard's new events, and wakes the accounts that they name | An event read per event and node | Right for many waiters |
+
+The node chooses between the last two in each round of 20 ms, and scans if there are at most 256 new events per watched account. So a round costs the smaller of the two.
+
+A signal carries no data. The waiter reads its statement again under its own token, and once more at its deadline, so a lost signal costs only time, and a revoked token
+gets nothing. The watch starts before the first read, and a scan that starts or fails signals everyone, so no commit falls between the two. A waiting request bypasses
+the gateway's read shedder, which would take it for a slow read.
+
+## The relay
+
+It is a separate process, so a receiver that hangs cannot touch a node, and the cluster stores no URL or secret.
+
+| Decision | Reason |
+|---|---|
+| Batches of 100 | 200,000 requests/s are beyond a usual receiver. 100 events are about 25 KB, below the usual body limit of 100 KB |
+| One request per shard at a time | A debit and the next event of its account arrive in order |
+| `webhook-id` is a hash of the body | It is stable across retries without any state. Stable ids across a crash would need each batch stored before it is sent, and receivers need `event_id` anyway |
+| No dead-letter queue | The feed is kept for ever, and a skipped credit is worse than a late one |
+| It stops at a rewind | The receiver has acted on events that no longer exist. Going on would hide that |
+
+## Measurements
+
+Three nodes with TLS and 64 shards in the dev profile, `bursa bench` at 104,000 transfers/s for 20 s, so 208,000 events/s. The receiver is one Node.js process that verifies each
+signature and each shard's order. Other work kept the 32 cores at a load average of 50 to 75.
+
+| Version | `--batch-size` | Events/s | Largest lag | Relay's CPU per event | Peak memory |
+|---|---|---|---|---|---|
+| First | 100 | 77,000 to 116,000 | Grew | 3.4 µs | 144 MB |
+| First | 1,000 | All | 0.9 s | 1.9 µs | 508 MB |
+
+The first version synced the cursor between two pages, and expanded a whole page into its JSON views. Now the sync overlaps the next page, which doubles what a crash repeats,
+so pages are half as long.
