@@ -48,3 +48,32 @@ and 64 shards, a gateway sees one call per shard every 2.6 ms, so merging would 
   timeout, and lived as long as requests kept arriving. It was found through a flaw in the mock, which
   dropped a request and then answered later ones on the same connection. TCP cannot do that, and the
   mock was corrected, but a node that loses a request can. Probes now time out after 3 s.
+
+## The HTTP clients
+
+Python lost 10 s on a node that was cut off, since that node retries for so long, and 12 s on a paused one. Python and TypeScript now follow the rule above with
+`/readyz`. Once a request has been open for 0.5 s, beyond any `wait_ms`, the client ranks its node as silent, unready or ready, and moves only to a node of a higher rank. So a shard that is down
+everywhere, or a slow one, causes no resend.
+
+That needs a second request while the first is open, which blocking I/O cannot do. There was also to be an asynchronous client, without a second copy of the rules.
+
+| Option | Assessment |
+|---|---|
+| Generate the blocking client from the asynchronous one | Two copies in the tree, and the probe and the batching need threads in one of them |
+| Generators that yield requests | One copy, but every method needs two typed wrappers |
+| Run each whole call on a background event loop | It would consume the caller's iterables there, and a database cursor belongs to its thread |
+| **Run the coroutine on the caller's thread, and only its I/O on a background loop** | Chosen. A call is one coroutine and one line |
+
+Single transfers are merged. A fixed number of open requests would let one dead shard block every call, and a fixed delay slows a lone caller. So a batch waits 2 ms per open request:
+a latency of 10 s gives 100 open requests. A refused batch is halved until the refusal is one call's own.
+
+One process, 10,000 single transfers/s for 10 s against three nodes with TLS, three runs each, at a load average of 47 on 32 cores (`python/benchmark_singles.py`, `typescript/scripts/benchmark.ts`):
+
+| Client | p50, ms | p99, ms | CPU per transfer |
+|---|---|---|---|
+| Python | 43, 33, 35 | 154, 113, 84 | 73 to 75 µs |
+| TypeScript | 27, 27, 21 | 74, 62, 44 | 38 to 41 µs |
+| TypeScript at 40,000/s, one run | 32 | 89 | 19 µs |
+
+`JSON.parse` rounds the ids of system accounts, and an exact parser is slower. TypeScript uses the exact one only for a text with 16 digits in a row, and then converts the fields
+that a table from the OpenAPI document names.

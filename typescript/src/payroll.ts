@@ -1,0 +1,72 @@
+import { UnavailableError } from "./errors.js";
+import { iteratePages } from "./pages.js";
+import type { Transport } from "./transport.js";
+import type { AccountId, Body, Query } from "./types.js";
+
+/** With references and external ids of up to 128 bytes, a page stays below the limit on a body. */
+const PAGE_LENGTH = 10_000;
+
+/** One batch of a payer, which the ledger reserves and pays. Every call is safe to repeat. */
+export class PayrollBatch {
+  private readonly path;
+
+  constructor(
+    private readonly transport: Transport,
+    payer: AccountId,
+    batch: string,
+  ) {
+    this.path = { id: payer, batch };
+  }
+
+  /** With `replace`, the draft replaces a committed payroll that has ended. */
+  openDraft(terms: Body<"open_payroll">, query: Query<"open_payroll"> = {}) {
+    return this.transport.send("open_payroll", { path: this.path, query, body: terms });
+  }
+
+  /** Replaces the draft's pages from `firstPage` on. Returns the number of the next page. */
+  async uploadRows(rows: Body<"upload_payroll_rows">["rows"], firstPage = 0): Promise<number> {
+    let page = firstPage;
+    for (let start = 0; start < rows.length; start += PAGE_LENGTH) {
+      const body = { rows: rows.slice(start, start + PAGE_LENGTH) };
+      await this.transport.send("upload_payroll_rows", {
+        path: { ...this.path, page: page++ },
+        body,
+      });
+    }
+    return page;
+  }
+
+  /** Throws `ApiError` with the status 409 if the totals, the funds or a guard refuse the draft. */
+  commitDraft(overrides: Query<"commit_payroll"> = {}) {
+    return this.transport.send("commit_payroll", { path: this.path, query: overrides });
+  }
+
+  getStatus() {
+    return this.transport.find("get_payroll", { path: this.path });
+  }
+
+  /** Returns once it is complete or cancelled. After a timeout, the ledger continues to pay it. */
+  async waitUntilEnded() {
+    const attempts = this.transport.scheduleAttempts()[Symbol.asyncIterator]();
+    while (!(await attempts.next()).done) {
+      const payroll = await this.transport.send("get_payroll", { path: this.path });
+      if (payroll.state === "complete" || payroll.state === "cancelled") return payroll;
+    }
+    throw new UnavailableError(`payroll ${this.path.batch} has not ended within the timeout`);
+  }
+
+  /** Yields each row with its current result, in the order of the upload. */
+  iterateRows() {
+    const readPage = (cursor?: string) =>
+      this.transport.send("get_payroll_rows", {
+        path: this.path,
+        query: { cursor, limit: PAGE_LENGTH },
+      });
+    return iteratePages(readPage, (page) => page.rows);
+  }
+
+  /** Stops the rows that are not paid, and frees their reservation. */
+  cancelUnpaidRows() {
+    return this.transport.send("cancel_payroll", { path: this.path });
+  }
+}

@@ -1,0 +1,181 @@
+/** Writes that have an id and a transfer's statuses. Concurrent single ones share a request. */
+
+import { ApiError } from "./errors.js";
+import { encodeJson } from "./json.js";
+import { createRequest } from "./request.js";
+import { createTimeoutResult, isUnsettled, settleRows } from "./resend.js";
+import type { Transport } from "./transport.js";
+import type { AccountReference, Schemas, TransferResult, WaitOptions } from "./types.js";
+
+/** By operation, the field that lists the rows. The others take one row as their body. */
+const LIST_FIELDS = {
+  submit_transfers: "transfers",
+  submit_transactions: "transactions",
+  create_holds: "holds",
+  capture_holds: "captures",
+  void_holds: "voids",
+  mint_money: undefined,
+  burn_money: undefined,
+  collect_fees: undefined,
+} as const;
+
+const BATCH_LENGTH_MAX = 16_384;
+const BATCH_BYTES_MAX = 4 * 2 ** 20 - 1024;
+const UNSETTLED_ID_COUNT_MAX = 65_536;
+
+/**
+ * A batch is collected for this long per open request. A lone call thus never waits, and a stalled
+ * request blocks no later one, while open requests grow only with the root of the latency.
+ */
+const DELAY_PER_REQUEST_MS = 2;
+
+type Operation = keyof typeof LIST_FIELDS;
+
+interface Row {
+  id: string;
+  payer: AccountReference;
+  json: string;
+}
+
+interface Call extends Row {
+  resolve: (result: TransferResult) => void;
+  reject: (error: unknown) => void;
+}
+
+export class RowSender {
+  /** By operation and stage, the calls that wait for their request, and the open requests. */
+  private readonly queues = new Map<string, { calls: Call[]; requestCount: number }>();
+  /** The payers and ids that this client has sent without a final result, oldest first. */
+  private readonly unsettledIds = new Set<string>();
+
+  constructor(private readonly transport: Transport) {}
+
+  isUnsettled(payer: AccountReference, id: string): boolean {
+    return this.unsettledIds.has(`${payer}/${id}`);
+  }
+
+  sendRow(
+    operation: Operation,
+    row: { id: string },
+    payer: AccountReference,
+    { wait }: WaitOptions,
+  ) {
+    return new Promise<TransferResult>((resolve, reject) => {
+      const call = { id: row.id, payer, json: encodeJson(row), resolve, reject };
+      if (LIST_FIELDS[operation] === undefined) {
+        void this.sendCalls(operation, { wait }, [call]);
+        return;
+      }
+      const key = `${operation}/${wait ?? "saved"}`;
+      const queue = this.queues.get(key) ?? { calls: [], requestCount: 0 };
+      this.queues.set(key, queue);
+      if (queue.calls.push(call) > 1) return;
+      const flushQueue = () => {
+        for (const batch of splitRows(queue.calls.splice(0))) {
+          queue.requestCount++;
+          void this.sendCalls(operation, { wait }, batch).then(() => queue.requestCount--);
+        }
+      };
+      setImmediate(() => {
+        if (queue.requestCount === 0) flushQueue();
+        else setTimeout(flushQueue, DELAY_PER_REQUEST_MS * queue.requestCount);
+      });
+    });
+  }
+
+  /** A refusal that follows other results ends the call with the remaining ones `unknown`. */
+  async sendRows<Value extends { id: string }>(
+    operation: Operation,
+    values: Iterable<Value>,
+    getPayer: (value: Value) => AccountReference,
+    options: WaitOptions,
+  ): Promise<TransferResult[]> {
+    const rows = Array.from(values, (it) => ({
+      id: it.id,
+      payer: getPayer(it),
+      json: encodeJson(it),
+    }));
+    const results = new Map<Row, TransferResult>();
+    try {
+      for (const batch of splitRows(rows)) {
+        await this.sendBatch(operation, options, batch, (row, result) => results.set(row, result));
+      }
+    } catch (error) {
+      if (results.size === 0) throw error;
+    }
+    return rows.map(
+      (row) => results.get(row) ?? this.recordResult(row, createTimeoutResult(row.id)),
+    );
+  }
+
+  private async sendCalls(
+    operation: Operation,
+    options: WaitOptions,
+    calls: Call[],
+  ): Promise<void> {
+    try {
+      await this.sendBatch(operation, options, calls, (call, result) => {
+        call.resolve(result);
+      });
+    } catch (error) {
+      if (error instanceof ApiError && error.status !== 401 && calls.length > 1) {
+        // A refused request saves nothing, and one row can be its only cause.
+        const halves = [calls.slice(0, calls.length >> 1), calls.slice(calls.length >> 1)];
+        await Promise.all(halves.map((half) => this.sendCalls(operation, options, half)));
+      } else {
+        for (const call of calls) call.reject(error);
+      }
+    }
+  }
+
+  private sendBatch<R extends Row>(
+    operation: Operation,
+    { wait }: WaitOptions,
+    batch: R[],
+    reportResult: (row: R, result: TransferResult) => void,
+  ): Promise<void> {
+    const [request, field] = [
+      createRequest(operation, { query: { wait } }),
+      LIST_FIELDS[operation],
+    ];
+    const listResults = (output: TransferResult | Schemas["TransferResults"]) =>
+      "results" in output ? output.results : [output];
+    const sendAttempt = async (rows: readonly R[], msLeft: number) => {
+      const list = rows.map((row) => row.json).join();
+      const body = field === undefined ? list : `{"${field}":[${list}]}`;
+      const hasUnknown = (output: Parameters<typeof listResults>[0]) =>
+        listResults(output).some(isUnsettled);
+      return listResults(await this.transport.sendOnce({ ...request, body }, msLeft, hasUnknown));
+    };
+    return settleRows(batch, this.transport.scheduleAttempts(), sendAttempt, (row, result) => {
+      reportResult(row, this.recordResult(row, result));
+    });
+  }
+
+  private recordResult({ payer, id }: Row, result: TransferResult): TransferResult {
+    if (result.status === "unknown" || result.status === "retry_later") {
+      this.unsettledIds.add(`${payer}/${id}`);
+      if (this.unsettledIds.size > UNSETTLED_ID_COUNT_MAX) {
+        this.unsettledIds.delete(this.unsettledIds.values().next().value as string);
+      }
+    }
+    return result;
+  }
+}
+
+function* splitRows<R extends Row>(rows: readonly R[]): Generator<R[]> {
+  let [batch, byteCount] = [[] as R[], 0];
+  for (const row of rows) {
+    const rowBytes = Buffer.byteLength(row.json) + 1;
+    if (
+      batch.length === BATCH_LENGTH_MAX ||
+      (byteCount > 0 && byteCount + rowBytes > BATCH_BYTES_MAX)
+    ) {
+      yield batch;
+      [batch, byteCount] = [[], 0];
+    }
+    batch.push(row);
+    byteCount += rowBytes;
+  }
+  if (batch.length > 0) yield batch;
+}
