@@ -50,3 +50,19 @@ so it polls every 10 s instead. Staleness is now the age of an unanswered poll, 
 
 At 390 px the statement scrolled sideways, and `1,000.00` read `1,00`. The earlier test checked that the page did not overflow,
 which a scrolling table satisfies. The new one checks every cell against its panel, and also found the shard table's fee at 320 px.
+
+## Who causes the load
+
+The shard table ranked by credits, so the payroll shards were not even in it, and nothing named an account. Admission's count-min sketch knows no ids, and only queued payers.
+
+| Option | Assessment |
+|---|---|
+| A heavy-hitter sketch in the apply loop, reported in the status | Costs every transfer on every replica, and shows account ids to `metrics` tokens. Not built |
+| Read a shard's newest 4,096 events | At a million per second that is 4 ms of traffic, often one client's batch. Not built |
+| **Read up to 32 random windows of 128 events from the last 3 s, while someone asks** | Chosen. No change to the hot path or to a format |
+
+With `payday.toml` on a million accounts, three nodes in the dev profile and a load average of 55, Chromium showed the four hot accounts 1.5 s after it opened the page, at 53 to 56% of their shards.
+`top` at four samples per second added -0.07, 0.06, 0.14, 0.07, 0.15 and 0.32 cores to the nodes' 1.3, status polls included. That is about 28 ms per sample, so the first interval of 2 s
+cost 1%, and the present one of 4 s is estimated at 0.5%.
+
+The "-0" in the tiles was Rust's `sum` of no floats.

@@ -39,7 +39,7 @@ def get_green_texts(page: Page) -> list[str]:
 
 
 def get_shard_cells(page: Page, shard: int) -> Locator:
-    """The shard, its state, leader, credit rate, peak backlog and fee."""
+    """The shard, its state, leader, debit and credit rates, quota, backlog, fee, payers, payees."""
     return page.locator(f"#shards tr:has(> td:first-child:text-is('{shard}')) > td")
 
 
@@ -197,6 +197,8 @@ def test_flood_without_bids_is_congestion(page: Page, data_directory: Path) -> N
             expect(page.get_by_role("status")).to_have_text("Congested")
             expect(get_shard_cells(page, 0).nth(1)).to_have_text("congested")
             expect(get_shard_cells(page, 1).nth(1)).to_have_text("ok")
+            expect(get_shard_cells(page, 0).nth(5)).to_have_text(re.compile(r"^(9\d|100)%$"))
+            expect(get_shard_cells(page, 1).nth(5)).to_have_text("0%")
             # Senders wait for an auction at a block's seal, and none waits for a credit.
             expect(page.locator("#latency")).to_have_text(re.compile(r"^(\d{3} ms|[\d.]+ s)$"))
             expect(page.locator("#latency-note")).to_contain_text("until saved")
@@ -211,8 +213,8 @@ def test_flood_with_bids_shows_the_price_and_the_backlog(page: Page, data_direct
     with run_cluster(data_directory, SMALL_QUOTA_OPTIONS) as cluster:
         open_dashboard(page, cluster)
         with run_flood(cluster, lambda index: 700 + index) as fees:
-            expect(get_shard_cells(page, 0).nth(5)).to_have_text(re.compile(r"^[7-9]\.\d\d$"))
-            expect(get_shard_cells(page, 0).nth(4)).to_have_text(re.compile("^[1-9]"))
+            expect(get_shard_cells(page, 0).nth(7)).to_have_text(re.compile(r"^[7-9]\.\d\d$"))
+            expect(get_shard_cells(page, 0).nth(6)).to_have_text(re.compile("^[1-9]"))
             shards = [status["shards"][0] for status in wait_for_polls(page, 5)]
         assert max(fees) >= 700
         for shard in shards:

@@ -1,10 +1,11 @@
 // Canvas charts. Drawing costs a few thousand rectangles at most, whatever the cluster's size.
 
+import { setTooltip } from "./tooltip.js";
+
 const AXIS_WIDTH = 48;
 const AXIS_HEIGHT = 16;
 const TOP_MARGIN = 8;
 const BAR_WIDTH_MIN = 3;
-const TOOLTIP_OFFSET = 14;
 
 /** From no receipts to the most. */
 export const HEAT_COLORS = ["#182232", "#1d3f66", "#3a62c4", "#b995ff", "#fff3a8"];
@@ -56,28 +57,6 @@ function getShardTicks(shardCount) {
   return Array.from({ length: Math.ceil(shardCount / step) }, (_, index) => index * step);
 }
 
-/** The latest pointer event over a canvas, until the pointer leaves it. */
-let pointerEvent;
-
-/** `describePoint(x, y)` returns the tooltip for a point of `canvas`, or nothing. */
-function setTooltip(canvas, describePoint) {
-  const tooltip = document.getElementById("tooltip");
-  const renderTooltip = (event) => {
-    pointerEvent = event;
-    const { left, top } = canvas.getBoundingClientRect();
-    tooltip.textContent = (event && describePoint(event.clientX - left, event.clientY - top)) ?? "";
-    tooltip.hidden = !tooltip.textContent;
-    if (tooltip.hidden) return;
-    const leftMax = innerWidth - tooltip.offsetWidth - TOOLTIP_OFFSET;
-    tooltip.style.left = `${Math.min(event.clientX + TOOLTIP_OFFSET, leftMax)}px`;
-    tooltip.style.top = `${event.clientY + TOOLTIP_OFFSET}px`;
-  };
-  canvas.onpointerleave = () => renderTooltip(undefined);
-  canvas.onpointerdown = canvas.onpointermove = renderTooltip;
-  // A pointer at rest sends no event when the data under it changes.
-  if (pointerEvent?.target === canvas) renderTooltip(pointerEvent);
-}
-
 /**
  * Plots the last `spanMs` of `samples`, which have a `timeMs`. Each series has a `label`, a `color`
  * and the `key` of its value in a sample; a missing value leaves a gap.
@@ -114,15 +93,15 @@ export function drawTimeSeries(canvas, samples, spanMs, allSeries, format) {
     context.stroke(line);
   }
 
-  setTooltip(canvas, (x) => {
-    const sample = samples.findLast((sample) => getX(sample) <= x);
-    if (!sample) return;
+  const grid = { columns: samples.map(getX), rows: [0], right: plot.left + plot.width + 1, start: [samples.length - 1, 0] };
+  setTooltip(canvas, grid, (column) => {
+    const sample = samples[column];
     const lines = allSeries.map(({ label, key }) => `${label}: ${format(sample[key])}`);
     return [new Date(sample.timeMs).toLocaleTimeString(), ...lines].join("\n");
   });
 }
 
-/** Plots one value per shard. Where shards must share a bar, it shows the highest of them. */
+/** Plots one value per shard. Where shards must share a bar, it shows the highest of them. Returns a description of the highest. */
 export function drawShardBars(canvas, values, color, format) {
   const plot = beginPlot(canvas);
   const getY = drawValueAxis(plot, values, 1, format);
@@ -141,10 +120,12 @@ export function drawShardBars(canvas, values, color, format) {
   for (const shard of getShardTicks(values.length)) {
     drawBottomLabel(plot, shard, plot.left + (shard + 0.5) * shardWidth);
   }
-  setTooltip(canvas, (x) => {
-    const shard = highestShards[Math.floor((x - plot.left) / barWidth)];
-    if (shard != null) return `Shard ${shard}: ${format(values[shard])}`;
-  });
+  const describeShard = (shard) => `Shard ${shard}: ${format(values[shard])}`;
+  const highestShard = values.indexOf(Math.max(...values));
+  const columns = highestShards.map((_, index) => plot.left + index * barWidth);
+  const grid = { columns, rows: [0], right: plot.left + plot.width, start: [Math.floor(highestShard / shardsPerBar), 0] };
+  setTooltip(canvas, grid, (column) => describeShard(highestShards[column]));
+  return values[highestShard] > 0 ? describeShard(highestShard) : "";
 }
 
 function getHeatColor(fraction) {
@@ -158,7 +139,7 @@ function getHeatColor(fraction) {
   return `rgb(${channels})`;
 }
 
-/** Plots `receipts[source][destination]` on a logarithmic scale up to `receiptsMax`. */
+/** Plots `receipts[source][destination]` on a logarithmic scale up to `receiptsMax`. Returns a description of the highest cell. */
 export function drawHeatMap(canvas, { receipts, shards_per_cell: shardsPerCell }, shardCount, receiptsMax) {
   const plot = beginPlot(canvas);
   const { context } = plot;
@@ -186,9 +167,10 @@ export function drawHeatMap(canvas, { receipts, shards_per_cell: shardsPerCell }
     const [first, last] = [cell * shardsPerCell, Math.min((cell + 1) * shardsPerCell, shardCount) - 1];
     return first === last ? first : `${first}–${last}`;
   };
-  setTooltip(canvas, (x, y) => {
-    const [row, column] = [Math.floor((y - plot.top) / cellHeight), Math.floor((x - plot.left) / cellWidth)];
-    const count = receipts[row]?.[column];
-    if (count != null) return `Shard ${describeCell(row)} → ${describeCell(column)}: ${count} in flight`;
-  });
+  const describePair = (column, row) => `Shard ${describeCell(row)} → ${describeCell(column)}: ${receipts[row][column]} in flight`;
+  const highestIndex = receipts.flat().indexOf(receiptsMax);
+  const start = highestIndex < 0 ? [0, 0] : [highestIndex % receipts.length, Math.floor(highestIndex / receipts.length)];
+  const [columns, rows] = [getX, getY].map((getEdge) => receipts.map((_, index) => getEdge(index)));
+  setTooltip(canvas, { columns, rows, right: getX(receipts.length), bottom: getY(receipts.length), start }, describePair);
+  return highestIndex < 0 ? "" : describePair(...start);
 }

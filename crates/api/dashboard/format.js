@@ -2,8 +2,8 @@
 
 const MISSING = "–";
 const LIST_LENGTH_MAX = 12;
-const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
-const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0, signDisplay: "negative" });
+const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3, signDisplay: "negative" });
 const timeFormat = new Intl.DateTimeFormat("en", { dateStyle: "medium", timeStyle: "long", hourCycle: "h23" });
 const listFormat = new Intl.ListFormat("en");
 
@@ -13,6 +13,10 @@ export function formatInteger(value) {
 
 export function formatCompact(value) {
   return value == null ? MISSING : compactFormat.format(value);
+}
+
+export function formatPercent(percent) {
+  return percent == null ? MISSING : `${formatInteger(percent)}%`;
 }
 
 export function formatCount(count, noun) {

@@ -3,6 +3,7 @@
 import { fetchJson } from "./api.js";
 import { createButton, createElement } from "./dom.js";
 import { formatCount, formatInteger, formatMoney, formatTime } from "./format.js";
+import { createHoldList } from "./holds.js";
 import { createStatement, findCredit } from "./statement.js";
 
 const ACCOUNT_PATTERN = /^(\d+|issuer|recovery|fees:\d+)$/;
@@ -121,7 +122,8 @@ export class Search {
       reference === "recovery"
         ? [createElement("p", "note", "It has no statement. `bursa cluster recovery-report` lists its payments.")]
         : createStatement(reference, this, showBalance);
-    const section = createSection(`Account ${reference}`, fields, ...statement);
+    const holds = Number(account.held) > 0 ? createHoldList(reference, this) : [];
+    const section = createSection(`Account ${reference}`, fields, ...holds, ...statement);
     return section;
   }
 

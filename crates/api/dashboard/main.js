@@ -24,6 +24,9 @@ let clusterId;
 let cluster;
 let status;
 let samples = [];
+/** The `shards` of /v1/hot-accounts, or a `note` on why there are none. */
+let hotAccounts = {};
+let isSampling = false;
 let receivedMs;
 /** When the outstanding poll started. Browsers delay the timers of hidden tabs, so only this says that a node is slow. */
 let pollStartMs;
@@ -44,6 +47,20 @@ async function refreshDashboard() {
   const isKept = ({ timeMs }) => timeMs < status.unix_ms && timeMs >= status.unix_ms - HISTORY_MS;
   samples = [...samples.filter(isKept), createSample(status)];
   renderPage();
+  if (!isSampling && !hotAccounts.isForbidden && !document.hidden) refreshHotAccounts();
+}
+
+/** Runs beside the polls, which a slow shard must not delay. */
+async function refreshHotAccounts() {
+  isSampling = true;
+  try {
+    hotAccounts = await fetchJson("v1/hot-accounts");
+  } catch (error) {
+    const isForbidden = error.status === 403;
+    hotAccounts = { isForbidden, note: isForbidden ? "the heaviest accounts need a read token" : "the heaviest accounts are unavailable" };
+  }
+  isSampling = false;
+  if (!getStaleReason()) renderPage();
 }
 
 /** A node that reaches no shard cannot know whether a token is revoked, so it refuses most. */
@@ -61,7 +78,7 @@ function getStaleReason() {
 
 function renderPage() {
   if (isSignedOut()) return;
-  if (status) renderDashboard(cluster, status);
+  if (status) renderDashboard(cluster, status, hotAccounts);
   renderAge();
   if (status) renderCharts(cluster, status, samples);
 }

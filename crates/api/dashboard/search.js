@@ -23,6 +23,10 @@ export function enableSearch(getLatestCluster) {
     openView({ text: input.value });
   });
   input.addEventListener("input", () => input.value || !currentView?.query.text || openView({ text: "" }));
+  // A refresh patches these links in place, so they cannot have listeners of their own.
+  document.querySelector("main").addEventListener("click", ({ target: { dataset } }) => {
+    if (dataset.account) followLink({ text: dataset.account, account: dataset.account });
+  });
   addEventListener("popstate", ({ state }) => restoreView(state?.key));
 }
 

@@ -2,16 +2,17 @@
 
 import { HEAT_COLORS, drawHeatMap, drawShardBars, drawTimeSeries } from "./charts.js";
 import { createElement, createRow, setContent } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatList, formatMoney } from "./format.js";
-import { SEVERITIES, findProblems, getHealthName, getNodeAddress, getNodeSeverity, getShardConditions, isAuditCurrent } from "./health.js";
+import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatList, formatMoney, formatPercent } from "./format.js";
+import { SEVERITIES, findProblems, getHealthName, getNodeAddress, getNodeSeverity, isAuditCurrent } from "./health.js";
+import { renderShards, selectVisibleItems, sortByRank } from "./shards.js";
 
 const NODE_CARD_COUNT = 9;
-const SHARD_ROW_COUNT = 6;
 const NODE_LINK_COUNT = 8;
 const CHART_SPAN_MS_MIN = 20_000;
 
 const THROUGHPUT_SERIES = [
   { key: "credited", label: "credited", color: "info", isFilled: true },
+  { key: "debited", label: "debited", color: "accent" },
   { key: "refused", label: "refused", color: "critical" },
   { key: "shed", label: "shed", color: "warning" },
 ];
@@ -32,7 +33,8 @@ function getClientLatency({ save_latency_ms: save, credit_latency_ms: credit }) 
 /** Returns the part of `status` that the time series keep. */
 export function createSample(status) {
   const { p50, p99 } = getClientLatency(status) ?? {};
-  return { timeMs: status.unix_ms, credited: status.credited_per_second, refused: status.refused_per_second, shed: status.shed_per_second, p50, p99 };
+  const { debited_per_second: debited, credited_per_second: credited, refused_per_second: refused, shed_per_second: shed } = status;
+  return { timeMs: status.unix_ms, debited, credited, refused, shed, p50, p99 };
 }
 
 function renderBadge(text, severity) {
@@ -62,7 +64,7 @@ export function renderStale({ label, advice }, cluster, status) {
   if (text) setContent("problems", createElement("li", "critical", text, ...links.flatMap((link) => [link, " "])));
 }
 
-export function renderDashboard(cluster, status) {
+export function renderDashboard(cluster, status, hotAccounts) {
   const facts = [
     formatCount(cluster.shard_count, "shard"),
     formatCount(status.nodes.length, "node"),
@@ -74,7 +76,7 @@ export function renderDashboard(cluster, status) {
   renderFigures(status);
   renderAudit(cluster, status);
   renderNodes(cluster, status);
-  renderShards(cluster, status);
+  renderShards(cluster, status, hotAccounts);
 }
 
 function renderProblems(problems) {
@@ -86,6 +88,7 @@ function renderProblems(problems) {
 
 function renderFigures(status) {
   const latency = getClientLatency(status);
+  setContent("debited", formatInteger(status.debited_per_second));
   setContent("credited", formatInteger(status.credited_per_second));
   setContent("latency", formatDuration(latency?.p99));
   setContent("latency-note", latency ? `until ${latency.stage}; median ${formatDuration(latency.p50)}` : "no transfer completed");
@@ -128,18 +131,6 @@ function renderAudit(cluster, status) {
   setContent("money", ...rows.map(([name, amount]) => createRow(name, formatMoney(amount, cluster.currency_decimals))));
 }
 
-/** Sorts by descending rank, and keeps the order of equal ranks. */
-function sortByRank(items, getRank) {
-  return items.toSorted((first, second) => getRank(second) - getRank(first));
-}
-
-/** Returns all `items` if the checkbox `id` is set, or else the `count` most urgent. */
-function selectVisibleItems(id, items, count, sortByUrgency) {
-  const checkbox = document.getElementById(id);
-  checkbox.parentElement.hidden = items.length <= count;
-  return checkbox.checked || items.length <= count ? items : sortByUrgency(items).slice(0, count);
-}
-
 function renderNodes(cluster, { nodes }) {
   const createCard = (node) => {
     const lines = [getNodeAddress(cluster, node.index), ...describeNode(node)];
@@ -155,32 +146,12 @@ function describeNode(node) {
   if (node.health === "down") return ["down"];
   return [
     node.health === "ready" ? `leads ${node.leader_count} of ${node.replica_count}` : getHealthName(node),
-    `${formatInteger(node.cpu_percent)}% CPU · ${formatBytes(node.rss_bytes)}`,
+    node.core_count
+      ? `${formatPercent(node.cpu_percent && node.cpu_percent / node.core_count)} of ${formatCount(node.core_count, "core")}`
+      : `${formatPercent(node.cpu_percent)} CPU`,
+    `${formatBytes(node.rss_bytes)} memory`,
     `${formatBytes(node.disk_free_bytes)} disk free`,
   ];
-}
-
-function renderShards(cluster, { shards }) {
-  const getSeverity = (shard) => getShardConditions(shard)[0]?.severity ?? "good";
-  const sortByUrgency = (shards) =>
-    [
-      (shard) => shard.credited_per_second ?? 0,
-      (shard) => shard.backlog_peak,
-      (shard) => Number(shard.congested || shard.shedding),
-      (shard) => SEVERITIES.indexOf(getSeverity(shard)),
-    ].reduce(sortByRank, shards);
-  const createShardRow = (shard) => {
-    const state = getShardConditions(shard).map(({ name }) => name);
-    return createRow(
-      shard.index,
-      createElement("span", `state ${getSeverity(shard)}`, state.join(", ") || "ok"),
-      shard.leader == null ? "–" : `node ${shard.leader}`,
-      formatInteger(shard.credited_per_second),
-      shard.serving ? formatInteger(shard.backlog_peak) : "–",
-      shard.serving ? formatMoney(shard.current_fee, cluster.currency_decimals) : "–",
-    );
-  };
-  setContent("shards", ...selectVisibleItems("all-shards", shards, SHARD_ROW_COUNT, sortByUrgency).map(createShardRow));
 }
 
 export function renderCharts(cluster, status, samples) {
@@ -189,21 +160,23 @@ export function renderCharts(cluster, status, samples) {
     ["throughput", THROUGHPUT_SERIES, formatCompact],
     ["latency", LATENCY_SERIES, formatDuration],
   ]) {
-    setContent(`${name}-legend`, ...allSeries.map(({ color, label }) => createElement("span", color, label)));
+    setContent(`${name}-legend`, ...allSeries.map(({ color, key, label }) => createElement("span", color, `${label} ${format(samples.at(-1)[key])}`)));
     drawTimeSeries(document.getElementById(`${name}-chart`), samples, spanMs, allSeries, format);
   }
 
   for (const [id, key, color, format] of [
+    ["debited-bars", "debited_per_second", "accent", formatCompact],
     ["credited-bars", "credited_per_second", "info", formatCompact],
     ["delay-bars", "queueing_delay_ms", "critical", formatDuration],
     ["backlog-bars", "backlog_peak", "accent", formatCompact],
     ["fee-bars", "current_fee", "warning", (fee) => formatMoney(fee, cluster.currency_decimals)],
   ]) {
-    drawShardBars(document.getElementById(id), status.shards.map((shard) => Number(shard[key])), color, format);
+    const values = status.shards.map((shard) => Number(shard[key] ?? 0));
+    setContent(`${id}-peak`, drawShardBars(document.getElementById(id), values, color, format));
   }
 
   const receiptsMax = Math.max(1, ...status.in_flight.receipts.flat());
   document.getElementById("heat-scale").style.background = `linear-gradient(90deg, ${HEAT_COLORS})`;
   setContent("heat-max", formatCompact(receiptsMax));
-  drawHeatMap(document.getElementById("heat-map"), status.in_flight, cluster.shard_count, receiptsMax);
+  setContent("heat-map-peak", drawHeatMap(document.getElementById("heat-map"), status.in_flight, cluster.shard_count, receiptsMax));
 }

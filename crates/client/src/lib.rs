@@ -34,6 +34,7 @@ mod feed;
 mod flow;
 mod history;
 mod holds;
+mod hot_accounts;
 mod http_connector;
 pub mod identity;
 mod pacer;
@@ -67,6 +68,7 @@ pub use error::ClientError;
 pub use feed::{
     AccountWatch, FEED_WAIT_MAX, FeedPage, FeedPlan, LATEST_FEED_CURSOR, ShardSelection,
 };
+pub use hot_accounts::{HOT_ACCOUNTS_INTERVAL, HotAccount, HotAccounts};
 pub use pacer::Pacer;
 pub use past::require_final;
 pub use payroll::{DraftPages, PayrollClient, RunResult};

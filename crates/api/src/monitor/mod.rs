@@ -7,8 +7,8 @@ mod overview;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_client::{Client, ClientError};
-use bursa_protocol::{Audit, CLUSTER_MAP_SHARD, NodeId, NodeStatus, Role};
+use bursa_client::{Client, ClientError, HOT_ACCOUNTS_INTERVAL, HotAccounts};
+use bursa_protocol::{Audit, CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeStatus, Role};
 use futures::FutureExt;
 
 pub(crate) use self::overview::Overview;
@@ -33,6 +33,7 @@ pub(crate) struct Monitor {
     local_status: Cache<Result<Arc<NodeStatus>, ClientError>>,
     overview: Cache<Arc<Overview>>,
     audit: Cache<Option<AuditReport>>,
+    hot_accounts: Cache<Arc<[HotAccounts]>>,
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +52,7 @@ impl Monitor {
             local_status: Cache::default(),
             overview: Cache::default(),
             audit: Cache::default(),
+            hot_accounts: Cache::default(),
         }
     }
 
@@ -63,13 +65,28 @@ impl Monitor {
     pub async fn get_overview(&self) -> Arc<Overview> {
         let client = self.client.with_timeout(NODE_TIMEOUT);
         let map = client.get_map();
-        let max_age = OVERVIEW_BASE_AGE_MAX + OVERVIEW_AGE_PER_NODE * map.nodes.len() as u32;
+        let max_age = get_overview_age_max(&map);
         let load = async move |previous: Option<Arc<Overview>>| {
             let started = Instant::now();
             let statuses = client.get_node_statuses().await;
             Arc::new(Overview::new(&map, &statuses, started, previous.as_deref()))
         };
         self.overview.get_or_load(max_age, load).await
+    }
+
+    /// The sample needs rates, and so a second poll unless there has been a recent one.
+    pub async fn get_hot_accounts(&self) -> Arc<[HotAccounts]> {
+        let mut overview = self.get_overview().await;
+        if !overview.has_rates() {
+            tokio::time::sleep(get_overview_age_max(&self.client.get_map())).await;
+            overview = self.get_overview().await;
+        }
+        let client = self.client.clone();
+        let load = async move |_| {
+            let rates = overview.shards.iter().map(|shard| shard.records_per_second.unwrap_or(0.0));
+            client.sample_hot_accounts((0..).zip(Vec::from_iter(rates))).await.into()
+        };
+        self.hot_accounts.get_or_load(HOT_ACCOUNTS_INTERVAL, load).await
     }
 
     /// Returns the latest audit that completed, and starts another if one is due. It does not
@@ -107,4 +124,8 @@ impl Monitor {
         let audit = overview.as_ref().and_then(|overview| self.poll_audit(overview));
         Ok(metrics::Scrape { map: self.client.get_map(), status, overview, audit }.encode_text())
     }
+}
+
+fn get_overview_age_max(map: &ClusterMap) -> Duration {
+    OVERVIEW_BASE_AGE_MAX + OVERVIEW_AGE_PER_NODE * map.nodes.len() as u32
 }

@@ -36,6 +36,8 @@ pub(crate) struct Overview {
     /// The zones whose failure would now stop shards, each with the number of those shards. Null if
     /// no node has a zone.
     pub critical_zones: Option<BTreeMap<String, usize>>,
+    /// Local and cross-shard transfers saved.
+    debited_per_second: Option<f64>,
     /// Local and cross-shard transfers credited.
     credited_per_second: Option<f64>,
     /// Attempts answered with `retry_later`.
@@ -79,7 +81,7 @@ impl RecoveryCounts {
 struct Sample {
     time: Instant,
     /// By shard.
-    credited_counts: Vec<Option<u64>>,
+    summaries: Vec<Option<ShardSummary>>,
     /// By shard: the leader's node, and what that node has shed.
     shed_counts: Vec<Option<(NodeId, u64)>>,
     /// Without their replicas.
@@ -101,6 +103,8 @@ pub(crate) struct NodeOverview {
     leader_count: usize,
     /// 100 is one core.
     cpu_percent: Option<f64>,
+    /// The cores that the node may use.
+    core_count: Option<u32>,
     rss_bytes: u64,
     disk_bytes: u64,
     disk_free_bytes: u64,
@@ -166,7 +170,12 @@ pub(crate) struct ShardOverview {
     /// The leader or a gateway answered transfers with `overloaded` in the last 5 s.
     shedding: bool,
     shed_per_second: Option<f64>,
+    debited_per_second: Option<f64>,
     credited_per_second: Option<f64>,
+    /// How much of the receipt quota the credits from other shards have used.
+    quota_percent: Option<f64>,
+    #[serde(skip)]
+    pub records_per_second: Option<f64>,
 }
 
 /// Receipts that their source has not seen acknowledged.
@@ -204,10 +213,15 @@ impl Overview {
                     && survey().get_condition() == ShardCondition::Moved;
                 ShardOverview {
                     awaits_resume,
+                    quota_percent: interval.and_then(|it| it.get_quota_percent(map, shard)),
                     ..group.create_overview(shard, health, fee, interval)
                 }
             })
             .collect();
+        // The `sum` of no floats is negative zero.
+        let sum_rates = |get_rate: fn(&ShardOverview) -> Option<f64>| {
+            interval.map(|_| shards.iter().filter_map(get_rate).fold(0.0, |sum, rate| sum + rate))
+        };
         let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Self {
             unix_ms: since_epoch.saturating_sub(time.elapsed()).as_millis() as u64,
@@ -215,13 +229,12 @@ impl Overview {
             map_version: map.version,
             health: health.verdict,
             critical_zones: health.critical_zones,
-            credited_per_second: interval
-                .map(|_| shards.iter().filter_map(|shard| shard.credited_per_second).sum()),
+            debited_per_second: sum_rates(|shard| shard.debited_per_second),
+            credited_per_second: sum_rates(|shard| shard.credited_per_second),
             refused_per_second: interval.map(|interval| {
                 interval.get_rate(interval.sum_growth(|node| node.counters.transfers_refused))
             }),
-            shed_per_second: interval
-                .map(|_| shards.iter().filter_map(|shard| shard.shed_per_second).sum()),
+            shed_per_second: sum_rates(|shard| shard.shed_per_second),
             save_latency_ms: interval
                 .and_then(|interval| interval.get_percentiles(|node| &node.save_latency)),
             credit_latency_ms: interval
@@ -235,6 +248,10 @@ impl Overview {
             recovery_counts: RecoveryCounts::new(&groups),
             sample,
         }
+    }
+
+    pub fn has_rates(&self) -> bool {
+        self.credited_per_second.is_some()
     }
 
     pub fn get_age(&self) -> Duration {
@@ -272,6 +289,7 @@ impl NodeOverview {
                 .filter(|replica| replica.role == Role::Leader)
                 .count(),
             cpu_percent: interval.and_then(get_cpu_percent),
+            core_count: status.get_core_count(),
             rss_bytes: status.process.rss_bytes,
             disk_bytes: status.process.disk_bytes,
             disk_free_bytes: status.disk_free_bytes,
@@ -344,6 +362,7 @@ impl<'a> Group<'a> {
         let members = leader.iter().flat_map(|(_, replica)| &replica.members);
         let summary = self.get_latest_summary().unwrap_or_default();
         let admission = load.map(|load| load.admission).unwrap_or_default();
+        let get_rate = |get_count| interval?.get_shard_rate(index, get_count);
         ShardOverview {
             index,
             leader: leader.map(|(node, _)| node),
@@ -371,7 +390,10 @@ impl<'a> Group<'a> {
             queueing_delay_ms: admission.queueing_delay_us as f64 / 1e3,
             shedding: admission.is_shedding,
             shed_per_second: interval.and_then(|interval| interval.get_shed_rate(index)),
-            credited_per_second: interval.and_then(|interval| interval.get_credit_rate(index)),
+            debited_per_second: get_rate(ShardSummary::count_debited),
+            credited_per_second: get_rate(ShardSummary::count_credited),
+            quota_percent: None,
+            records_per_second: get_rate(ShardSummary::count_transfer_records),
         }
     }
 }
@@ -399,10 +421,7 @@ impl Sample {
         groups: &[Group],
     ) -> Self {
         // Any other replica may be replaying its log, which would count old transfers as new.
-        let get_credited_count = |group: &Group| {
-            let (leader, _) = group.get_serving_leader()?;
-            leader.summary.map(|summary| summary.local_count + summary.credit_count)
-        };
+        let get_summary = |group: &Group| group.get_serving_leader()?.0.summary;
         let get_shed_count = |group: &Group| {
             let (node, leader) = group.get_leader()?;
             Some((node, leader.load.as_ref()?.admission.shed_count))
@@ -422,7 +441,7 @@ impl Sample {
         });
         Self {
             time,
-            credited_counts: groups.iter().map(get_credited_count).collect(),
+            summaries: groups.iter().map(get_summary).collect(),
             shed_counts: groups.iter().map(get_shed_count).collect(),
             nodes: nodes.collect(),
         }
@@ -441,9 +460,17 @@ impl Interval<'_> {
         (count as f64 / (self.end.time - self.start.time).as_secs_f64() * 10.0).round() / 10.0
     }
 
-    fn get_credit_rate(self, shard: ShardId) -> Option<f64> {
-        let get_count = |sample: &Sample| sample.credited_counts[shard as usize];
+    fn get_shard_rate(self, shard: ShardId, get_count: fn(&ShardSummary) -> u64) -> Option<f64> {
+        let get_count = |sample: &Sample| sample.summaries[shard as usize].as_ref().map(get_count);
         Some(self.get_rate(get_count(self.end)?.saturating_sub(get_count(self.start)?)))
+    }
+
+    fn get_quota_percent(self, map: &ClusterMap, shard: ShardId) -> Option<f64> {
+        let rate = self.get_shard_rate(shard, |summary| summary.credit_count)?;
+        Some(
+            self.end.summaries[shard as usize]?
+                .get_quota_percent(rate, map.ledger.block_interval_ms),
+        )
     }
 
     /// The counts of two leaders are unrelated.

@@ -7,6 +7,7 @@ mod direct;
 pub(crate) mod events;
 mod feed;
 mod holds;
+mod hot_accounts;
 mod payrolls;
 mod service;
 mod shards;
@@ -68,6 +69,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(cluster::get_cluster))
         .routes(routes!(cluster::get_status))
+        .routes(routes!(hot_accounts::get_hot_accounts))
         .routes(routes!(service::check_health))
         .routes(routes!(service::check_readiness))
         .routes(routes!(service::get_metrics))

@@ -467,6 +467,7 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
         ("GET /v1/shards/{index}/blocks", "", READ_ALL),
         ("GET /v1/shards/{index}/events", "", READ_ALL),
         ("GET /v1/events", "", READ_ALL),
+        ("GET /v1/hot-accounts", "", READ_ALL),
         ("GET /v1/tokens", "", ADMIN),
         ("DELETE /v1/tokens/{name}", "", ADMIN),
         ("GET /v1/cluster", "", ANY_TOKEN),

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use anyhow::ensure;
-use bursa_client::Client;
+use bursa_client::{Client, HOT_ACCOUNTS_INTERVAL};
 use ratatui::DefaultTerminal;
 use ratatui::crossterm::event::{self, Event, KeyCode, KeyModifiers};
 use tokio::time::{Instant, MissedTickBehavior};
@@ -67,13 +67,22 @@ async fn send_samples(
     let mut ticks = tokio::time::interval(interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut sampler = sample::Sampler::default();
-    loop {
+    let (mut hot_accounts, mut sampled_at) = (Vec::new(), Instant::now());
+    for poll_index in 0_u64.. {
         ticks.tick().await;
         let time = Instant::now().into_std();
-        let sample = sampler.create_sample(Overview::fetch(&client).await?, time);
+        let mut sample = sampler.create_sample(Overview::fetch(&client).await?, time);
+        // The first poll has no rates.
+        if poll_index == 1 || sampled_at.elapsed() >= HOT_ACCOUNTS_INTERVAL {
+            let rates = Vec::from_iter(sample.shard_rates.iter().map(|rates| rates.records as f64));
+            hot_accounts = client.sample_hot_accounts((0..).zip(rates)).await;
+            sampled_at = Instant::now();
+        }
+        sample.hot_accounts = hot_accounts.iter().map(|it| (it.shard, it.clone())).collect();
         // A full channel means that the terminal is slow, and the next sample replaces this one.
         let _ = sender.try_send(sample);
     }
+    Ok(())
 }
 
 fn show_samples(

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
+use bursa_client::HotAccounts;
 use bursa_protocol::{NodeId, ShardId};
 
 use crate::overview::{Overview, ShardLeader};
@@ -13,6 +14,8 @@ pub struct Sample {
     pub shard_rates: Vec<ShardRates>,
     /// Of one core. Absent for a node that is down.
     pub cpu_percents: HashMap<NodeId, u64>,
+    /// Of the busiest shards, if the token may read events.
+    pub hot_accounts: HashMap<ShardId, HotAccounts>,
 }
 
 /// Per second.
@@ -21,6 +24,9 @@ pub struct ShardRates {
     pub saved: u64,
     pub credited: u64,
     pub shed: u64,
+    /// The credits from other shards.
+    pub receipts: u64,
+    pub records: u64,
 }
 
 /// Keeps each counter's last reading, so that a rate stays right across an election.
@@ -33,6 +39,8 @@ pub struct Sampler {
 enum Counter {
     Saved(ShardId),
     Credited(ShardId),
+    Receipts(ShardId),
+    Records(ShardId),
     /// Each node counts what it has shed itself.
     Shed(ShardId, NodeId),
     CpuMs(NodeId),
@@ -43,10 +51,11 @@ impl Sampler {
         let mut shard_rates = vec![ShardRates::default(); overview.leaders.len()];
         for ((shard, leader), rates) in overview.get_shards().zip(&mut shard_rates) {
             let Some(leader @ ShardLeader { node, summary, .. }) = leader else { continue };
-            let saved_count = summary.local_count + summary.debit_count;
-            let credited_count = summary.local_count + summary.credit_count;
-            rates.saved = self.measure_rate(Counter::Saved(shard), saved_count, time);
-            rates.credited = self.measure_rate(Counter::Credited(shard), credited_count, time);
+            let mut measure_rate = |counter, count| self.measure_rate(counter, count, time);
+            rates.saved = measure_rate(Counter::Saved(shard), summary.count_debited());
+            rates.credited = measure_rate(Counter::Credited(shard), summary.count_credited());
+            rates.receipts = measure_rate(Counter::Receipts(shard), summary.credit_count);
+            rates.records = measure_rate(Counter::Records(shard), summary.count_transfer_records());
             if let Some(load) = &leader.replica.load {
                 let shed_count = load.admission.shed_count;
                 rates.shed = self.measure_rate(Counter::Shed(shard, *node), shed_count, time);
@@ -57,7 +66,7 @@ impl Sampler {
             let rate = self.measure_rate(Counter::CpuMs(status.node), status.process.cpu_ms, time);
             cpu_percents.insert(status.node, rate / 10);
         }
-        Sample { overview, shard_rates, cpu_percents }
+        Sample { overview, shard_rates, cpu_percents, hot_accounts: HashMap::new() }
     }
 
     fn measure_rate(&mut self, counter: Counter, value: u64, time: Instant) -> u64 {
