@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bursa_client::{Client, ClientError};
-use bursa_protocol::{AccountId, AccountStatus, RequestError, ShardId};
+use bursa_protocol::{AccountId, AccountStatus, RequestError, ShardId, get_shard};
 use foldhash::HashMap;
 use futures::future::join_all;
 
@@ -68,8 +68,9 @@ pub(crate) async fn find_unpayable_accounts(
     payees: impl Iterator<Item = AccountId>,
 ) -> Result<(HashMap<AccountId, Option<AccountStatus>>, UnavailableShards), ClientError> {
     let mut payees_by_shard = BTreeMap::<_, Vec<_>>::new();
+    let shard_count = client.get_shard_count();
     for payee in payees {
-        payees_by_shard.entry(client.get_shard(payee)).or_default().push(payee);
+        payees_by_shard.entry(get_shard(payee, shard_count)).or_default().push(payee);
     }
     let chunk_length = LOOKUP_ROW_COUNT.div_ceil(payees_by_shard.len().max(1));
     let look_up_shard = async |(shard, payees): (ShardId, Vec<AccountId>)| {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bursa_client::{ClientError, create_transfer_id};
 use bursa_protocol::{
     Amount, BATCH_LENGTH_MAX, CancelCause, RejectReason, RetryReason, RowTotal, RunId, RunRefusal,
-    RunStart, RunState, RunSummary, Transfer, TransferResult, UnknownReason,
+    RunStart, RunState, RunSummary, Transfer, TransferResult, UnknownReason, get_shard,
 };
 use rayon::slice::ParallelSliceMut;
 use tokio::time::{Instant, sleep};
@@ -97,7 +97,8 @@ impl Payroll {
         overrides: Overrides,
     ) -> Result<RunStart, ClientError> {
         let mut rows = Vec::from_iter(self.get_pending_entries());
-        rows.par_sort_by_key(|&(account, _)| self.client.get_shard(account));
+        let shard_count = self.client.get_shard_count();
+        rows.par_sort_by_cached_key(|&(account, _)| get_shard(account, shard_count));
         let create_transfer = |&(to, entry): &(_, &Entry)| Transfer {
             id: entry.id,
             from: self.payer.id,

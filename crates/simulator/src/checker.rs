@@ -137,6 +137,7 @@ impl Checker {
     }
 
     pub fn record_request(&mut self, id: RequestId, shard: ShardId, operation: Operation) {
+        self.record_run_request(id, &operation);
         let operation = self.payroll.record_request(shard, operation);
         let mut results = Vec::new();
         match &operation {
@@ -188,7 +189,8 @@ impl Checker {
     }
 
     /// Continues from the histories that a recovery has left, and forgets what was told of others.
-    fn replace_model(&mut self, model: Model) {
+    fn replace_model(&mut self, mut model: Model) {
+        model.reservation_bounds = std::mem::take(&mut self.model.reservation_bounds);
         self.model = model;
         self.details.forget_state();
         self.holds.open.clear();

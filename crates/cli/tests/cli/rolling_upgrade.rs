@@ -233,7 +233,9 @@ fn run_rolling_upgrade(node_count: usize) {
     upgrade.start_node(1, Binary::Old);
     upgrade.finish_step("restart");
     upgrade.replace_binaries(Binary::New);
-    for command in ["cluster set-replica-count 5", "cluster set-leader-zone east"] {
+    upgrade.cluster.directory.write_file("pay.csv", "reference,account,amount\na,1,1\n");
+    let payroll = "payroll run pay.csv --from 0 --batch jan";
+    for command in ["cluster set-replica-count 5", "cluster set-leader-zone east", payroll] {
         let output = upgrade.cluster.run_command(command).assert_code(1);
         output.assert_contains(&format!("cluster version {NEW_VERSION}"));
     }

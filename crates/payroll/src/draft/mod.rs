@@ -37,7 +37,7 @@ pub enum DraftError {
     InvalidRow(#[from] InvalidRow),
     #[error(transparent)]
     Refused(#[from] RunRefusal),
-    #[error("the batch was cancelled after its commit")]
+    #[error("the batch was cancelled")]
     Cancelled,
     /// The commit pays nobody. A problem's line counts the draft's rows from 1.
     #[error("{}", .0[0])]
@@ -105,8 +105,10 @@ impl Draft {
     ) -> Result<BatchProgress, DraftError> {
         let status = self.batch_client.get_status().await?;
         let draft = match status.draft.map(|draft| (draft, draft.stage)) {
-            None | Some((_, DraftStage::Discarded)) => return Err(RunRefusal::NoDraft.into()),
-            Some((_, DraftStage::Cancelled)) => return Err(DraftError::Cancelled),
+            None => return Err(RunRefusal::NoDraft.into()),
+            Some((_, DraftStage::Discarded | DraftStage::Cancelled)) => {
+                return Err(DraftError::Cancelled);
+            }
             Some((draft, _)) => draft,
         };
         let is_own = |run: &&RunSummary| run.start.draft_version == Some(draft.version);

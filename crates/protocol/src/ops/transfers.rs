@@ -154,8 +154,7 @@ fn authorize_lookup(token: &TokenInfo, payer: AccountId) -> Result<(), RequestEr
 }
 
 fn authorize_payroll(token: &TokenInfo, request: &PayrollRequest) -> Result<(), RequestError> {
-    let write_scope = if is_system_account(request.payer) { Scope::Admin } else { Scope::Transfer };
-    let scope = if request.is_write() { write_scope } else { Scope::Read };
+    let scope = super::payroll::get_payroll_scope(request.payer, request.is_write());
     token.require_account(scope, request.payer)?;
     match &request.action {
         PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. } => {

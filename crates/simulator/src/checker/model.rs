@@ -29,6 +29,8 @@ pub fn get_key(Event { record, details, .. }: &Event) -> TransferKey {
 /// its length, which is called a version.
 pub struct Model {
     pub config: LedgerConfig,
+    /// By payer and batch, the most that a payroll run may reserve. No event shows a reservation.
+    pub reservation_bounds: BTreeMap<(AccountId, u32), Amount>,
     shards: Vec<ShardModel>,
     /// The index of the event that settled each key, on the payer's shard.
     settled: BTreeMap<TransferKey, usize>,
@@ -105,6 +107,7 @@ impl Model {
         let (settled, restored_payments, holds, pairs) = Default::default();
         Self {
             config,
+            reservation_bounds: BTreeMap::new(),
             shards,
             settled,
             restored_payments,
@@ -154,6 +157,36 @@ impl Model {
 
     pub fn get_account(&self, account: AccountId) -> Option<AccountState> {
         self.get_account_at(account, usize::MAX)
+    }
+
+    /// Returns the time of the latest event of any shard.
+    pub fn get_latest_unix_ms(&self) -> u64 {
+        let events = self.shards.iter().filter_map(|shard| shard.events.last());
+        events.map(|event| event.stamp.unix_ms).max().unwrap_or(0)
+    }
+
+    pub fn allow_reservation(&mut self, payer: AccountId, batch: u32, amount: Amount) {
+        let bound = self.reservation_bounds.entry((payer, batch)).or_default();
+        *bound = amount.max(*bound);
+    }
+
+    pub fn get_reservation_bound(&self, payer: AccountId) -> Amount {
+        self.reservation_bounds.range((payer, 0)..=(payer, u32::MAX)).map(|(_, bound)| bound).sum()
+    }
+
+    /// Whether `account` is the account `id` at `version`. Its `held` may include funded reservations.
+    pub fn is_account_at(&self, id: AccountId, account: Option<&Account>, version: usize) -> bool {
+        match (account, self.get_account_at(id, version)) {
+            (Some(account), Some(state)) => {
+                let reserved = account.held.checked_sub(state.held);
+                reserved.is_some_and(|it| {
+                    it <= self.get_reservation_bound(id).min(state.get_available())
+                }) && account.id == id
+                    && state
+                        == AccountState { held: state.held, ..AccountState::from_account(account) }
+            }
+            (account, state) => account.is_none() && state.is_none(),
+        }
     }
 
     pub fn get_settling_event(&self, key: TransferKey) -> Option<&Event> {
@@ -383,9 +416,10 @@ impl Model {
             RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
             RejectReason::SameAccount => record.from == record.to,
             RejectReason::AccountFrozen => payer.is_some_and(|payer| payer.frozen),
-            RejectReason::InsufficientFunds => {
-                payer.is_some_and(|payer| payer.get_available() < record.amount)
-            }
+            RejectReason::InsufficientFunds => payer.is_some_and(|payer| {
+                payer.get_available().saturating_sub(self.get_reservation_bound(record.from))
+                    < record.amount
+            }),
         };
         require!(is_justified, "rejection", "{record:?} is not justified by payer {payer:?}");
         Ok(())

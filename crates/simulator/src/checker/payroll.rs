@@ -1,13 +1,15 @@
 //! Checks that no payroll row is paid twice, that a batch pays a payee once, and that its record
 //! is true. Every other check sees a row as a plain transfer.
 
+mod runs;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_protocol::wire::decode_value;
 use bursa_protocol::{
     AccountId, Amount, ContentDigest, Event, LedgerOperation, Operation, PayrollAction,
     PayrollBatch, PayrollRequest, PayrollResponse, RecordKind, RejectReason, RequestError,
-    Response, ShardId, Transfer, TransferId, TransferResult,
+    Response, RowTotal, RunId, RunState, ShardId, Transfer, TransferId, TransferResult,
 };
 
 use super::{Checker, Loss, OpenRequest};
@@ -47,6 +49,11 @@ struct BatchHistory {
     sent_ids: BTreeMap<TransferId, bool>,
     allows_repeated_payee: bool,
     has_resends: bool,
+    /// The ids that may have been sent without a reservation.
+    unreserved_ids: BTreeSet<TransferId>,
+    run_rows: BTreeMap<RunId, Vec<Transfer>>,
+    /// The state and the payments with which each run was first seen to have ended.
+    run_endings: BTreeMap<RunId, (RunState, RowTotal)>,
 }
 
 impl RowId {
@@ -105,6 +112,7 @@ impl PayrollChecker {
         transfers
             .iter()
             .for_each(|row| *batch.sent_ids.entry(row.id).or_default() |= skips_release);
+        batch.unreserved_ids.extend(transfers.iter().map(|row| row.id));
         Operation::Ledger(LedgerOperation::Transfer { transfers: transfers.clone(), wait: *wait })
     }
 }
@@ -112,8 +120,9 @@ impl PayrollChecker {
 impl Checker {
     /// Checks the model's newest event.
     pub(super) fn check_payroll_event(&mut self, event: &Event) -> Verdict {
-        match RowId::decode(event.record.id).filter(|_| event.record.kind.debits_payer()) {
-            Some(row) => self.check_batch_debits(row.batch),
+        match RowId::decode(event.record.id) {
+            Some(row) if event.record.kind.debits_payer() => self.check_batch_debits(row.batch),
+            Some(row) => self.check_reserved_row(row, event),
             None => Ok(()),
         }
     }
@@ -124,7 +133,9 @@ impl Checker {
         request: &OpenRequest,
         response: &Response,
     ) -> Verdict<bool> {
-        let Operation::Ledger(LedgerOperation::Payroll(_)) = &request.operation else {
+        let Operation::Ledger(LedgerOperation::Payroll(_) | LedgerOperation::PayrollRun(_)) =
+            &request.operation
+        else {
             return Ok(false);
         };
         if std::mem::take(&mut self.payroll.has_unchecked_debits) {
@@ -136,6 +147,14 @@ impl Checker {
             Response::Payroll(PayrollResponse::Page(page)) if !is_forked => {
                 let mut batches = page.batches.iter();
                 batches.try_for_each(|batch| self.check_batch(request, batch))?;
+                Ok(true)
+            }
+            Response::Payroll(PayrollResponse::Status(status)) if !is_forked => {
+                if let (Some(batch), Some(run)) = (&status.batch, &status.run) {
+                    let number = batch.name.parse().expect("a batch's name is its number");
+                    self.check_batch(request, batch)?;
+                    self.check_run(request, number, run)?;
+                }
                 Ok(true)
             }
             Response::Payroll(_) => Ok(true),

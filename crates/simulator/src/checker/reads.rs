@@ -8,7 +8,6 @@ use bursa_protocol::{
     TransferStatus, get_fee_account,
 };
 
-use super::model::AccountState;
 use super::{Checker, OpenRequest, TransferKey};
 use crate::violation::{Verdict, require, violate};
 
@@ -57,9 +56,11 @@ impl Checker {
             }
             (LedgerOperation::GetAccounts { accounts: ids }, Response::Accounts(accounts)) => {
                 let is_match = |version| {
-                    let expected =
-                        ids.iter().map(|&id| Some((id, self.model.get_account_at(id, version)?)));
-                    expected.eq(accounts.iter().map(|account| account.as_ref().map(get_state)))
+                    let mut pairs = ids.iter().zip(accounts);
+                    ids.len() == accounts.len()
+                        && pairs.all(|(&id, account)| {
+                            self.model.is_account_at(id, account.as_ref(), version)
+                        })
                 };
                 versions.any(is_match)
             }
@@ -180,9 +181,7 @@ impl Checker {
     }
 
     fn is_account_during(&self, account: &Account, mut versions: RangeInclusive<usize>) -> bool {
-        versions.any(|version| {
-            self.model.get_account_at(account.id, version) == Some(get_state(account).1)
-        })
+        versions.any(|version| self.model.is_account_at(account.id, Some(account), version))
     }
 
     fn is_creation(
@@ -316,8 +315,4 @@ impl Checker {
             && page.opening_balance == cursor.balance
             && closing_state.map_or(0, |state| state.balance) == page.next_cursor.balance
     }
-}
-
-fn get_state(account: &Account) -> (AccountId, AccountState) {
-    (account.id, AccountState::from_account(account))
 }

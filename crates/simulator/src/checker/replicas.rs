@@ -9,7 +9,6 @@ use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
 
 use super::Checker;
-use super::model::AccountState;
 use crate::cluster::Cluster;
 use crate::violation::{Verdict, require, violate};
 
@@ -280,10 +279,10 @@ impl Checker {
         version: usize,
     ) -> Verdict {
         for id in self.model.get_accounts(shard) {
-            let state = ledger.get_account(id).map(|account| AccountState::from_account(&account));
-            let expected = self.model.get_account_at(id, version);
+            let (state, expected) =
+                (ledger.get_account(id), self.model.get_account_at(id, version));
             require!(
-                state == expected,
+                self.model.is_account_at(id, state.as_ref(), version),
                 "P3",
                 "after {version} events, node {node} has {state:?} in account {id}, not {expected:?}"
             );

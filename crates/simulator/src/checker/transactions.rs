@@ -113,21 +113,26 @@ impl Checker {
                 .map(|it| it.record.amount)
                 .sum()
         };
-        let expected = sent.list_sources(transfer.from).find_map(|(index, source)| {
+        let is_expected = sent.list_sources(transfer.from).find_map(|(index, source)| {
             let Leg { to, amount } = sent.legs[usize::from(index)];
             let unpaid = amount.saturating_sub(sum_paid(index, None));
             let allowed = source
                 .max
                 .map_or(unpaid, |max| max.saturating_sub(sum_paid(index, Some(source.account))));
-            // The model checks a capture against its hold.
-            let funds =
-                if attempt.action.is_some() { unpaid } else { self.get_available(source.account) };
-            let amount = unpaid.min(allowed).min(funds);
+            let reserved_max = self.model.get_reservation_bound(source.account);
+            let [amount_min, amount_max] = [reserved_max, 0].map(|reserved| {
+                let funds = self.get_available(source.account).saturating_sub(reserved);
+                // The model checks a capture against its hold.
+                unpaid.min(allowed).min(if attempt.action.is_some() { unpaid } else { funds })
+            });
             let leg = LegPosition { index, count: sent.legs.len() as u8 };
-            (amount > 0).then_some((source.account, to, amount, Some(leg), amount < unpaid))
+            let is_match = (amount_min.max(1)..=amount_max).contains(&record.amount)
+                && (source.account, to, Some(leg), record.amount < unpaid)
+                    == (record.from, record.to, details.leg, details.is_partial);
+            (is_match || amount_min > 0).then_some(is_match)
         });
         let new_fees = paid.iter().filter(|it| !self.model.is_imported(it)).map(|it| it.record.fee);
-        expected == Some((record.from, record.to, record.amount, details.leg, details.is_partial))
+        is_expected == Some(true)
             && details.is_capture == attempt.action.is_some()
             && record.fee + new_fees.sum::<Amount>() <= transfer.max_fee
     }
@@ -169,6 +174,7 @@ impl Checker {
             let mut state = self.model.get_account(source.account).unwrap_or_default();
             state.balance =
                 (i128::from(state.balance) + changes.get(&source.account).unwrap_or(&0)) as Amount;
+            state.held += self.model.get_reservation_bound(source.account);
             let amount = state.get_available().min(*unpaid).min(source.max.unwrap_or(Amount::MAX));
             *changes.entry(source.account).or_default() -= i128::from(amount);
             *changes.entry(*to).or_default() += i128::from(amount);

@@ -7,7 +7,9 @@ use bursa_simulator::{
 /// What the fixed seeds must reach, besides every fault of the first phase.
 const EXPECTED_COUNTERS: &[&str] = &[
     "checks/audits",
+    "checks/cancelled payroll runs",
     "checks/complete payroll batches",
+    "checks/complete payroll runs",
     "checks/events",
     "checks/events in a recovery",
     "checks/linearizable reads",
@@ -18,6 +20,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "checks/responses",
     "checks/retained histories",
     "checks/retried payroll rows",
+    "checks/scheduled payroll runs",
     "checks/statements of a replica",
     "faults/block-level rollback of a shard",
     "faults/files from before a membership change",

@@ -271,6 +271,9 @@ fn a_cancel_stops_the_unpaid_rows_until_the_draft_is_replaced() {
     let cluster = start_cluster("--receipt-quota 10");
     let (api, rows) = (Api::new(&cluster, 0), create_rows(1..=1200));
     api.upload_rows("jan", &rows);
+    api.fetch_json(&format!("POST {PATH}/jan/cancel"), Value::Null);
+    api.assert_commit_refused("jan", "was cancelled");
+    api.upload_rows("jan", &rows);
     api.commit_draft("jan", "");
     api.assert_problem(
         &format!("PUT {PATH}/jan/rows/0"),

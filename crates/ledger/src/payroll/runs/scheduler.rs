@@ -24,8 +24,8 @@ use crate::payroll::claims::BatchTag;
 const FIRST_REQUEST_ID: RequestId = 1 << 63;
 
 /// The rows of all runs that wait for an entry. It bounds their part of each entry, and so how long
-/// they delay other payers.
-const QUEUED_ROWS_MAX: usize = 1 << 15;
+/// they delay other payers. See journal/payroll-runs.md.
+const QUEUED_ROWS_MAX: usize = 1 << 14;
 
 /// The window with which a refusing destination is probed.
 const WINDOW_MIN: usize = 16;

@@ -135,6 +135,25 @@ fn a_debit_in_the_entry_of_a_reserved_row_can_spend_exactly_the_unreserved_funds
 }
 
 #[test]
+fn neither_a_hold_nor_a_burn_nor_the_fee_of_a_row_takes_reserved_money() {
+    let mut cluster = activate_runs(Cluster::new(2, 10));
+    cluster.store_run("jan", 1, &[1; 400], BALANCE / 400 - 1);
+    let execute_at_ms = Some(cluster.get_time().unix_ms + 3000);
+    cluster.start_run("jan", RunStart { execute_at_ms, max_fee: 1000, ..create_start(1) }).unwrap();
+    let rows = vec![Transfer { max_fee: 60_000, ..create_transfer(1, PAYER, 2, 401) }];
+    let hold = LedgerOperation::Hold { action: HoldAction::Create, rows, wait: Wait::Saved };
+    let burn = create_transfer(2, PAYER, ISSUER_ACCOUNT, 401);
+    for request in [cluster.submit(0, hold), cluster.submit_transfers(&[burn], Wait::Saved)] {
+        assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["insufficient_funds"]);
+    }
+    // The quota congests the destination, so the rows bid until the unreserved 400 are spent.
+    cluster.run_blocks(600);
+    let run = cluster.get_run("jan");
+    assert_eq!((run.state, run.paid.row_count), (RunState::Complete, 400), "{run:?}");
+    assert!(run.fees > 0 && run.fees + u128::from(cluster.get_balance(PAYER)) == 400, "{run:?}");
+}
+
+#[test]
 fn two_runs_of_one_entry_cannot_reserve_the_same_funds() {
     let mut cluster = activate_runs(Cluster::new(2, 1000));
     for name in ["a", "b"] {

@@ -1,5 +1,8 @@
 //! Payroll runs and resends, with the requests that the commands send. Several share each batch,
 //! under two sets of references. They retry rejected rows, and may stop or be duplicated at any step.
+//! A run sends its rows itself, as version 0.3.0 does, or has the shard pay them.
+
+mod shard_runs;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -8,13 +11,14 @@ use bursa_protocol::wire::encode_value;
 use bursa_protocol::{
     AccountId, ContentDigest, DebitKey, HistoryQuery, LedgerConfig, LedgerOperation, Operation,
     PAYMENT_DIGEST_BYTES, PayrollAction, PayrollContent, PayrollOpening, PayrollPayments,
-    PayrollRequest, PayrollResponse, RecoveryId, Response, ShardId, Transfer, TransferId,
-    TransferResult, TransferStatus, Wait, get_fee_account, get_shard,
+    PayrollRequest, PayrollResponse, RecoveryId, Response, RunAction, ShardId, Transfer,
+    TransferId, TransferResult, TransferStatus, Wait, get_fee_account, get_shard,
 };
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 
+use self::shard_runs::ShardRun;
 use crate::checker::{Row, RowId};
 use crate::client::RESEND_DELAY;
 use crate::harness::{Call, Harness};
@@ -37,12 +41,15 @@ pub struct PayrollLoad {
     open_calls: BTreeMap<u64, Option<Run>>,
     /// Apart from the load's, so that payroll changes no other draw.
     rng: StdRng,
+    /// Absent in a seed whose shards pay no run, and whose accounts therefore have no reservation.
+    shard_run_rng: Option<StdRng>,
 }
 
 #[derive(Clone)]
 struct Batch {
     number: u32,
     payer: AccountId,
+    shard_count: u32,
     rows: Vec<Row>,
     allows_repeated_payee: bool,
 }
@@ -66,12 +73,15 @@ struct Run {
     pending: Vec<Transfer>,
     /// The ids that a resend has yet to cancel.
     earlier_ids: Vec<TransferId>,
+    shard_run: Option<ShardRun>,
 }
 
 impl PayrollLoad {
     pub fn new(config: LedgerConfig, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed.rotate_left(16));
+        let mut shard_run_rng = StdRng::seed_from_u64(seed.rotate_left(24));
         Self {
+            shard_run_rng: shard_run_rng.random_ratio(2, 3).then_some(shard_run_rng),
             config,
             next_run: if rng.random() { Duration::ZERO } else { Duration::MAX },
             batches: Vec::new(),
@@ -90,9 +100,15 @@ impl PayrollLoad {
         if now >= self.next_run {
             let gap_max = Duration::from_millis(pick(&mut self.rng, &[5, 200, 1_000]));
             self.next_run = now + self.rng.random_range(Duration::ZERO..gap_max);
-            let run = self.draw_run();
-            let listing = run.create_request(PayrollAction::List { limit: 1 });
-            self.schedule_step(run, listing, now);
+            let mut run = self.draw_run();
+            let rng = self.shard_run_rng.as_mut().filter(|_| !matches!(run.mode, Mode::Resend(_)));
+            let unix_ms = harness.checker.model.get_latest_unix_ms();
+            run.shard_run = rng.and_then(|rng| ShardRun::draw(rng, unix_ms));
+            let operation = match run.shard_run {
+                Some(_) => run.create_run_request(RunAction::GetStatus),
+                None => run.create_request(PayrollAction::List { limit: 1 }),
+            };
+            self.schedule_step(run, operation, now);
         }
         while let Some((_, ((shard, operation), run))) = self.scheduled.pop_due(now) {
             self.open_calls.insert(harness.send(shard, operation), run);
@@ -152,6 +168,7 @@ impl PayrollLoad {
             paid: Vec::new(),
             pending: Vec::new(),
             earlier_ids: Vec::new(),
+            shard_run: None,
         }
     }
 
@@ -166,7 +183,7 @@ impl PayrollLoad {
         let create_row = |(reference, payee)| (reference, payee, self.rng.random_range(1..60));
         let rows = (0..).zip(payees).map(create_row).collect();
         let allows_repeated_payee = self.rng.random_ratio(1, 3);
-        Batch { number: self.batches.len() as u32, payer, rows, allows_repeated_payee }
+        Batch { number: self.batches.len() as u32, payer, shard_count, rows, allows_repeated_payee }
     }
 }
 
@@ -176,6 +193,9 @@ impl Run {
         use {PayrollAction::*, PayrollResponse::*};
         let action = match &call.operation {
             Operation::Ledger(LedgerOperation::Payroll(request)) => Some(&request.action),
+            Operation::Ledger(LedgerOperation::PayrollRun(request)) => {
+                return self.advance_shard_run(&request.action, call.responses.last()?);
+            }
             _ => None,
         };
         let next_action = match (action, call.responses.last()?) {
@@ -211,6 +231,9 @@ impl Run {
                 ClaimRestoredDebits { debits: self.paid.clone() }
             }
             (Some(Open { .. } | ClaimRestoredDebits { .. }), Response::Payroll(Done)) => {
+                if let Some(upload) = self.create_upload() {
+                    return Some(upload);
+                }
                 self.continue_payment()?
             }
             (Some(Pay { .. }), Response::Transfers(_)) => {
