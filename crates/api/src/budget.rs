@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{Extensions, Method};
+use axum::http::{Extensions, HeaderValue, Method};
 use axum::response::{IntoResponse, Response};
 use bursa_budget::{ConnectionMemory, Encoders, MemoryClass, Reservation};
 use bursa_protocol::{Event, RecordKind, Reference};
@@ -162,7 +162,7 @@ impl<T: Send + 'static> ReservedPage<T> {
             ChargedBytes::wrap(bytes, reservation)
         };
         // A tiny page must not wait for the encoders.
-        if capacity <= 128 * RECORD_BYTES { job() } else { encoders.run_job(job).await }
+        if capacity <= 128 * RECORD_BYTES { job() } else { Box::pin(encoders.run_job(job)).await }
     }
 
     pub async fn encode_json<View: Serialize>(
@@ -174,8 +174,22 @@ impl<T: Send + 'static> ReservedPage<T> {
             serde_json::to_writer(output, &create_view(content))
                 .expect("writing to a Vec cannot fail");
         };
+        self.write_json(encoders, encode).await
+    }
+
+    pub async fn write_json(
+        self,
+        encoders: &Encoders,
+        encode: impl FnOnce(T, &mut Vec<u8>) + Send + 'static,
+    ) -> Response {
         let body = self.encode_bytes(encoders, encode).await;
-        ([(CONTENT_TYPE, "application/json")], axum::Extension(Charged), body).into_response()
+        let needs_marker = body.len() >= CHARGED_RESPONSE_BYTES_MIN;
+        let mut response = Response::new(body.into());
+        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if needs_marker {
+            response.extensions_mut().insert(Charged);
+        }
+        response
     }
 }
 

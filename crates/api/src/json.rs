@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 /// An amount in minor units, as a decimal string. JSON numbers lose precision above 2^53 in many
 /// parsers.
-#[derive(Clone, Copy, Debug, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, ToSchema)]
 #[schema(as = Amount, value_type = String, pattern = "^-?[0-9]+$")]
 pub struct Decimal(pub i128);
 

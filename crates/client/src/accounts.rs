@@ -13,7 +13,11 @@ use crate::{Client, ClientError, WriteLog};
 impl Client {
     /// Returns `None` if the account does not exist.
     pub async fn get_account(&self, account: AccountId) -> Result<Option<Account>, ClientError> {
-        Ok(self.get_accounts(vec![account]).await?.pop().flatten())
+        if account == RECOVERY_ACCOUNT {
+            return Box::pin(self.get_recovery_account()).await.map(Some);
+        }
+        let query = ops::accounts::GetAccounts { accounts: vec![account] };
+        Ok(check_length(self.call(self.get_shard(account), query).await?, 1)?.pop().flatten())
     }
 
     /// Returns one element per id, in order. Each shard is read at its own instant.

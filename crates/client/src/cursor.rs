@@ -11,6 +11,8 @@
 
 mod descending;
 
+use std::fmt::Write;
+
 use bursa_protocol::{
     AccountId, AnchoredStatement, Event, EventChecksum, PAGE_LENGTH_MAX, Period, RequestError,
     ShardId, Stamp, StatementCursor, StatementPage, format_account, ops, parse_digits,
@@ -296,9 +298,13 @@ fn get_statement_owner(account: AccountId, period: Period) -> u64 {
 /// `owner` is the shard or the statement. The number of `fields` tells the two apart.
 fn encode_cursor(owner: u64, fields: &[u64]) -> String {
     let checksum = compute_checksum([&[owner], fields].concat());
-    let texts: Vec<_> =
-        fields.iter().chain([&checksum]).map(|field| format!("{field:x}")).collect();
-    texts.join("_")
+    let mut text = String::with_capacity(17 * (fields.len() + 1));
+    let mut write_text = || {
+        fields.iter().try_for_each(|field| write!(text, "{field:x}_"))?;
+        write!(text, "{checksum:x}")
+    };
+    write_text().expect("writing to a String cannot fail");
+    text
 }
 
 fn decode_cursor<const COUNT: usize>(owner: u64, text: &str) -> Option<[u64; COUNT]> {

@@ -271,7 +271,7 @@ pub(super) async fn get_account(
         return Ok(axum::Json(AccountState::Current(account.into())));
     };
     require_statement(id)?;
-    let balance = access.client.get_balance_as_of(id, unix_ms).await;
+    let balance = Box::pin(access.client.get_balance_as_of(id, unix_ms)).await;
     let balance = balance.map_err(|error| Problem::from_client_error("as_of", error))?;
     Ok(axum::Json(AccountState::Past(PastBalance {
         id,

@@ -91,12 +91,23 @@ impl EventId {
         };
         Self { shard, index: event.index, part, checksum: event.get_checksum().value }
     }
+
+    pub(crate) fn write_text(&self, output: &mut Vec<u8>) {
+        for number in [self.shard.into(), self.index, self.part.into()] {
+            output.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+            output.push(b'-');
+        }
+        let nibbles =
+            (0..=self.checksum.max(1).ilog2() / 4).rev().map(|it| self.checksum >> (4 * it) & 15);
+        output.extend(nibbles.map(|nibble| b"0123456789abcdef"[nibble as usize]));
+    }
 }
 
 impl Display for EventId {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
-        let Self { shard, index, part, checksum } = self;
-        write!(formatter, "{shard}-{index}-{part}-{checksum:x}")
+        let mut text = Vec::with_capacity(48);
+        self.write_text(&mut text);
+        formatter.write_str(str::from_utf8(&text).map_err(|_| fmt::Error)?)
     }
 }
 

@@ -1,5 +1,7 @@
 //! Account statements, as JSON pages and as one CSV file.
 
+mod json;
+
 use std::io;
 use std::sync::Arc;
 
@@ -97,6 +99,7 @@ pub(super) struct ExportQuery {
 }
 
 #[derive(Serialize, ToSchema)]
+#[cfg_attr(test, derive(Default))]
 pub(super) struct Statement {
     account: u64,
     /// The name of `account`, if it is a system account.
@@ -106,8 +109,6 @@ pub(super) struct Statement {
     opening_balance: Decimal,
     /// After its newest line.
     closing_balance: Decimal,
-    /// In the requested order. An empty page means caught up, or with `desc`, past the oldest line.
-    lines: Vec<NamedLine>,
     next_cursor: String,
     /// Present if the page is empty only because the search for `code` or `reference` has read a
     /// million lines without a match. Continue at `next_cursor`.
@@ -117,6 +118,8 @@ pub(super) struct Statement {
     /// The shard's committed time has reached `to`, so the period can gain no line. With `desc`, that
     /// was so at the first page. False without `to`.
     is_final: bool,
+    /// In the requested order. An empty page means caught up, or with `desc`, past the oldest line.
+    lines: Vec<NamedLine>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -220,20 +223,21 @@ pub(super) async fn get_statement(
         wait_ms => Box::pin(wait_for_lines(&access, &gateway, id, wait_ms, read_once)).await?,
     };
     let shard = client.get_shard(id);
-    let create_view = move |page: Page<StatementPage>| {
+    let encode = move |page: Page<StatementPage>, output: &mut Vec<u8>| {
         let lines = search.select_lines(&page);
-        Statement {
+        let statement = Statement {
             account: id,
             account_name: get_account_name(id),
             opening_balance: page.content.opening_balance.into(),
             closing_balance: page.content.next_cursor.balance.into(),
             has_more: lines.is_empty() && !page.content.events.is_empty(),
-            lines: Vec::from_iter(lines.iter().map(|it| NamedLine::new(shard, it))),
+            lines: Vec::new(),
             next_cursor: page.next_cursor,
             is_final: page.is_final,
-        }
+        };
+        json::write_statement(&statement, shard, &lines, output);
     };
-    Ok(page.encode_json(&gateway.encoders, create_view).await)
+    Ok(page.write_json(&gateway.encoders, encode).await)
 }
 
 fn validate_filter(reference: Option<&str>, code: Option<u16>) -> Result<Memo, Problem> {

@@ -52,11 +52,12 @@ impl Client {
         let mut has_ended = false;
         if let Some(unix_ms) = period.to_unix_ms {
             check_statement_account(account)?;
-            has_ended = self.wait_for_shard_time(account, unix_ms).await?;
+            has_ended = Box::pin(self.wait_for_shard_time(account, unix_ms)).await?;
         }
         match order {
             StatementOrder::OldestFirst => {
-                let page = self.get_ascending_page(account, period, cursor, limit).await?;
+                let page =
+                    Box::pin(self.get_ascending_page(account, period, cursor, limit)).await?;
                 Ok(page.map(|page| Page { is_final: has_ended, ..page }))
             }
             StatementOrder::NewestFirst => {
@@ -105,7 +106,7 @@ impl Client {
         }
         let owner = get_statement_owner(account, period);
         let prefix = if is_final { FINAL_CURSOR_PREFIX } else { CURSOR_PREFIX };
-        let next_cursor = format!("{prefix}{}", encode_cursor(owner, &next_fields));
+        let next_cursor = [prefix, &encode_cursor(owner, &next_fields)].concat();
         Ok(Some(Page { content: page, next_cursor, is_final }))
     }
 }
