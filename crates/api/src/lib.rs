@@ -48,6 +48,7 @@ use crate::monitor::Monitor;
 pub use crate::problem::Problem;
 use crate::routes::DirectRoute;
 pub use crate::routes::{EventId, EventKind, FeedEvent, FeedView, create_feed_events};
+pub use crate::shedding::ShedRead;
 use crate::shedding::ThreadShedder;
 use crate::undeclared::{Declarations, refuse_undeclared_input};
 

@@ -13,6 +13,10 @@ use crate::Problem;
 #[derive(Default)]
 pub(crate) struct ThreadShedder(Mutex<Option<LoadShedder>>);
 
+/// An extension of the response to a read that the thread has refused.
+#[derive(Clone)]
+pub struct ShedRead;
+
 /// Records the latency of a read when it is dropped.
 pub(crate) struct ReadPermit {
     shedder: Arc<ThreadShedder>,

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::response::IntoResponse;
@@ -18,7 +19,7 @@ use super::transfers::{self, TRANSFERS_PATH, TransferPath, WaitQuery};
 use crate::account_input::AccountParameter;
 use crate::auth::Access;
 use crate::extract::{Path, Query, parse_query};
-use crate::{Gateway, ResponseFuture, finish_response};
+use crate::{Gateway, ResponseFuture, ShedRead, finish_response};
 
 pub(crate) struct DirectRoute(Route);
 
@@ -96,7 +97,10 @@ fn start_read<Handler: Future<Output: IntoResponse> + Send + 'static>(
 ) -> ResponseFuture {
     match gateway.shedder.admit_read(memory) {
         Ok(permit) => finish_response(create_handler(), Method::GET, memory, permit),
-        Err(problem) => finish_response(std::future::ready(problem), Method::GET, memory, ()),
+        Err(problem) => {
+            let refusal = std::future::ready((Extension(ShedRead), problem));
+            finish_response(refusal, Method::GET, memory, ())
+        }
     }
 }
 

@@ -22,6 +22,7 @@ use tokio::time::timeout;
 
 use super::body_channel::{BodySender, create_body};
 use super::http_connection::{Closing, Service};
+use super::read_pause::ReadPause;
 use super::response_fields::with_added_fields;
 use super::transport::{ClientStream, Transport};
 
@@ -55,10 +56,12 @@ pub async fn serve_plain_requests(
     service: &Service,
     closing: &mut Closing<'_>,
 ) -> io::Result<Ending> {
+    let mut pause = ReadPause::default();
     loop {
         let start = |input: &mut &[u8]| Exchange::start(input, service);
         let exchange = poll_fn(|context| match transport.input.is_empty() {
             _ if closing.has_begun(context) => Poll::Ready(Ok(None)),
+            _ if pause.is_active(context) => Poll::Pending,
             true => transport.poll_receive(context, start),
             false => Poll::Ready(Ok(Some(transport.process_input(start)))),
         });
@@ -75,6 +78,8 @@ pub async fn serve_plain_requests(
                     .headers_mut()
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
+            pause.record_response(&response);
+            pause.start_if_due(context);
             unsent_body = send_response(context, transport, response)?;
             Poll::Ready(io::Result::Ok(()))
         })

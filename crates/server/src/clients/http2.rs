@@ -20,6 +20,7 @@ use tokio::io::AsyncWriteExt;
 
 use super::body_channel::{BodySender, create_body};
 use super::http_connection::{Closing, Service};
+use super::read_pause::ReadPause;
 use super::response_fields::with_added_fields;
 use super::transport::{ClientStream, Transport};
 
@@ -48,6 +49,7 @@ struct Connection<'a, Stream> {
     requests: Requests<'a>,
     /// The streams that the current turn polls, and then those that wait for the backlog.
     due_streams: Vec<StreamId>,
+    pause: ReadPause,
 }
 
 struct Requests<'a> {
@@ -111,7 +113,13 @@ pub async fn serve_http2(
         *input = &input[CLIENT_PREFACE.len()..];
         receive_frames(&mut server, input, &mut requests, &mut output);
     });
-    let mut connection = Connection { transport, server, requests, due_streams: Vec::new() };
+    let mut connection = Connection {
+        transport,
+        server,
+        requests,
+        due_streams: Vec::new(),
+        pause: ReadPause::default(),
+    };
     poll_fn(|context| {
         OUTPUT.with_borrow_mut(|shared_output| {
             shared_output.bytes.clear();
@@ -164,6 +172,9 @@ impl<Stream: ClientStream> Connection<'_, Stream> {
             streams.rotate_left(1);
         }
         self.due_streams = streams;
+        if !has_more_input {
+            self.pause.start_if_due(context);
+        }
 
         let is_flushed = self.transport.poll_send(context, &output.bytes)?.is_ready();
         if is_flushed && self.server.is_finished() {
@@ -184,7 +195,10 @@ impl<Stream: ClientStream> Connection<'_, Stream> {
         context: &mut Context,
         output: &mut Output,
     ) -> io::Result<Option<bool>> {
-        let Self { transport, server, requests, .. } = self;
+        let Self { transport, server, requests, pause, .. } = self;
+        if pause.is_active(context) {
+            return Ok(Some(false));
+        }
         for _ in 0..READ_COUNT_MAX {
             if transport.get_backlog_bytes() + output.bytes.len() >= BACKLOG_BYTES_MAX
                 || server.is_finished()
@@ -233,6 +247,7 @@ impl<Stream: ClientStream> Connection<'_, Stream> {
         is_head_request: bool,
         output: &mut Output,
     ) -> Option<Body> {
+        self.pause.record_response(&response);
         let is_last = is_head_request || response.body().is_end_stream();
         let head = (response.status(), response.headers());
         with_added_fields(&response, |fields| {

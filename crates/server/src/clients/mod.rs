@@ -8,6 +8,7 @@ mod http;
 mod http1;
 mod http2;
 mod http_connection;
+mod read_pause;
 mod reply_writer;
 mod request_body;
 mod request_reader;
