@@ -31,11 +31,9 @@ impl FollowerSender {
     /// Starts a round, which presumes that everything after the latest reports was lost.
     pub fn retransmit(&mut self, ledger: &Ledger) -> Vec<(ShardId, PairMessage)> {
         let mut messages = Vec::new();
-        for peer in ledger.get_peers() {
-            let Some(outbox) = ledger.get_undelivered_range(peer) else {
-                self.links.remove(&peer);
-                continue;
-            };
+        self.links.retain(|&peer, _| ledger.get_undelivered_range(peer).is_some());
+        for (peer, _) in ledger.list_outboxes() {
+            let Some(outbox) = ledger.get_undelivered_range(peer) else { continue };
             let link = self.links.entry(peer).or_default();
             link.arrived = link.arrived.clamp(outbox.start, outbox.end);
             (link.window, link.sent_end) = (WINDOW_MIN, outbox.end.min(link.arrived + WINDOW_MIN));

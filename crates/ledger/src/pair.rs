@@ -127,6 +127,15 @@ impl Outgoing {
         self.prefetch_end();
     }
 
+    /// Returns whether the pair has receipts or is halted. One that is rarely used frees its buffer.
+    pub fn seal_block(&mut self) -> bool {
+        const RARE_RECEIPT_COUNT_MAX: usize = 4;
+        if self.outbox.is_empty() && self.outbox.capacity() <= RARE_RECEIPT_COUNT_MAX {
+            self.outbox = VecDeque::new();
+        }
+        !self.outbox.is_empty() || self.halt.is_some()
+    }
+
     /// Loads what [`Self::acknowledge`] reads for `sequence` into the CPU cache.
     #[inline]
     pub fn prefetch_acknowledgement(&self, sequence: u64) {

@@ -39,9 +39,7 @@ impl Ledger {
                 Response::Balances(self.get_balances(first_index as usize, limit as usize))
             }
             GetBlocks { first_height } => {
-                let blocks = &self.progress.sealed_blocks;
-                let start = blocks.partition_point(|block| block.height < first_height);
-                Response::Blocks(blocks.range(start..).copied().collect())
+                Response::Blocks(self.progress.sealed_blocks.copy_since(first_height))
             }
             GetLimits { ref accounts } => {
                 Response::Limits(accounts.iter().map(|&id| self.get_limits(id)).collect())

@@ -90,7 +90,7 @@ impl FollowerDelivery {
             let has_new_events =
                 std::mem::replace(&mut self.persisted_event_count, event_count) < event_count;
             if has_new_events && replica.is_leading()
-                || machine.ledger.get_summary().outbox_receipts > 0
+                || machine.ledger.list_outboxes().next().is_some()
             {
                 replica.write_state();
             }

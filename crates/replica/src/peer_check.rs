@@ -22,6 +22,8 @@ const HELD_REQUESTS_MAX: usize = 16_384;
 pub struct PeerCheck {
     is_complete: bool,
     held_requests: Vec<ShardInput>,
+    /// The last poll at which the leader had further peers to ask. The timeout starts after it.
+    last_asking_time: Duration,
 }
 
 impl PeerCheck {
@@ -62,7 +64,13 @@ impl PeerCheck {
     }
 
     pub fn poll(&mut self, replica: &mut LocalReplica, context: &NodeContext) {
-        if self.is_awaiting_peers(replica) && has_checked_peers(replica, context) {
+        if !self.is_awaiting_peers(replica) {
+            return;
+        }
+        if replica.get_leader().is_some_and(|leader| !leader.has_probed_all_peers()) {
+            self.last_asking_time = context.get_time();
+        }
+        if has_checked_peers(replica, self.last_asking_time, context) {
             self.is_complete = true;
             self.announce_completion(replica);
         }
@@ -87,7 +95,11 @@ impl PeerCheck {
 }
 
 /// A closed shard refuses requests anyway, and opens only after it has heard from every peer.
-fn has_checked_peers(replica: &LocalReplica, context: &NodeContext) -> bool {
+fn has_checked_peers(
+    replica: &LocalReplica,
+    last_asking_time: Duration,
+    context: &NodeContext,
+) -> bool {
     let (Some(since), Some(leader), Some(machine)) =
         (replica.consensus.get_leadership_start(), replica.get_leader(), &replica.machine)
     else {
@@ -95,5 +107,5 @@ fn has_checked_peers(replica: &LocalReplica, context: &NodeContext) -> bool {
     };
     machine.ledger.get_recovery_phase() != RecoveryPhase::Open
         || leader.have_peers_confirmed(&machine.ledger)
-        || context.get_time() >= since + PEER_TIMEOUT
+        || context.get_time() >= since.max(last_asking_time) + PEER_TIMEOUT
 }

@@ -91,6 +91,8 @@ pub struct SeedOverrides {
     pub shard_count: Option<u32>,
     /// Makes any seed one of those with five replicas.
     pub has_five_replicas: bool,
+    /// The nodes unload idle links and skip idle ticks, as they do with many shards.
+    pub is_sparse: bool,
 }
 
 /// Directs a run to what few seeds draw. The seed still draws all timing, load and limits, on at least
@@ -121,6 +123,10 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         overrides.has_five_replicas || overrides.focus.is_none() && five_replicas::is_drawn(seed);
     if has_five_replicas {
         five_replicas::adjust_options(seed, overrides.focus.is_some(), &mut options);
+    }
+    if overrides.is_sparse {
+        (options.node.leader.dense_shard_count_max, options.node.fully_ticked_replicas_max) =
+            (1, 0);
     }
     tracing::info!(?options, "drew the configuration");
     let ClusterOptions { ledger, node_count, .. } = options;

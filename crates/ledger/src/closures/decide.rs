@@ -80,7 +80,7 @@ impl ClosureCoordinator {
             let (destination, mut receipt) = (builder.get_shard(to), None);
             if destination != ledger.shard {
                 let count = sweep_counts.entry(destination).or_default();
-                let Some(sequence) = sender.admit_sweep(destination, *count) else {
+                let Some(sequence) = sender.admit_sweep(ledger, destination, *count) else {
                     self.announcer.request_sweep_window(destination);
                     return None;
                 };

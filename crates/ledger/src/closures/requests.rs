@@ -43,7 +43,7 @@ pub fn plan_close_request(
     } else if destination == ledger.shard {
         Query::Fail(CloseError::SweepTargetUnknown(sweep_to).into())
     } else {
-        let probe_number = planner.sender.send_probe(destination);
+        let probe_number = planner.sender.send_probe(planner.builder.ledger, destination);
         Query::VerifySweepTarget { request, freeze_version, probe_number }
     }
 }

@@ -32,10 +32,9 @@ impl RecentFees {
 impl Leader {
     pub fn get_load(&self, ledger: &Ledger) -> ShardLoad {
         let first_height = get_first_recent_height(ledger);
-        let sealed_blocks = ledger.progress.sealed_blocks.iter().rev();
+        let sealed_blocks = ledger.progress.sealed_blocks.list_since(first_height);
         ShardLoad {
             backlog_peak: sealed_blocks
-                .take_while(|block| block.height >= first_height)
                 .fold(ledger.progress.open_block.backlog, |peak, block| peak.max(block.backlog)),
             congestion_fees: self.sender.recent_fees.get_peaks(first_height),
             ..ShardLoad::default()

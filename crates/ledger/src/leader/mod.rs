@@ -9,6 +9,7 @@ mod load;
 pub(crate) mod operations;
 mod options;
 mod pair_reconciler;
+mod peer_sweep;
 mod receive_state;
 mod receiver;
 mod reconciler;
@@ -31,6 +32,7 @@ use self::comparison::Location;
 use self::in_flight::{InFlightEntry, PendingQuery, has_only_payments};
 use self::operations::{Planner, Query};
 pub use self::options::LeaderOptions;
+use self::peer_sweep::PeerSweep;
 use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::reconciler::Reconciler;
 use self::request_queue::{RequestQueue, RequestQueueLimits, TransferRequest};
@@ -93,6 +95,7 @@ pub struct Leader {
     refunds: Refunds,
     closure_coordinator: ClosureCoordinator,
     witnesses: Witnesses,
+    sweep: PeerSweep,
     /// The caller submits its requests, and passes every [`Output::responses`] through it.
     pub payroll_scheduler: PayrollScheduler,
 }
@@ -127,7 +130,8 @@ impl Leader {
             let stalled_blocks = stalled_ms.div_ceil(ledger.config.block_interval_ms.into());
             sender.start_catch_up(ledger, stalled_blocks.max(ledger.limits.wait_timeout_blocks));
         }
-        Self {
+        let mut leader = Self {
+            sweep: PeerSweep::default(),
             config: ledger.config,
             shard: ledger.shard,
             options,
@@ -150,7 +154,9 @@ impl Leader {
             closure_coordinator: ClosureCoordinator::new(nonce),
             witnesses: Witnesses::new(ledger),
             payroll_scheduler: PayrollScheduler::default(),
-        }
+        };
+        leader.advance_sweep(ledger);
+        leader
     }
 
     /// Like [`Self::submit_prefetched`], for an [`IdIndex`] that has the whole history.
@@ -222,7 +228,7 @@ impl Leader {
                 if self.witnesses.receive_feedback(ledger, peer, &feedback) {
                     self.reconciler.record_rollback(peer);
                 }
-                self.sender.receive_feedback(peer, feedback);
+                self.sender.receive_feedback(ledger, peer, feedback);
                 self.report_early_credits(ledger, peer, &feedback, output);
             }
             Body::OriginalQuery(query) => self.refunds.receive_query(peer, query),
@@ -304,8 +310,8 @@ impl Leader {
 
     /// Whether every peer has answered the probes of this term, and none contradicts the shard.
     pub fn have_peers_confirmed(&self, ledger: &Ledger) -> bool {
-        self.sender.have_peers_confirmed(ledger)
-            && self.receiver.have_peers_confirmed()
+        self.receiver.have_peers_confirmed()
+            && self.sender.have_peers_confirmed(ledger)
             && !ledger.has_halted_pair()
             && !self.reconciler.is_rolled_back()
             && !ledger.get_peers().any(|peer| self.closure_coordinator.copier.is_behind(peer))
@@ -347,6 +353,7 @@ impl Leader {
     /// Whether an entry is worth building now.
     pub fn has_work(&self, now: Time) -> bool {
         let has_early_work = !self.request_queue.is_empty()
+            || !self.has_probed_all_peers()
             || self.sender.has_work()
             || self.receiver.has_work()
             || self.refunds.has_work()
@@ -377,6 +384,7 @@ impl Leader {
     /// Builds the next entry, which covers every message and read so far.
     pub fn build_entry(&mut self, ledger: &Ledger, ids: &mut dyn IdIndex, now: Time) -> Vec<u8> {
         assert!(self.can_build_entry(ledger), "the entry would depend on unapplied state");
+        self.advance_sweep(ledger);
         self.last_entry_unix_ms = self.last_entry_unix_ms.max(now.unix_ms);
         let mut header = Header {
             previous_digest: if self.in_flight.is_empty() {
@@ -613,6 +621,9 @@ impl Leader {
         self.answer_queries(ledger, entry.queries, output);
         self.sender.send_deliveries(ledger, &entry.deliveries, output);
         self.receiver.send_replies(ledger, &entry.replies, output);
+        if self.in_flight.is_empty() {
+            self.unload_idle_links(ledger);
+        }
     }
 
     fn answer_queries(&mut self, ledger: &Ledger, added: Vec<PendingQuery>, output: &mut Output) {

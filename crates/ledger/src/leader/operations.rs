@@ -224,9 +224,10 @@ impl Planner<'_, '_> {
                 self.set_limits(account, version, limits)
             }
             LedgerOperation::GetClosure { account } => Query::GetClosure(account),
-            LedgerOperation::ResumePair { peer } => {
-                Query::ResumePair { peer, probe_number: self.sender.send_probe(peer) }
-            }
+            LedgerOperation::ResumePair { peer } => Query::ResumePair {
+                peer,
+                probe_number: self.sender.send_probe(self.builder.ledger, peer),
+            },
             LedgerOperation::Payroll(request) => {
                 let reserved = &mut self.builder.claims.reserved;
                 match payroll::plan_request(ledger, self.header, reserved, *request) {
@@ -250,7 +251,11 @@ impl Planner<'_, '_> {
             | LedgerOperation::GetBlocks { .. } => Query::Read(operation),
             LedgerOperation::GetQuote { destination } => {
                 let is_remote = ledger.is_peer(destination);
-                let probe_number = if is_remote { self.sender.send_probe(destination) } else { 0 };
+                let probe_number = if is_remote {
+                    self.sender.send_probe(self.builder.ledger, destination)
+                } else {
+                    0
+                };
                 Query::GetQuote { destination, probe_number }
             }
             LedgerOperation::Audit { epoch } => {

@@ -25,6 +25,8 @@ pub struct LeaderOptions {
     /// An entry follows one in flight only once this many transfers and receipts are pending. The
     /// rounds already bound the cost of entries, so a higher value only adds latency. See journal/pipeline.md.
     pub pipelined_records_min: usize,
+    /// Up to this many shards, a leader probes all its peers at once and keeps every link in memory.
+    pub dense_shard_count_max: u32,
 }
 
 impl Default for LeaderOptions {
@@ -38,6 +40,7 @@ impl Default for LeaderOptions {
             entry_credits_max: ENTRY_TRANSFERS_MAX,
             entries_in_flight_max: 8,
             pipelined_records_min: 1,
+            dense_shard_count_max: 256,
         }
     }
 }

@@ -36,6 +36,8 @@ pub struct ReceiveState {
     confirmed: Serial,
     /// The source may hold receipts that were sent to an earlier leader and lost with it.
     pub is_unsynchronized: bool,
+    /// The link was unloaded after a demand, so no earlier leader has counted the next one.
+    pub was_unloaded: bool,
     /// How much of the shared window this source holds.
     pub shared_window: u64,
 }
@@ -71,6 +73,17 @@ impl ReceiveState {
             link.logged_count = receipts.len();
         }
         link
+    }
+
+    /// Whether [`Self::new`] can recreate all but the latest demand.
+    pub fn is_unloadable(&self, pair: &Incoming) -> bool {
+        self.receipts.is_empty()
+            && !self.is_unsynchronized
+            && self.halt.is_none()
+            && self.shared_window == 0
+            && self.sent_end <= self.arrived.sequence
+            && self.offered == SourceDemand::default()
+            && (self.arrived, self.window, false) == (pair.credited, pair.window, pair.is_halted)
     }
 
     pub fn get_backlog(&self) -> u64 {
@@ -174,7 +187,7 @@ impl ReceiveState {
         (self.demand, self.demand_height) = (demand, height);
         self.sent_end = delivery.first_sequence + delivery.receipts.len() as u64;
         // An earlier leader of this shard may have counted the first report.
-        if previous.serial == Serial::default() {
+        if previous.serial == Serial::default() && !self.was_unloaded {
             return 0;
         }
         let counted = if demand.height == previous.height { previous.offered_count } else { 0 };

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+mod links;
+
 use bursa_protocol::ShardId;
 
 use super::congestion::Congestion;
@@ -16,6 +18,7 @@ use crate::ledger::Ledger;
 use crate::limits::{Limits, OVERDUE_AGE_BLOCKS};
 use crate::message::{Body, Delivery, Feedback, Serial};
 use crate::policy::AllocationMode;
+use crate::sparse_table::SparseTable;
 
 /// A source that needs window repeats its demand every block, so an older one is void.
 const DEMAND_LIFETIME_BLOCKS: u64 = 2;
@@ -33,8 +36,10 @@ pub struct Receiver {
     entry_credits_max: u64,
     limits: Limits,
     serial: Serial,
-    /// Indexed by source.
-    links: Vec<ReceiveState>,
+    /// Indexed by source. Has every link with a backlog, with shared window or in `requesting`.
+    links: SparseTable<ReceiveState>,
+    /// The sources whose links were ever unloaded. They are synchronized.
+    unloaded: ShardSet,
     congestion: Congestion,
     fair_share: FairShare,
     /// The height of the next entry, which is the arrival height of a receipt that arrives now.
@@ -96,21 +101,20 @@ impl ReplayQuota {
 
 impl Receiver {
     pub fn new(ledger: &Ledger, options: &LeaderOptions, nonce: u64) -> Self {
-        let create_link = |(peer, pair)| ReceiveState::new(pair, ledger.backlogs.get(peer));
-        let links: Vec<_> = (0..).zip(&ledger.incoming).map(create_link).collect();
-        let backlog = links.iter().map(ReceiveState::get_backlog).sum();
+        let backlog = ledger.get_peers().map(|peer| ledger.backlogs.get_length(peer) as u64).sum();
         let mut receiver = Self {
             has_window: options.policy.get_admission_mode() != AllocationMode::Windowless,
             entry_credits_max: options.entry_credits_max as u64,
             limits: ledger.limits,
             serial: Serial { nonce, number: 0 },
-            links,
+            links: SparseTable::default(),
+            unloaded: ShardSet::default(),
             congestion: Congestion::new(ledger, options.policy, backlog),
             fair_share: FairShare::UNLIMITED,
             next_height: ledger.get_height(),
             backlog,
             unlogged_count: 0,
-            unsynchronized_count: 0,
+            unsynchronized_count: ledger.config.shard_count - 1,
             remaining_quota: ledger.limits.quota - ledger.progress.open_block.credited,
             is_replay_waiting: false,
             shared_window: 0,
@@ -122,25 +126,25 @@ impl Receiver {
             due: ShardSet::default(),
         };
         for peer in ledger.get_peers() {
-            receiver.update_shared_window(peer);
-            receiver.backlogged.extend(ledger.backlogs.get(peer).map(|_| peer));
-            // Unprompted feedback pulls the receipts that the previous leader did not log.
-            receiver.links[peer as usize].is_unsynchronized = true;
-            receiver.unsynchronized_count += 1;
-            receiver.due.insert(peer);
-            receiver.requesting.insert(peer);
+            let (pair, has_backlog) =
+                (&ledger.incoming[peer as usize], ledger.backlogs.get(peer).is_some());
+            receiver.backlogged.extend(has_backlog.then_some(peer));
+            if has_backlog
+                || pair.window.get_remaining(pair.credited.sequence) > ledger.limits.base_window
+            {
+                receiver.prompt_if_unsynchronized(ledger, peer);
+            }
         }
         receiver
     }
 
     /// Whether every source has sent a delivery to this leader, and none has halted.
     pub fn have_peers_confirmed(&self) -> bool {
-        self.unsynchronized_count == 0 && self.links.iter().all(|link| link.halt.is_none())
+        self.unsynchronized_count == 0 && self.links.iter().all(|(_, link)| link.halt.is_none())
     }
 
     pub fn get_arrived_end(&self, peer: ShardId) -> u64 {
-        let link = &self.links[peer as usize];
-        link.get_next_expected() + link.get_backlog()
+        self.links.get(peer).map_or(0, |link| link.get_next_expected() + link.get_backlog())
     }
 
     pub fn has_work(&self) -> bool {
@@ -153,7 +157,7 @@ impl Receiver {
     }
 
     pub fn has_pending_halt(&self) -> bool {
-        self.due.iter().any(|peer| self.links[peer as usize].halt.is_some())
+        self.due.iter().any(|peer| self.links.get(peer).is_some_and(|link| link.halt.is_some()))
     }
 
     pub fn has_full_entry(&self) -> bool {
@@ -191,6 +195,7 @@ impl Receiver {
     /// Follows a halt, or a change that reconciliation has applied to the pair. Either leaves no
     /// backlog.
     pub fn reload_link(&mut self, ledger: &Ledger, peer: ShardId) {
+        self.load_link(ledger, peer);
         let link = &mut self.links[peer as usize];
         self.backlog -= link.get_backlog();
         self.unlogged_count -= link.get_unlogged_count();
@@ -202,6 +207,7 @@ impl Receiver {
 
     pub fn receive_delivery(&mut self, ledger: &Ledger, peer: ShardId, delivery: &Delivery) {
         self.due.insert(peer);
+        self.load_link(ledger, peer);
         let (link, pair) = (&mut self.links[peer as usize], &ledger.incoming[peer as usize]);
         // Only a leader's delivery is sure to cover everything that the source has committed.
         let is_complete = delivery.demand.is_some() && link.is_contiguous(delivery);
@@ -318,8 +324,8 @@ impl Receiver {
 
     pub fn seal_block(&mut self, ledger: &Ledger, elapsed_blocks: u64) -> Seal {
         let was_congested = self.congestion.base_fee.is_some();
-        let live_links = self.links.iter().filter(|link| is_demand_live(link, ledger));
-        let losing_bids = live_links.map(|link| link.demand.losing_bids);
+        let live_links = self.links.iter().filter(|(_, link)| is_demand_live(link, ledger));
+        let losing_bids = live_links.map(|(_, link)| link.demand.losing_bids);
         self.congestion.seal_block(ledger, self.backlog, elapsed_blocks, losing_bids);
         self.update_fair_share(elapsed_blocks);
         self.remaining_quota = self.limits.quota;
@@ -333,24 +339,24 @@ impl Receiver {
                 link.shared_window > surplus_max && !is_demand_live(link, ledger)
             };
             self.due
-                .extend(ledger.get_peers().filter(|&peer| has_surplus(&self.links[peer as usize])));
+                .extend(self.links.iter().filter_map(|(peer, it)| has_surplus(it).then_some(peer)));
         }
         if self.unsynchronized_count > 0 {
             // An idle source would otherwise never show that this shard has lost its credits.
-            let links = &self.links;
-            self.due
-                .extend(ledger.get_peers().filter(|&peer| links[peer as usize].is_unsynchronized));
+            self.due.extend(
+                self.links.iter().filter_map(|(peer, it)| it.is_unsynchronized.then_some(peer)),
+            );
         }
         Seal { base_fee: self.congestion.base_fee.unwrap_or(0) }
     }
 
     fn update_fair_share(&mut self, elapsed_blocks: u64) {
         if self.congestion.has_excess_demand() {
-            self.links.iter_mut().for_each(|link| link.offered.seal_block(elapsed_blocks));
-            let demands = self.links.iter().map(|link| &link.offered);
+            self.links.iter_mut().for_each(|(_, link)| link.offered.seal_block(elapsed_blocks));
+            let demands = self.links.iter_ascending().map(|(_, link)| &link.offered);
             self.fair_share = FairShare::compute(self.limits.quota, demands);
         } else {
-            self.links.iter_mut().for_each(|link| link.offered = SourceDemand::default());
+            self.links.iter_mut().for_each(|(_, link)| link.offered = SourceDemand::default());
         }
     }
 
@@ -367,6 +373,7 @@ impl Receiver {
         let closing_sources = self.closing_sources.take();
         let (sources, grant_max) =
             if is_disk_full { (closing_sources, 1) } else { (self.requesting.take(), u64::MAX) };
+        sources.iter().for_each(|&peer| self.load_link(ledger, peer));
         let get_request = |&peer| {
             (peer, self.get_deficit(ledger, peer).min(self.get_headroom(peer)).min(grant_max))
         };
@@ -425,7 +432,9 @@ impl Receiver {
 
     /// The last step of building an entry: records the pair updates.
     pub fn finish_entry(&mut self, ledger: &Ledger, header: &mut Header) -> Vec<Reply> {
+        let due_peers = self.due.take();
         let create_reply = |peer| {
+            self.load_link(ledger, peer);
             let link = &mut self.links[peer as usize];
             if let Some(halt) = link.halt {
                 header.pair_updates.push((peer, halt));
@@ -438,7 +447,7 @@ impl Receiver {
             }
             Reply { peer, confirmation: link.confirm(), is_halting: link.halt.is_some() }
         };
-        self.due.take().into_iter().map(create_reply).collect()
+        due_peers.into_iter().map(create_reply).collect()
     }
 
     pub fn send_replies(&mut self, ledger: &Ledger, replies: &[Reply], output: &mut Output) {

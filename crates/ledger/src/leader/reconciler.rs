@@ -54,7 +54,7 @@ impl Reconciler {
     }
 
     fn add_halted_pairs(&mut self, ledger: &Ledger) {
-        for peer in ledger.get_peers().filter(|&peer| ledger.is_halted(peer)) {
+        for peer in ledger.list_halted_peers().iter() {
             self.get_pair(peer);
         }
     }

@@ -13,6 +13,7 @@ use crate::early_credits::{CreditState, EarlyCredits};
 use crate::ledger::Ledger;
 use crate::pair::{push_with_prefetch, trim_capacity};
 use crate::payroll::claims::BatchTag;
+use crate::sparse_table::SparseTable;
 use crate::transactions::TransactionWatchers;
 
 /// Beyond this many transfers that await their credit, further ones are left at `Saved`.
@@ -31,7 +32,7 @@ pub struct OpenRequests {
     first_serial: u64,
     updated_serials: Vec<u64>,
     /// Indexed by destination.
-    watchers: Vec<Watchers>,
+    watchers: SparseTable<Watchers>,
     watcher_count: usize,
     /// The open requests that pay rows of a payroll batch, by serial.
     batch_tags: BTreeMap<u64, Arc<BatchTag>>,
@@ -104,7 +105,7 @@ impl OpenRequests {
             requests: VecDeque::new(),
             first_serial: 0,
             updated_serials: Vec::new(),
-            watchers: vec![Watchers::default(); ledger.config.shard_count as usize],
+            watchers: SparseTable::default(),
             watcher_count: 0,
             batch_tags: BTreeMap::new(),
             hold_actions: BTreeMap::new(),
@@ -240,7 +241,7 @@ impl OpenRequests {
             && can_watch
         {
             request.uncredited_count += 1;
-            let watchers = &mut self.watchers[destination as usize];
+            let watchers = self.watchers.get_or_insert_with(destination, Watchers::default);
             if replayed {
                 watchers.replayed.insert((sequence, slot));
             } else {
@@ -285,7 +286,7 @@ impl OpenRequests {
     /// Reports the credit of every watched transfer to `destination` below `acknowledged`.
     pub fn report_credits(&mut self, destination: ShardId, acknowledged: u64) {
         let Watchers { mut queue, mut replayed } =
-            std::mem::take(&mut self.watchers[destination as usize]);
+            std::mem::take(self.watchers.get_or_insert_with(destination, Watchers::default));
         let count = queue.iter().take_while(|&&(sequence, _)| sequence < acknowledged).count();
         let (front, back) = queue.as_slices();
         let front = &front[..count.min(front.len())];
@@ -308,6 +309,10 @@ impl OpenRequests {
             }
             request.uncredited_count -= 1;
         }
+    }
+
+    pub fn unload_idle_watchers(&mut self) {
+        self.watchers.retain(|_, it| !it.queue.is_empty() || !it.replayed.is_empty());
     }
 
     fn report_watchers(&mut self, watchers: &[(u64, Slot)]) {
@@ -341,7 +346,7 @@ impl OpenRequests {
         }
         self.transaction_watchers.expire_requests(live_serial);
         self.watcher_count = 0;
-        for Watchers { queue, replayed } in &mut self.watchers {
+        for (_, Watchers { queue, replayed }) in self.watchers.iter_mut() {
             queue.retain(|(_, slot)| slot.get_serial() >= live_serial);
             replayed.retain(|(_, slot)| slot.get_serial() >= live_serial);
             self.watcher_count += queue.len() + replayed.len();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bursa_protocol::*;
 
-use self::demand_estimator::DemandEstimator;
+pub use self::demand_estimator::DemandEstimator;
 use self::flood_filter::FloodFilter;
 use self::retransmitter::Retransmitter;
 pub use self::window_queue::WaitingAttempt;
@@ -57,10 +57,38 @@ pub struct SendState {
 }
 
 impl SendState {
-    pub fn new(pair: &Outgoing) -> Self {
-        let mut link = Self::default();
+    /// `confirmed_end` is present for a link that was unloaded, and is at least its last number.
+    pub fn new(pair: &Outgoing, demand: DemandEstimator, confirmed_end: Option<u64>) -> Self {
+        let mut link = Self { demand, ..Self::default() };
         link.load_pair(pair);
+        if let Some(number) = confirmed_end {
+            link.retransmitter.resume_after(number);
+            link.confirmed_released = pair.window.released;
+        }
         link
+    }
+
+    /// Returns the last delivery's number if [`Self::new`] can recreate all but outdated hints.
+    pub fn prepare_unload(&self, ledger: &Ledger, peer: ShardId) -> Option<u64> {
+        let (height, limits) = (ledger.get_height(), &ledger.limits);
+        let is_applied = || {
+            let pair = &ledger.outgoing[peer as usize];
+            (self.acknowledged, self.next_send, self.window, self.account_count)
+                == (
+                    pair.acknowledged.sequence,
+                    pair.get_next_send(),
+                    pair.window,
+                    pair.account_count,
+                )
+        };
+        let is_unloadable = self.is_idle()
+            && !self.demand.has_recent_offer(height)
+            && self.feedback_index.is_none()
+            && self.flood_filter.is_none()
+            && self.get_base_fee(height).is_none()
+            && self.get_remaining_window() <= limits.base_window + limits.get_release_threshold()
+            && is_applied();
+        self.retransmitter.get_confirmed_end().filter(|_| is_unloadable)
     }
 
     /// Takes the counters from `pair`, which no entry in flight may change.

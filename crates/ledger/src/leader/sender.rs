@@ -1,5 +1,6 @@
 //! The source side of all of a shard's pairs.
 
+mod links;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -7,6 +8,7 @@ use std::sync::Arc;
 
 use bursa_protocol::{AccountId, FIRST_ASSET, Quote, ShardId, get_asset, get_shard};
 
+use self::links::UnloadedLinks;
 pub use self::transactions::WAITING_LEGS_MAX;
 use self::transactions::WaitingTransaction;
 use super::load::RecentFees;
@@ -22,6 +24,7 @@ use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::message::Feedback;
 use crate::policy::AllocationMode;
+use crate::sparse_table::SparseTable;
 
 /// The `send_limit` that a source gives itself under a policy without windows.
 const UNLIMITED_WINDOW: u64 = 1 << 48;
@@ -31,8 +34,9 @@ pub struct Sender {
     rule: AllocationRule,
     waiting_count_max: usize,
     nonce: u64,
-    /// Indexed by destination.
-    links: Vec<SendState>,
+    /// Indexed by destination. Has every link that the fields below name.
+    links: SparseTable<SendState>,
+    unloaded: UnloadedLinks,
     /// The latest feedback per destination.
     feedback: Vec<(ShardId, Feedback)>,
     /// Links that need work at the next seal.
@@ -60,7 +64,8 @@ impl Sender {
             },
             waiting_count_max: options.waiting_transfers_max,
             nonce,
-            links: ledger.outgoing.iter().map(SendState::new).collect(),
+            links: SparseTable::default(),
+            unloaded: UnloadedLinks::default(),
             feedback: Vec::new(),
             active: ShardSet::default(),
             changed: ShardSet::default(),
@@ -72,17 +77,17 @@ impl Sender {
             transaction_demand: WaitingDemand::default(),
             recent_fees: RecentFees::default(),
         };
-        // Any pair may show that this shard was rewound, even one that looks idle or new.
-        for peer in ledger.get_peers() {
-            sender.send_probe(peer);
+        // Saved receipts do not wait for the sweep of all peers.
+        for (peer, _) in ledger.list_outboxes() {
+            sender.send_probe(ledger, peer);
         }
         sender
     }
 
     /// Whether every destination has confirmed a delivery of this term, and has not halted.
     pub fn have_peers_confirmed(&self, ledger: &Ledger) -> bool {
-        let is_confirmed = |link: &SendState| link.retransmitter.is_confirmed(1) && !link.is_halted;
-        ledger.get_peers().all(|peer| is_confirmed(&self.links[peer as usize]))
+        ledger.get_peers().all(|peer| self.is_confirmed(peer, 1))
+            && self.links.iter().all(|(_, link)| !link.is_halted)
     }
 
     /// Reports the next offers as if they had accumulated over `stalled_blocks` more blocks, so that
@@ -90,8 +95,9 @@ impl Sender {
     pub fn start_catch_up(&mut self, ledger: &Ledger, stalled_blocks: u64) {
         let height = ledger.get_height();
         let end_height = height + ledger.limits.wait_timeout_blocks + 1;
-        for link in &mut self.links {
-            link.demand.start_catch_up(stalled_blocks, height, end_height);
+        let demands = self.links.iter_mut().map(|(_, link)| &mut link.demand);
+        for demand in demands.chain([&mut self.unloaded.demand]) {
+            demand.start_catch_up(stalled_blocks, height, end_height);
         }
     }
 
@@ -115,7 +121,8 @@ impl Sender {
         feedback.any(|(peer, feedback)| is_contradiction(ledger, *peer, feedback))
     }
 
-    pub fn receive_feedback(&mut self, peer: ShardId, feedback: Feedback) {
+    pub fn receive_feedback(&mut self, ledger: &Ledger, peer: ShardId, feedback: Feedback) {
+        self.load_link(ledger, peer);
         let index = *self.links[peer as usize].feedback_index.get_or_insert_with(|| {
             self.feedback.push((peer, feedback));
             self.feedback.len() - 1
@@ -134,7 +141,7 @@ impl Sender {
         feedback: &Feedback,
         accounts: Arc<AssetAccountSets>,
     ) {
-        let known = &mut self.links[peer as usize].asset_accounts;
+        let known = &mut self.load_link(ledger, peer).asset_accounts;
         if feedback.resume_count == ledger.outgoing[peer as usize].resume_count
             && known.as_ref().is_none_or(|known| known.count_accounts() < accounts.count_accounts())
         {
@@ -163,26 +170,38 @@ impl Sender {
     }
 
     pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
-        if self.links.get(peer as usize).is_some_and(SendState::is_unanswered) {
+        if self.links.get(peer).is_some_and(SendState::is_unanswered) {
             self.due.insert(peer);
         }
     }
 
     /// Probes `peer`, and returns the number to pass to [`Self::is_confirmed`].
-    pub fn send_probe(&mut self, peer: ShardId) -> u64 {
+    pub fn send_probe(&mut self, ledger: &Ledger, peer: ShardId) -> u64 {
         self.due.insert(peer);
-        self.links[peer as usize].retransmitter.require_confirmation()
+        self.load_link(ledger, peer).retransmitter.require_confirmation()
+    }
+
+    /// Returns whether it has sent a probe.
+    pub fn probe_if_unconfirmed(&mut self, ledger: &Ledger, peer: ShardId) -> bool {
+        let is_unconfirmed = !self.is_confirmed(peer, 1);
+        if is_unconfirmed {
+            self.send_probe(ledger, peer);
+        }
+        is_unconfirmed
     }
 
     /// A link that awaits an answer sends by itself.
-    pub fn send_probe_if_idle(&mut self, peer: ShardId) {
-        if !self.links[peer as usize].is_unanswered() {
-            self.send_probe(peer);
+    pub fn send_probe_if_idle(&mut self, ledger: &Ledger, peer: ShardId) {
+        if !self.load_link(ledger, peer).is_unanswered() {
+            self.send_probe(ledger, peer);
         }
     }
 
     pub fn is_confirmed(&self, peer: ShardId, probe_number: u64) -> bool {
-        self.links[peer as usize].retransmitter.is_confirmed(probe_number)
+        match self.links.get(peer) {
+            Some(link) => link.retransmitter.is_confirmed(probe_number),
+            None => probe_number == 0 || self.unloaded.confirmed.contains(peer),
+        }
     }
 
     /// Whether the shard of the ordinary `account` lacked it when it confirmed `probe_number`.
@@ -194,7 +213,7 @@ impl Sender {
     ) -> bool {
         let peer = get_shard(account, ledger.config.shard_count);
         self.is_confirmed(peer, probe_number)
-            && !self.links[peer as usize].is_known_payee(ledger, peer, account)
+            && !self.get_link(ledger, peer).is_known_payee(ledger, peer, account)
     }
 
     /// Whether the ordinary `account` of any shard is known to exist.
@@ -202,19 +221,19 @@ impl Sender {
         let shard = get_shard(account, ledger.config.shard_count);
         match get_asset(account) == FIRST_ASSET || shard == ledger.shard {
             true => ledger.is_known_account(account),
-            false => self.links[shard as usize].is_known_payee(ledger, shard, account),
+            false => self.get_link(ledger, shard).is_known_payee(ledger, shard, account),
         }
     }
 
     /// Follows a change that reconciliation has applied to the pair.
     pub fn reload_link(&mut self, ledger: &Ledger, peer: ShardId) {
-        self.links[peer as usize].load_pair(&ledger.outgoing[peer as usize]);
+        self.load_link(ledger, peer).load_pair(&ledger.outgoing[peer as usize]);
         self.changed.insert(peer);
-        self.send_probe(peer);
+        self.send_probe(ledger, peer);
     }
 
     pub fn get_quote(&self, ledger: &Ledger, peer: ShardId) -> Quote {
-        let link = &self.links[peer as usize];
+        let link = self.get_link(ledger, peer);
         let height = ledger.get_height();
         let auction_blocks = u64::from(link.get_base_fee(height).is_some());
         Quote {
@@ -232,10 +251,10 @@ impl Sender {
             link.feedback_index = None;
             if let Some(transition) = link.check_feedback(ledger, peer, &feedback) {
                 header.pair_updates.push((peer, transition));
-                self.send_probe(peer);
+                self.send_probe(ledger, peer);
             } else if feedback.resume_count < pair.resume_count {
                 // The feedback is stale, or the destination missed a resume or was rewound past it.
-                self.send_probe(peer);
+                self.send_probe(ledger, peer);
             } else if !link.is_halted
                 && link.accept_feedback(&feedback, self.nonce, ledger.get_height())
             {
@@ -255,31 +274,37 @@ impl Sender {
         refund_wait_blocks: u32,
     ) {
         self.changed.insert(peer);
-        let link = &mut self.links[peer as usize];
-        if self.rule.mode == AllocationMode::Windowless || is_injected(InjectedBug::WindowIgnored) {
+        let rule = self.rule;
+        let link = self.load_link(builder.ledger, peer);
+        if rule.mode == AllocationMode::Windowless || is_injected(InjectedBug::WindowIgnored) {
             link.window.send_limit = UNLIMITED_WINDOW;
         }
         let waiting_count = link.queue.get_length();
-        WindowAllocator::new(link, peer, self.rule, builder.ledger).offer_attempt(
+        WindowAllocator::new(link, peer, rule, builder.ledger).offer_attempt(
             builder,
             context,
             refund_wait_blocks,
         );
         let is_waiting = link.queue.get_length() > waiting_count;
-        self.waiting_count += usize::from(is_waiting);
         // The destination counts an offer for the block in which its report arrives. So a charged
         // source reports as early as any other, also if it has refused the attempt.
         if is_waiting || link.get_base_fee(builder.ledger.get_height()).is_some() {
             self.due.insert(peer);
         }
+        self.waiting_count += usize::from(is_waiting);
     }
 
     /// Returns the sequence of a sweep to `peer`, which has `admitted_count` in this entry already.
     /// Sweeps leave half of the window to the transfers.
-    pub fn admit_sweep(&mut self, peer: ShardId, admitted_count: u64) -> Option<u64> {
+    pub fn admit_sweep(
+        &mut self,
+        ledger: &Ledger,
+        peer: ShardId,
+        admitted_count: u64,
+    ) -> Option<u64> {
         self.changed.insert(peer);
         self.due.insert(peer);
-        let link = &mut self.links[peer as usize];
+        let link = self.load_link(ledger, peer);
         // A shard that was rolled back may have swept this balance before. Its destination would
         // contradict it instead of confirming.
         let is_confirmed = link.retransmitter.is_confirmed(1) && !link.is_halted;
@@ -342,9 +367,8 @@ impl Sender {
     /// Halves the longest queue until the total fits, so that a flood displaces only itself.
     fn shed_waiting(&mut self, builder: &mut EntryBuilder) {
         while self.waiting_count > self.waiting_count_max {
-            let links = (0..).zip(&mut self.links);
-            let (peer, link) = links
-                .max_by_key(|(_, link)| link.queue.get_length())
+            let (peer, link) = (self.links.iter_mut())
+                .max_by_key(|(peer, link)| (link.queue.get_length(), *peer))
                 .expect("a shard has at least one link");
             self.waiting_count -= link.queue.get_length();
             WindowAllocator::new(link, peer, self.rule, builder.ledger).shed_half(builder);

@@ -23,14 +23,23 @@ impl ShardSet {
         self.words[index] |= 1 << (shard % u64::BITS);
     }
 
+    pub fn contains(&self, shard: ShardId) -> bool {
+        let word = self.words.get((shard / u64::BITS) as usize);
+        word.is_some_and(|word| word >> (shard % u64::BITS) & 1 == 1)
+    }
+
+    pub fn retain(&mut self, mut should_keep: impl FnMut(ShardId) -> bool) {
+        for (index, word) in (0..).zip(&mut self.words) {
+            for bit in list_bits(*word).filter(|bit| !should_keep(index * u64::BITS + bit)) {
+                *word &= !(1 << bit);
+            }
+        }
+        while self.words.pop_if(|word| *word == 0).is_some() {}
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = ShardId> {
-        (0..).zip(&self.words).flat_map(|(index, &word)| {
-            let remainders =
-                std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
-            remainders
-                .take_while(|&word| word != 0)
-                .map(move |word| index * u64::BITS + word.trailing_zeros())
-        })
+        let words = (0..).zip(&self.words);
+        words.flat_map(|(index, &word)| list_bits(word).map(move |bit| index * u64::BITS + bit))
     }
 
     /// Empties the set and returns its members.
@@ -39,6 +48,11 @@ impl ShardSet {
         self.words.clear();
         members
     }
+}
+
+fn list_bits(word: u64) -> impl Iterator<Item = u32> {
+    let remainders = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
+    remainders.take_while(|&word| word != 0).map(u64::trailing_zeros)
 }
 
 impl Extend<ShardId> for ShardSet {

@@ -81,7 +81,7 @@ impl Witnesses {
                 header.height_updates.push((link.peer, update));
             }
             if is_new_report || heard_height < reported_height {
-                sender.send_probe_if_idle(link.peer);
+                sender.send_probe_if_idle(ledger, link.peer);
             }
         }
     }
@@ -96,8 +96,8 @@ fn has_unwitnessed_changes(ledger: &Ledger, records: &RecordBatch, header: &Head
             AccountUpdate::Recovery(_) | AccountUpdate::Closure(ClosureStep::Copy { .. })
         )
     };
-    let mut oldest_receipts = ledger.outgoing.iter().filter_map(|pair| pair.outbox.front());
     records.kind.iter().any(|&kind| kind != RecordKind::Debit)
         || !header.account_updates.iter().all(is_copied)
-        || header.seal.is_some() && oldest_receipts.any(|saved| saved.height < ledger.get_height())
+        || header.seal.is_some()
+            && ledger.find_oldest_receipt_height().is_some_and(|it| it < ledger.get_height())
 }

@@ -9,9 +9,9 @@ use std::ops::Range;
 use bursa_protocol::*;
 use prefetch_index::prefetch_index;
 
-use super::{Ledger, RETAINED_BLOCK_COUNT};
+use super::Ledger;
 use crate::entry::{AccountUpdate, Header, NO_DIGEST, PairUpdate, decode_entry};
-use crate::pair::{Incoming, Window};
+use crate::pair::{Incoming, Outgoing, Window};
 use crate::payroll::{Cutoffs, PayrollBatches};
 use crate::receipt::{Position, fold_checksum};
 use crate::stream::create_resume_record;
@@ -112,15 +112,18 @@ impl Ledger {
 
     /// Overlaps the cache misses on the pairs that `header` names, which dominate a small entry.
     fn prefetch_pairs(&self, header: &Header) {
-        for run in &header.credit_runs {
-            prefetch_index(&self.incoming, run.source as usize);
-        }
+        let prefetch_incoming = |source| {
+            if let Some(pair) = self.incoming.get_used(source) {
+                prefetch_index(std::slice::from_ref(pair), 0);
+            }
+        };
+        header.credit_runs.iter().for_each(|run| prefetch_incoming(run.source));
         for &(peer, update) in &header.pair_updates {
-            match (update, self.outgoing.get(peer as usize)) {
+            match (update, self.outgoing.get_used(peer)) {
                 (PairUpdate::Outgoing { acknowledged, .. }, Some(pair)) => {
                     pair.prefetch_acknowledgement(acknowledged);
                 }
-                _ => prefetch_index(&self.incoming, peer as usize),
+                _ => prefetch_incoming(peer),
             }
         }
     }
@@ -132,35 +135,37 @@ impl Ledger {
         mut emit: impl FnMut(&RecordBatch),
     ) -> Result {
         ensure!(self.is_peer(peer), "{update:?} for shard {peer}, which is not a peer");
-        let outgoing = &mut self.outgoing[peer as usize];
-        let incoming = &mut self.incoming[peer as usize];
+        // A mutable borrow makes an end take memory, so each update borrows only its own.
+        let (outgoing, incoming, index) = (&mut self.outgoing, &mut self.incoming, peer as usize);
         if let PairUpdate::Outgoing { acknowledged, .. }
         | PairUpdate::ResumeOutgoing { acknowledged } = update
         {
+            let outgoing = &mut outgoing[index];
             let span = outgoing.acknowledged.sequence..=outgoing.get_next_send();
             ensure!(span.contains(&acknowledged), "{update:?} for shard {peer}, outbox {span:?}");
             outgoing.acknowledge(acknowledged);
         }
         match update {
-            PairUpdate::Outgoing { window, .. } => outgoing.window.merge(window),
-            PairUpdate::Incoming(window) => incoming.window.merge(window),
-            PairUpdate::PeerAccountCount(count) => outgoing.account_count = count,
+            PairUpdate::Outgoing { window, .. } => outgoing[index].window.merge(window),
+            PairUpdate::Incoming(window) => incoming[index].window.merge(window),
+            PairUpdate::PeerAccountCount(count) => outgoing[index].account_count = count,
             PairUpdate::HaltOutgoing { resume_count, halt } => {
                 self.record_peer_resume_count(peer, resume_count);
                 let outgoing = &mut self.outgoing[peer as usize];
                 (outgoing.resume_count, outgoing.halt) = (resume_count, Some(halt));
             }
             PairUpdate::HaltIncoming { resume_count } => {
-                (incoming.resume_count, incoming.is_halted) = (resume_count, true);
+                (incoming[index].resume_count, incoming[index].is_halted) = (resume_count, true);
                 self.drop_backlog(peer);
             }
             PairUpdate::ResumeOutgoing { acknowledged } => {
+                let outgoing = &mut outgoing[index];
                 ensure!(outgoing.halt.take().is_some(), "the pair to shard {peer} is not halted");
                 outgoing.resume_count += 1;
                 emit(&create_resume_record((self.shard, peer), acknowledged, 0).into());
             }
             PairUpdate::ResumeIncoming { resume_count, credited, window, account_count } => {
-                ensure!(incoming.is_halted, "the pair from shard {peer} is not halted");
+                ensure!(incoming[index].is_halted, "the pair from shard {peer} is not halted");
                 ensure!(account_count <= ACCOUNTS_PER_SHARD_MAX, "{account_count} accounts");
                 self.resume_incoming(peer, resume_count, credited, window);
                 emit(&create_resume_record((peer, self.shard), credited.sequence, 0).into());
@@ -170,7 +175,7 @@ impl Ledger {
                 }
             }
             PairUpdate::UncertainCredits { end } => {
-                ensure!(end <= outgoing.get_next_send(), "{update:?} for shard {peer}");
+                ensure!(end <= outgoing[index].get_next_send(), "{update:?} for shard {peer}");
                 self.uncertain_ends.insert(peer, end);
             }
             // Applied with the entry's receipts.
@@ -236,13 +241,12 @@ impl Ledger {
         let Some(seal) = header.seal else { return };
         block.base_fee = seal.base_fee;
         self.holds.trim_capacity();
+        self.outgoing.retain_active(Outgoing::seal_block);
+        self.incoming.retain_active(|pair| pair.is_halted);
         self.uncertain_ends
             .retain(|&peer, end| self.outgoing[peer as usize].acknowledged.sequence < *end);
-        if self.progress.sealed_blocks.len() == RETAINED_BLOCK_COUNT {
-            self.progress.sealed_blocks.pop_front();
-        }
         let sealed_block = BlockSummary { sealed_unix_ms: header.unix_ms, ..*block };
-        self.progress.sealed_blocks.push_back(sealed_block);
+        self.progress.sealed_blocks.push_block(sealed_block);
         *block =
             BlockSummary { height: block.height + 1, credited: 0, max_delay_blocks: 0, ..*block };
     }

@@ -71,7 +71,8 @@ impl Ledger {
         let available: u128 = self.accounts.get_balances().iter().copied().map(u128::from).sum();
         let (mut outboxes, mut later_assets) =
             (Vec::new(), LaterAssetCapture { totals, ..LaterAssetCapture::default() });
-        for (destination, pair) in (0..).zip(&self.outgoing).filter(|(_, it)| !it.outbox.is_empty())
+        for (destination, pair) in
+            self.outgoing.iter_active().filter(|(_, it)| !it.outbox.is_empty())
         {
             let amounts = pair.outbox.iter().map(|saved| saved.receipt.amount).collect();
             let first_sequence = pair.acknowledged.sequence;

@@ -9,7 +9,7 @@ mod recovery;
 mod results;
 mod snapshot;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bursa_protocol::wire::encode_value;
@@ -26,15 +26,16 @@ use crate::closures::Closures;
 use crate::debts::Debts;
 use crate::heights::Heights;
 use crate::holds::Holds;
+use crate::leader::shard_set::ShardSet;
 use crate::limits::Limits;
 use crate::message::{Body, Delivery, PairMessage};
 use crate::pair::{Incoming, Outgoing, Window};
+use crate::pair_table::PairTable;
 use crate::payroll::PayrollBatches;
 use crate::receipt::fold_checksum;
+use crate::sealed_blocks::SealedBlocks;
 use crate::spending_limits::SpendingLimits;
 use crate::stream::Side;
-
-const RETAINED_BLOCK_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ledger {
@@ -44,9 +45,9 @@ pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) assets: Assets,
     /// Indexed by destination. The shard's own element is unused.
-    pub(crate) outgoing: Vec<Outgoing>,
+    pub(crate) outgoing: PairTable<Outgoing>,
     /// Indexed by source. The shard's own element is unused.
-    pub(crate) incoming: Vec<Incoming>,
+    pub(crate) incoming: PairTable<Incoming>,
     pub(crate) backlogs: Backlogs,
     pub(crate) holds: Holds,
     pub(crate) progress: Progress,
@@ -69,7 +70,7 @@ pub(crate) struct Progress {
     stamp: Stamp,
     /// The block that the next entry belongs to. Its `base_fee` is that of the last seal.
     pub open_block: BlockSummary,
-    pub sealed_blocks: VecDeque<BlockSummary>,
+    pub sealed_blocks: SealedBlocks,
     pub credit_cursor: ShardId,
     pub local_count: u64,
     pub debit_count: u64,
@@ -97,6 +98,7 @@ impl Ledger {
             account_count: get_genesis_count(&config, peer),
             ..Outgoing::default()
         };
+        let create_incoming = |_| Incoming { window, ..Incoming::default() };
         let mut identity = Vec::new();
         encode_value(&(config, shard), &mut identity);
         Self {
@@ -105,8 +107,8 @@ impl Ledger {
             shard,
             accounts: Accounts::new(&config, shard),
             assets: Assets::default(),
-            outgoing: (0..config.shard_count).map(create_outgoing).collect(),
-            incoming: vec![Incoming { window, ..Incoming::default() }; config.shard_count as usize],
+            outgoing: PairTable::new((0..config.shard_count).map(create_outgoing)),
+            incoming: PairTable::new((0..config.shard_count).map(create_incoming)),
             backlogs: Backlogs::default(),
             holds: Holds::default(),
             progress: Progress {
@@ -154,8 +156,7 @@ impl Ledger {
     pub fn get_summary(&self) -> ShardSummary {
         let Progress { open_block, local_count, debit_count, credit_count, rejected_count, .. } =
             self.progress;
-        let oldest_receipts = self.outgoing.iter().filter_map(|pair| pair.outbox.front());
-        let oldest_height = oldest_receipts.map(|saved| saved.height).min();
+        let oldest_height = self.find_oldest_receipt_height();
         ShardSummary {
             height: open_block.height,
             backlog: open_block.backlog,
@@ -164,9 +165,9 @@ impl Ledger {
             delay_bound_blocks: self.limits.delay_bound_blocks,
             account_count: self.accounts.get_total_count(),
             fee_balance: self.accounts.fee_balance,
-            outbox_receipts: self.outgoing.iter().map(|pair| pair.outbox.len() as u64).sum(),
+            outbox_receipts: self.count_outbox_receipts(),
             oldest_receipt_age_blocks: oldest_height.map_or(0, |saved| open_block.height - saved),
-            halted_pair_count: self.get_peers().filter(|&peer| self.is_halted(peer)).count() as u32,
+            halted_pair_count: self.list_halted_peers().iter().count() as u32,
             recovery: self.recovery.summary,
             local_count,
             debit_count,
@@ -174,6 +175,20 @@ impl Ledger {
             rejected_count,
             cluster_version: self.cluster_version,
         }
+    }
+
+    /// Returns each destination that has unacknowledged receipts, with their number.
+    pub fn list_outboxes(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        let lengths = self.outgoing.iter_active().map(|(peer, it)| (peer, it.outbox.len() as u64));
+        lengths.filter(|&(_, length)| length > 0)
+    }
+
+    pub fn count_outbox_receipts(&self) -> u64 {
+        self.list_outboxes().map(|(_, length)| length).sum()
+    }
+
+    pub(crate) fn find_oldest_receipt_height(&self) -> Option<u64> {
+        self.outgoing.iter_active().filter_map(|(_, pair)| Some(pair.outbox.front()?.height)).min()
     }
 
     /// Returns one status per other shard.
@@ -208,7 +223,15 @@ impl Ledger {
     }
 
     pub(crate) fn has_halted_pair(&self) -> bool {
-        self.get_peers().any(|peer| self.is_halted(peer))
+        !self.list_halted_peers().is_empty()
+    }
+
+    pub(crate) fn list_halted_peers(&self) -> ShardSet {
+        let destinations = self.outgoing.iter_active().filter(|(_, pair)| pair.halt.is_some());
+        let sources = self.incoming.iter_active().filter(|(_, pair)| pair.is_halted);
+        let mut peers = ShardSet::default();
+        peers.extend(destinations.map(|(peer, _)| peer).chain(sources.map(|(peer, _)| peer)));
+        peers
     }
 
     /// Finds a payment to `payee` whose credit the shard has not seen, or an open hold for it.
@@ -285,7 +308,7 @@ impl Ledger {
     /// Returns all committed, unacknowledged receipts with their destinations. Any replica may send
     /// them; [`crate::FollowerSender`] paces that.
     pub fn get_undelivered_messages(&self) -> Vec<(ShardId, PairMessage)> {
-        self.get_peers().flat_map(|peer| self.get_undelivered_messages_to(peer)).collect()
+        self.list_outboxes().flat_map(|(peer, _)| self.get_undelivered_messages_to(peer)).collect()
     }
 
     pub(crate) fn get_undelivered_messages_to(
@@ -298,7 +321,7 @@ impl Ledger {
 
     /// Returns the sequences of the outbox for `peer`, unless it is empty or halted.
     pub(crate) fn get_undelivered_range(&self, peer: ShardId) -> Option<std::ops::Range<u64>> {
-        let pair = self.outgoing.get(peer as usize)?;
+        let pair = self.outgoing.get_used(peer)?;
         let is_deliverable = pair.halt.is_none() && !pair.outbox.is_empty();
         is_deliverable.then(|| pair.acknowledged.sequence..pair.get_next_send())
     }

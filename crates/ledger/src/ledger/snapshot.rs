@@ -16,6 +16,7 @@ use super::recovery::RecoveryState;
 use super::{AuditState, Ledger, Progress};
 use crate::holds::Holds;
 use crate::payroll::PayrollBatches;
+use crate::receipt_details::ReceiptDetails;
 
 /// The tag before one feature's state. An absent section leaves that state empty. Variants are
 /// only appended.
@@ -116,7 +117,9 @@ impl Ledger {
         let mut ledger = Self { cluster_version, ..Self::new(config, shard) };
         ledger.accounts.restore(&mut input, version)?;
         ledger.accounts.later.has_system_accounts = cluster_version > ClusterVersion::FIRST;
-        (ledger.outgoing, ledger.incoming, ledger.progress) = take_value(&mut input)?;
+        ledger.outgoing.restore(take_value(&mut input)?)?;
+        ledger.incoming.restore(take_value(&mut input)?)?;
+        ledger.progress = take_value(&mut input)?;
         ledger.audit = match version {
             ..=2 => AuditState::take_format_2(&mut input)?,
             _ => take_value(&mut input)?,
@@ -138,13 +141,6 @@ impl Ledger {
         if !input.is_empty() {
             return Err(DecodeError(format!("{} trailing bytes", input.len())));
         }
-        let lengths = [ledger.outgoing.len(), ledger.incoming.len()];
-        if lengths != [config.shard_count as usize; 2] {
-            return Err(DecodeError(format!(
-                "{lengths:?} pairs for {} shards",
-                config.shard_count
-            )));
-        }
         Ok(ledger)
     }
 
@@ -157,7 +153,7 @@ impl Ledger {
             SnapshotSection::Holds => self.holds.encode(output),
             SnapshotSection::HoldMemos => self.holds.encode_memos(output),
             SnapshotSection::ReceiptDetails => {
-                for (outgoing, incoming) in self.outgoing.iter().zip(&self.incoming) {
+                for (outgoing, incoming) in self.outgoing.iter().zip(self.incoming.iter()) {
                     encode_value(&(&outgoing.details, &incoming.details), output);
                 }
             }
@@ -189,8 +185,11 @@ impl Ledger {
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,
             SnapshotSection::HoldMemos => self.holds.decode_memos(input)?,
             SnapshotSection::ReceiptDetails => {
-                for (outgoing, incoming) in self.outgoing.iter_mut().zip(&mut self.incoming) {
-                    (outgoing.details, incoming.details) = take_value(input)?;
+                for peer in 0..self.outgoing.len() {
+                    let details: (ReceiptDetails, ReceiptDetails) = take_value(input)?;
+                    if details != Default::default() {
+                        (self.outgoing[peer].details, self.incoming[peer].details) = details;
+                    }
                 }
             }
             SnapshotSection::Heights => self.heights = take_value(input)?,

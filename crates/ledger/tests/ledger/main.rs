@@ -20,6 +20,7 @@ mod random_rewinds;
 mod receipts;
 mod recording;
 mod rewinds;
+mod sparse_links;
 mod steady_floods;
 mod transactions;
 mod transfer_rules;

@@ -8,17 +8,22 @@ use crate::harness::*;
 
 #[test]
 fn every_promise_holds_under_random_faults() {
-    (0..300).for_each(|seed| run_seed(seed, 1));
+    (0..300).for_each(|seed| run_seed(seed, 1, false));
 }
 
 #[test]
 fn every_promise_holds_with_several_entries_in_flight() {
-    (300..600).for_each(|seed| run_seed(seed, 2 + seed % 2));
+    (300..600).for_each(|seed| run_seed(seed, 2 + seed % 2, false));
 }
 
-fn run_seed(seed: u64, commit_ticks: u64) {
+#[test]
+fn every_promise_holds_when_idle_links_are_unloaded() {
+    (600..900).for_each(|seed| run_seed(seed, 1 + seed % 2, true));
+}
+
+fn run_seed(seed: u64, commit_ticks: u64, is_sparse: bool) {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut cluster = create_cluster(&mut random);
+    let mut cluster = create_cluster(&mut random, is_sparse);
     cluster.commit_ticks = commit_ticks;
     let mut requests = Vec::new();
     for _ in 0..30 * TICKS_PER_BLOCK {
@@ -34,6 +39,9 @@ fn run_seed(seed: u64, commit_ticks: u64) {
             _ => requests.push((cluster.submit_transfers(&transfers, Wait::Credited), transfers)),
         }
         cluster.run_tick();
+        if is_sparse && random.random_ratio(1, 20) {
+            cluster.run_blocks(random.random_range(1..12));
+        }
         check_window_budget(&cluster, seed);
     }
 
@@ -52,7 +60,7 @@ fn run_seed(seed: u64, commit_ticks: u64) {
     check_silence(&mut cluster, seed);
 }
 
-fn create_cluster(random: &mut StdRng) -> Cluster {
+fn create_cluster(random: &mut StdRng, is_sparse: bool) -> Cluster {
     let config = LedgerConfig {
         initial_balance: 500,
         ..create_config(random.random_range(2..7), *[1, 3, 10, 100].choose(random).unwrap())
@@ -63,6 +71,7 @@ fn create_cluster(random: &mut StdRng) -> Cluster {
         waiting_transfers_max: random.random_range(1..100),
         entry_credits_max: random.random_range(1..50),
         pipelined_records_min: 0,
+        dense_shard_count_max: if is_sparse { 1 } else { config.shard_count },
         ..LeaderOptions::default()
     };
     let mut cluster = Cluster::with_options(config, options);

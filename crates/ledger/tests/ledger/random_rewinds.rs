@@ -9,15 +9,22 @@ use crate::harness::*;
 
 #[test]
 fn no_receipt_that_either_end_holds_is_lost_or_repeated() {
-    (0..400).for_each(run_seed);
+    (0..400).for_each(|seed| run_seed(seed, false));
 }
 
-fn run_seed(seed: u64) {
+#[test]
+fn no_receipt_is_lost_or_repeated_when_idle_links_are_unloaded() {
+    (400..700).for_each(|seed| run_seed(seed, true));
+}
+
+fn run_seed(seed: u64, is_sparse: bool) {
     println!("seed {seed}");
     let mut random = StdRng::seed_from_u64(seed);
     let shard_count = random.random_range(2..5);
     let config = LedgerConfig { initial_balance: 200, ..create_config(shard_count, 20) };
-    let mut cluster = Cluster::with_options(config, Default::default());
+    let dense_shard_count_max = if is_sparse { 1 } else { shard_count };
+    let options = bursa_ledger::LeaderOptions { dense_shard_count_max, ..Default::default() };
+    let mut cluster = Cluster::with_options(config, options);
     cluster.network.random = StdRng::from_rng(&mut random);
     cluster.network.loss_rate = random.random_range(0.0..0.2);
     cluster.network.duplicate_rate = random.random_range(0.0..0.2);
@@ -44,6 +51,9 @@ fn run_seed(seed: u64) {
             ),
         }
         cluster.run_tick();
+        if is_sparse && random.random_ratio(1, 40) {
+            cluster.run_blocks(random.random_range(1..12));
+        }
     }
 
     let held = get_receipts(&cluster);

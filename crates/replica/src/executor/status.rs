@@ -14,9 +14,6 @@ impl ShardExecutor {
         let (machine, membership) =
             (replica.machine.as_ref(), replica.consensus.raft.get_membership());
         let leader_ledger = machine.filter(|_| replica.is_leading()).map(|machine| &machine.ledger);
-        let pairs = leader_ledger.map(|ledger| ledger.get_pairs());
-        let in_flight =
-            pairs.into_iter().flatten().map(|pair| (pair.peer, pair.next_send - pair.acknowledged));
         ReplicaStatus {
             shard: replica.shard,
             role: self.get_role(),
@@ -38,7 +35,7 @@ impl ShardExecutor {
                 .is_joint()
                 .then(|| [membership.voters.clone(), membership.outgoing_voters.clone()]),
             members: replica.consensus.get_member_statuses(),
-            in_flight: in_flight.filter(|&(_, count)| count > 0).collect(),
+            in_flight: leader_ledger.iter().flat_map(|it| it.list_outboxes()).collect(),
             damaged_file_count: replica.maintainer.get_damaged_segment_count() as u64
                 + u64::from(replica.files.is_snapshot_damaged)
                 + u64::from(replica.needs_damaged_wal(context)),

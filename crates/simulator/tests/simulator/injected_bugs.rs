@@ -297,12 +297,11 @@ fn a_wiped_voter() {
 #[test]
 fn a_reply_before_fsync() {
     let overrides = SeedOverrides {
-        has_five_replicas: false,
         mount_disk: Some(|disk, _, _| Arc::new(FaultyDisk(disk.clone()))),
         // A new cluster map ends the check that no replica loses its vote, which would fail first.
         focus: Some(Faults(&["faults/power loss of all nodes", "faults/archive set"])),
         shard_count: Some(1),
-        is_healthy: None,
+        ..Default::default()
     };
     assert_detected_with(None, overrides, LOST_COMMIT);
 }

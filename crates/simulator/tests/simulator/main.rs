@@ -21,6 +21,7 @@ mod ids;
 mod injected_bugs;
 mod interrupted_recoveries;
 mod latency;
+mod many_shards;
 mod membership;
 mod node_health;
 mod one_map;

@@ -77,10 +77,9 @@ impl DemandEstimator {
 
     /// Returns the offers per block to report for `self.height` while block `open_height` is open.
     pub fn get_report(&self, open_height: u64) -> u64 {
-        let is_current = open_height <= self.height + 1;
         // An outage ends the wait of several blocks' offers at once. Report no more than arrived in one.
         let count = self.arrival_count_max.clamp(self.count - self.late_count, self.count);
-        if is_current { count / (1 + self.catch_up_blocks) } else { 0 }
+        if self.has_recent_offer(open_height) { count / (1 + self.catch_up_blocks) } else { 0 }
     }
 
     pub fn seal_block(&mut self, height: u64) {
@@ -105,6 +104,11 @@ impl DemandEstimator {
     /// Returns the offers that are expected in the next `block_count` blocks.
     pub fn predict_offers(&self, block_count: u64) -> u64 {
         self.rate * block_count / RATE_SCALE + self.waiting_sweep_count
+    }
+
+    /// Whether an offer is recent enough to be reported while block `open_height` is open.
+    pub fn has_recent_offer(&self, open_height: u64) -> bool {
+        self.count > 0 && open_height <= self.height + 1
     }
 
     pub fn is_idle(&self) -> bool {

@@ -24,6 +24,16 @@ pub struct Retransmitter {
 }
 
 impl Retransmitter {
+    /// Continues an unloaded link, whose deliveries had numbers up to `number` and were all confirmed.
+    pub fn resume_after(&mut self, number: u64) {
+        (self.sent_number, self.confirmed_number) = (number, number);
+    }
+
+    /// Returns the number of the last delivery, if there is one and it is confirmed.
+    pub fn get_confirmed_end(&self) -> Option<u64> {
+        Some(self.sent_number).filter(|&number| number > 0 && self.is_confirmed(number))
+    }
+
     /// Presumes that no receipt from `sequence` on has arrived.
     pub fn restart_from(&mut self, sequence: u64) {
         self.next_transmit = sequence;

@@ -330,7 +330,7 @@ impl Sender {
     ) -> Result<(), Obstacle> {
         let mut result = Ok(());
         for &Payment { destination: peer, transfer: Transfer { to, .. }, .. } in legs {
-            let link = &self.links[peer as usize];
+            let link = self.load_link(ledger, peer);
             if peer == ledger.shard {
                 ledger
                     .accounts
@@ -339,8 +339,10 @@ impl Sender {
             } else if link.is_halted || link.is_unavailable(ledger) {
                 return Err(Obstacle::Refuse(RetryReason::DestinationUnavailable, 0));
             } else if !link.is_known_payee(ledger, peer, to) {
-                let probe_number =
-                    *transaction.probes.entry(peer).or_insert_with(|| self.send_probe(peer));
+                let probe_number = *transaction
+                    .probes
+                    .entry(peer)
+                    .or_insert_with(|| self.send_probe(ledger, peer));
                 if to >= ACCOUNT_ID_END || self.is_confirmed(peer, probe_number) {
                     return Err(Obstacle::Reject(RejectReason::UnknownAccount));
                 }

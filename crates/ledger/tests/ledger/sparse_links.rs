@@ -1,0 +1,85 @@
+//! A leader of many shards keeps only the links that are in use.
+
+use bursa_ledger::{Leader, LeaderOptions};
+use bursa_protocol::*;
+
+use crate::harness::*;
+
+const SHARD_COUNT: u32 = 64;
+
+/// Its leaders probe one peer per entry.
+fn create_cluster() -> Cluster {
+    let options = LeaderOptions { dense_shard_count_max: 8, ..Default::default() };
+    Cluster::with_options(create_config(SHARD_COUNT, 10_000), options)
+}
+
+fn list_leaders(cluster: &Cluster) -> impl Iterator<Item = &Leader> {
+    cluster.shards.iter().filter_map(|shard| shard.leader.as_ref())
+}
+
+fn count_links(cluster: &Cluster) -> usize {
+    list_leaders(cluster).map(Leader::count_loaded_links).sum()
+}
+
+#[test]
+fn every_peer_is_asked_with_few_links_at_a_time_and_none_remains() {
+    let (mut cluster, mut link_count_max) = (create_cluster(), 0);
+    for _ in 0..12 * TICKS_PER_BLOCK {
+        cluster.run_tick();
+        link_count_max = link_count_max.max(count_links(&cluster));
+    }
+    let dense_link_count = (2 * SHARD_COUNT * (SHARD_COUNT - 1)) as usize;
+    assert!(link_count_max < dense_link_count / 3, "{link_count_max} links");
+    assert_eq!(count_links(&cluster), 0);
+    for shard in &cluster.shards {
+        assert!(shard.leader.as_ref().unwrap().have_peers_confirmed(&shard.ledger));
+    }
+}
+
+#[test]
+fn a_transfer_loads_its_links_until_they_are_idle_again() {
+    let mut cluster = create_cluster();
+    for id in 1..=3 {
+        cluster.run_blocks(12);
+        assert_eq!(count_links(&cluster), 0);
+        let results = cluster.execute_transfers(&[create_transfer(id, 1, 40, 5)], Wait::Credited);
+        assert_eq!(get_outcomes(&results), ["credited"]);
+        assert!(count_links(&cluster) >= 2);
+    }
+    assert_eq!(cluster.get_balance(40), BALANCE + 15);
+}
+
+#[test]
+fn an_unloaded_link_gives_no_old_confirmation_for_a_new_probe() {
+    let mut cluster = create_cluster();
+    cluster.run_blocks(12);
+    let external_id = (0..)
+        .map(|number| format!("name-{number}"))
+        .find(|name| get_external_id_shard(name, SHARD_COUNT) == 40);
+    cluster
+        .execute(40, LedgerOperation::CreateAccounts { external_ids: Vec::from_iter(external_id) });
+    let payee = u64::from(100 * SHARD_COUNT + 40);
+    assert_eq!((cluster.get_balance(payee), count_links(&cluster)), (0, 0));
+    let transfers = [(1, payee), (2, payee + u64::from(SHARD_COUNT))]
+        .map(|(id, payee)| create_transfer(id, 1, payee, 5));
+    let results = cluster.execute_transfers(&transfers, Wait::Credited);
+    assert_eq!(get_outcomes(&results), ["credited", "unknown_account"]);
+}
+
+#[test]
+fn the_last_peer_of_the_sweep_exposes_a_rewind_over_an_unloaded_link() {
+    let mut cluster = create_cluster();
+    cluster.run_blocks(12);
+    let backup = cluster.shards[1].clone();
+    cluster.execute_transfers(&[create_transfer(1, 1, 2, 5)], Wait::Credited);
+    cluster.run_blocks(12);
+    assert_eq!(count_links(&cluster), 0);
+    cluster.shards[1] = backup;
+    cluster.start_leader(1);
+    for _ in 0..12 * TICKS_PER_BLOCK {
+        cluster.run_tick();
+        let Shard { ledger, leader, .. } = &cluster.shards[1];
+        assert!(!leader.as_ref().unwrap().have_peers_confirmed(ledger));
+    }
+    assert!(cluster.get_ledger(1).get_summary().halted_pair_count > 0);
+}
