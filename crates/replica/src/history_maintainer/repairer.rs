@@ -23,6 +23,9 @@ const COPIES_MAX: usize = 8;
 pub struct Repairer {
     damaged: BTreeMap<u64, Damage>,
     round: Option<Round>,
+    /// Completed the last repair, and is asked first. A source without the files is silent, and would
+    /// otherwise cost each segment a timeout.
+    preferred_source: Option<CopySource>,
 }
 
 struct Damage {
@@ -42,6 +45,7 @@ struct Damage {
 struct Round {
     number: u64,
     sources: Vec<CopySource>,
+    last_source: Option<CopySource>,
     /// No source has timed out.
     is_complete: bool,
     copies: Vec<Bytes>,
@@ -147,9 +151,11 @@ impl Repairer {
             sources.extend(
                 std::mem::take(&mut damage.former_members).into_iter().map(CopySource::Peer),
             );
+            sources.sort_by_key(|&source| Some(source) == self.preferred_source);
             self.round = Some(Round {
                 number,
                 sources,
+                last_source: None,
                 is_complete: true,
                 copies: Vec::new(),
                 answered_peers: BTreeSet::new(),
@@ -175,6 +181,7 @@ impl Repairer {
             return None;
         };
         round.phase = Phase::Fetching { deadline: now + FETCH_TIMEOUT * factor };
+        round.last_source = Some(source);
         Some((source, damage.segment.clone()))
     }
 
@@ -209,6 +216,8 @@ impl Repairer {
             round.answered_peers.clear();
         }
         if report.is_some_and(|report| report.damaged_page_count == 0) {
+            let last_source = self.round.as_ref().and_then(|round| round.last_source);
+            self.preferred_source = last_source.or(self.preferred_source);
             self.retain_segments(|damaged| damaged.info != segment.info);
         }
         if let Some(round) = self.round.as_mut().filter(|round| round.phase == Phase::Merging) {

@@ -230,6 +230,21 @@ fn the_archive_repairs_a_segment_that_no_peer_supplies() {
 }
 
 #[test]
+fn a_repair_asks_the_last_successful_source_before_a_silent_one() {
+    let (mut replica, _) = create_archived_leader();
+    for repair_count in 1..=2 {
+        replica.disk.lose_file(&get_segment_name(SHARD, 0));
+        replica.context.now.monotonic += replica.context.options.scrub.pass_interval;
+        let now = replica.context.get_time();
+        replica.context.peers.get_mut(PEER).record_packet(now);
+        replica.scrub_disk();
+        replica.run_for(Duration::from_secs(2));
+        assert_eq!(replica.counters.files_repaired, repair_count);
+    }
+    assert_eq!(replica.requested_copies, [(PEER, 0)]);
+}
+
+#[test]
 fn a_scrub_requests_a_snapshot_only_if_the_file_is_lost() {
     let mut replica = TestReplica::new();
     replica.scrub_disk();
