@@ -235,7 +235,10 @@ fn encode_by_shard<T>(
 fn encode_gateway_shedding(encoder: &mut DescriptorEncoder, status: &NodeStatus) -> fmt::Result {
     let help = "Transfers over HTTP that this node answered with overloaded, and did not forward.";
     let mut family = encoder.encode_descriptor("gateway_shed_transfers", help, None, Counter)?;
-    for (shard, shed) in status.get_gateway_shedding().0 {
+    let mut sheds = status.get_gateway_shedding().0;
+    // A series for every shard on every node would be too many.
+    status.replicas.iter().for_each(|replica| _ = sheds.entry(replica.shard).or_default());
+    for (shard, shed) in sheds {
         encode_value(family.encode_family(&[("shard", shard)])?, Counter, shed.shed_count as f64)?;
     }
     Ok(())
