@@ -1,9 +1,9 @@
 //! Measures each step of one payroll leader, with a real history, and of its 63 destinations.
 //!
-//! `cargo run --release -p bursa-ledger --example hot_leader -- [ENTRY_LENGTH] [REQUEST_LENGTH] [holds|flood]`
+//! `cargo run --release -p bursa-ledger --example hot_leader -- [ENTRY_LENGTH] [REQUEST_LENGTH] [holds|flood|transactions]`
 //!
 //! With `holds`, entries of new holds alternate with entries of their captures. With `flood`,
-//! each destination is offered four times its quota.
+//! each destination is offered four times its quota. With `transactions`, each has two postings.
 
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
@@ -96,7 +96,10 @@ fn main() {
             let unix_ms = now.unix_ms - random.random_range(0..REQUEST_AGE_MS_MAX);
             let draw = |_| draw_transfer(&mut random, &mut sent, unix_ms);
             let (transfers, wait) = (Vec::from_iter((0..request_length).map(draw)), Wait::Credited);
-            shards[0].submit_operation(if !has_holds {
+            shards[0].submit_operation(if mode == "transactions" {
+                let (transfers, details) = transfers.into_iter().map(create_transaction).unzip();
+                LedgerOperation::from_rows(None, transfers, details, wait)
+            } else if !has_holds {
                 LedgerOperation::Transfer { transfers, wait }
             } else if round % 2 == 0 {
                 let rows =
@@ -173,6 +176,19 @@ fn draw_transfer(random: &mut SmallRng, sent: &mut VecDeque<Transfer>, unix_ms: 
     }
     sent.push_back(transfer);
     transfer
+}
+
+/// Two payers each pay a payee of any shard.
+fn create_transaction(
+    Transfer { id, from, to, amount, max_fee }: Transfer,
+) -> (Transfer, TransferDetails) {
+    let (second_payer, second_payee) =
+        (from + u64::from(SHARD_COUNT), to * 7 % (ACCOUNTS_PER_SHARD * u64::from(SHARD_COUNT)));
+    let postings = [(from, to), (second_payer, second_payee)]
+        .map(|(from, to)| TransactionPosting::new(from, to, amount));
+    let transaction =
+        DetailedTransfer::from_postings(id, &postings, max_fee).expect("it has postings");
+    (transaction.transfer, transaction.details)
 }
 
 impl Shard {

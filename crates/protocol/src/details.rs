@@ -166,6 +166,7 @@ impl Memo {
 }
 
 impl From<Details> for EncodedDetails {
+    #[inline]
     fn from(details: Details) -> Self {
         let Details {
             reference,
@@ -197,6 +198,7 @@ impl From<Details> for EncodedDetails {
 }
 
 impl From<EncodedDetails> for Details {
+    #[inline]
     fn from(EncodedDetails(reference, refund_of, role): EncodedDetails) -> Self {
         let details = Self { reference, refund_of, ..Self::NONE };
         match role {

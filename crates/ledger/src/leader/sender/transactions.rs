@@ -42,7 +42,7 @@ pub struct WaitingTransaction {
     unpaid_leg_count: usize,
     arrival_height: u64,
     /// The number of payments to each other shard, when the transaction was last found funded.
-    leg_counts: BTreeMap<ShardId, u64>,
+    leg_counts: LegCounts,
     /// Of the asset in which it pays its fee.
     fee_scale: FeeScale,
     /// Present if its legs were counted as demand: its first payment, with its payer's total.
@@ -53,6 +53,31 @@ pub struct WaitingTransaction {
     probes: BTreeMap<ShardId, u64>,
     /// The destination that it waits for.
     blocker: Option<(ShardId, Blocker)>,
+}
+
+/// A number of payments for each destination, by ascending destination.
+#[derive(Clone, Debug, Default)]
+struct LegCounts(Vec<(ShardId, u64)>);
+
+impl LegCounts {
+    fn count_leg(&mut self, destination: ShardId) {
+        match self.0.binary_search_by_key(&destination, |&(peer, _)| peer) {
+            Ok(index) => self.0[index].1 += 1,
+            Err(index) => self.0.insert(index, (destination, 1)),
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (ShardId, u64)> + Clone {
+        self.0.iter().copied()
+    }
+
+    fn get_count(&self, destination: ShardId) -> u64 {
+        self.iter().find(|&(peer, _)| peer == destination).map_or(0, |(_, count)| count)
+    }
+
+    fn get_total(&self) -> u64 {
+        self.iter().map(|(_, count)| count).sum()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,7 +114,7 @@ fn sort_by_priority(
         .to_price(transaction.attempt.transfer.max_fee)
     {
         bid if bid >= fee_ceiling => fee_ceiling,
-        bid => bid / transaction.leg_counts.values().sum::<u64>().max(1),
+        bid => bid / transaction.leg_counts.get_total().max(1),
     };
     let turns = Vec::from_iter(assign_turns(transactions.iter().map(|transaction| {
         (
@@ -136,7 +161,7 @@ impl Sender {
         self.transactions = waiting;
         let due = sort_by_priority(due, builder.ledger.config.fee_ceiling);
         for transaction in &due {
-            for (&peer, count) in &transaction.leg_counts {
+            for (peer, count) in transaction.leg_counts.iter() {
                 self.links[peer as usize].waiting_leg_count -= count;
                 let key = (peer, transaction.attempt.transfer.from);
                 let payer_count =
@@ -171,7 +196,9 @@ impl Sender {
             link.is_halted
                 || match blocker {
                     Blocker::Probe => self.is_confirmed(peer, transaction.probes[&peer]),
-                    Blocker::Window => link.get_remaining_window() >= transaction.leg_counts[&peer],
+                    Blocker::Window => {
+                        link.get_remaining_window() >= transaction.leg_counts.get_count(peer)
+                    }
                     Blocker::Seal => false,
                 }
         })
@@ -221,7 +248,7 @@ impl Sender {
         let savepoint = post_payments(builder, context, legs).map_err(Obstacle::Reject)?;
         let is_remote = |leg: &&Payment| leg.destination != ledger.shard;
         // The balances decide which sources pay, so the counts may have changed during a wait.
-        let is_new = std::mem::take(&mut transaction.leg_counts).is_empty();
+        let is_new = std::mem::take(&mut transaction.leg_counts).0.is_empty();
         let Some(first_remote) = legs.iter().find(is_remote) else {
             commit_payments(savepoint, legs, ledger.shard);
             return Ok(());
@@ -230,12 +257,12 @@ impl Sender {
         let fee_max = get_fee_funds(legs, ledger.shard).min(transfer.max_fee);
         let (price_max, height) = (transaction.fee_scale.to_price(fee_max), ledger.get_height());
         for leg in legs.iter().filter(is_remote) {
-            *transaction.leg_counts.entry(leg.destination).or_default() += 1;
+            transaction.leg_counts.count_leg(leg.destination);
         }
         if is_new {
             self.count_offer(ledger, transaction, legs, price_max);
         }
-        self.changed.extend(transaction.leg_counts.keys().copied());
+        self.changed.extend(transaction.leg_counts.iter().map(|(peer, _)| peer));
         let price = self.get_transaction_price(ledger, transaction);
         let fee = transaction.fee_scale.to_fee(price);
         if price > price_max {
@@ -295,14 +322,16 @@ impl Sender {
         price_max: Amount,
     ) -> Option<ShardId> {
         let height = ledger.get_height();
-        let links = transaction.leg_counts.keys().map(|&peer| (peer, &self.links[peer as usize]));
+        let links =
+            transaction.leg_counts.iter().map(|(peer, _)| (peer, &self.links[peer as usize]));
         links.clone().find_map(|(_, link)| link.get_base_fee(height))?;
         let is_fee_too_low = self.get_transaction_price(ledger, transaction) > price_max;
         let candidates =
             links.filter(|(_, link)| !is_fee_too_low || link.get_current_fee(height) > 0);
         // A fee does not identify it: unused window accumulates at every other destination.
-        let bottleneck = candidates
-            .min_by_key(|(peer, link)| link.get_free_window() / transaction.leg_counts[peer]);
+        let bottleneck = candidates.min_by_key(|(peer, link)| {
+            link.get_free_window() / transaction.leg_counts.get_count(*peer)
+        });
         bottleneck.map(|(peer, _)| peer)
     }
 
@@ -313,8 +342,7 @@ impl Sender {
         transaction: &WaitingTransaction,
         is_counted: impl Fn(ShardId) -> bool,
     ) {
-        for (&peer, &count) in transaction.leg_counts.iter().filter(|&(&peer, _)| is_counted(peer))
-        {
+        for (peer, count) in transaction.leg_counts.iter().filter(|&(peer, _)| is_counted(peer)) {
             let demand = &mut self.links[peer as usize].demand;
             (0..count).for_each(|_| demand.count_offer(height, transaction.arrival_height));
             self.due.insert(peer);
@@ -353,8 +381,8 @@ impl Sender {
     }
 
     fn get_transaction_price(&self, ledger: &Ledger, transaction: &WaitingTransaction) -> Amount {
-        let get_fee = |(&peer, count): (&ShardId, &u64)| {
-            self.links[peer as usize].get_current_fee(ledger.get_height()).saturating_mul(*count)
+        let get_fee = |(peer, count): (ShardId, u64)| {
+            self.links[peer as usize].get_current_fee(ledger.get_height()).saturating_mul(count)
         };
         let total_fee = transaction.leg_counts.iter().map(get_fee).fold(0, Amount::saturating_add);
         total_fee.min(ledger.config.fee_ceiling)
@@ -374,7 +402,7 @@ impl Sender {
         }
         let surplus = price_max - self.get_transaction_price(ledger, transaction);
         self.links[peer as usize].get_current_fee(ledger.get_height())
-            + surplus / transaction.leg_counts.values().sum::<u64>()
+            + surplus / transaction.leg_counts.get_total()
     }
 
     /// A new transaction overtakes no waiting transfer. One that has waited leaves them half of the
@@ -388,7 +416,7 @@ impl Sender {
         mut turn: Option<&mut Turn>,
     ) -> Result<(), Obstacle> {
         let (height, mut result) = (ledger.get_height(), Ok(()));
-        for (&peer, &leg_count) in &transaction.leg_counts {
+        for (peer, leg_count) in transaction.leg_counts.iter() {
             let link = &self.links[peer as usize];
             let (window, waiting_count) =
                 (link.get_free_window(), link.queue.get_waiting_count() as u64);
@@ -455,7 +483,7 @@ impl Sender {
     }
 
     fn push_transaction(&mut self, transaction: WaitingTransaction) {
-        for (&peer, &count) in &transaction.leg_counts {
+        for (peer, count) in transaction.leg_counts.iter() {
             let link = &mut self.links[peer as usize];
             link.waiting_leg_count += count;
             *self.payer_leg_counts.entry((peer, transaction.attempt.transfer.from)).or_default() +=
