@@ -31,8 +31,8 @@ every sixth shard on one node. What the greedy layout gains is room to move. The
 distinct node sets, so hot shards that share a leader share all three nodes.
 
 Peers need no cap at 1,000 nodes, since three replicas per node can have only six. Copysets, which
-limit the distinct node sets to lower the chance that a multi-node failure takes some majority, were
-not built. They work against scattering, and with one shard per node there are few sets anyway.
+limit the distinct node sets to lower the chance that a multi-node failure takes some majority, came
+later, for clusters with many shards per node (copysets.md).
 
 The greedy layout takes 59 ms for 1,024 shards on 1,000 nodes, and a plan that changes nothing takes
 0.6 ms (one run each, at opt-level 2).

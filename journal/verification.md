@@ -1,7 +1,7 @@
 # Verifying a disk before it votes
 
 This replaces the witnesses of 0.3.0, of which [restores.md](restores.md) has the beginnings. The
-[model check](verification-model.md) has its own entry.
+[model check](verification-model.md) and the quorum of [five voters](five-replicas.md) have their own entries.
 
 ## Problem
 
