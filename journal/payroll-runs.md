@@ -43,3 +43,26 @@ a restart, as clients do; otherwise a rolled-back shard would resume a run that 
 otherwise reject half of a payroll for good. A scheduled run refreshes its batch hourly, or its claims and its rows would expire before it pays.
 
 `execute_at` uses the leader's own clock. The entry's time stays ahead for ever after one wrong leader, and the count of blocks stands still while the cluster is stopped.
+
+## Measurements
+
+1 million rows over HTTP, on six nodes and 64 shards, beside a payer of the same shard that sends one transfer at a time. The build was the development profile, and other work kept the
+32-core machine at a load average of 72 to 86. No run was on an idle machine. Balances and the audit were right in each.
+
+| Rows that may wait for an entry | From the commit until all are credited | The other payer's median | Its maximum |
+|---|---|---|---|
+| 8,192 | 3.5 and 4.1 s | 105 and 107 ms | 165 ms |
+| **16,384** | 2.5 and 2.3 s | 145 and 140 ms | 193 ms |
+| 32,768 | 2.2 and 1.9 s | 217 and 212 ms | 374 ms |
+
+An entry that claims payees is a barrier, so the run moves one entry per commit, and the other payer waits for two or three of them. Tracking claims and reservations in the speculative state
+would remove that trade-off, and was not tried. The leader spends about 0.5 microseconds per row, a third of it on the bitmap of claims.
+
+The commit took 2.5 to 3.6 s: it derives, looks up and uploads a million ids. With a leader kill after a quarter of the rows, paying took 1.7 s at a load of 56 with 32,768 rows, and 3.5 s at a load of 152 with 16,384.
+
+At a load of 160, `payroll run` took 8.9, 8.5 and 11.4 s, alternating with 6.4, 8.0 and 7.2 s for a release build of the client that sent its rows itself. The profiles differ, so
+that only bounds the cost of storing the payments first. Ten million rows took 74 s, and fill almost all of a payer's 256 MiB; the old client needed about a sixth of that.
+
+With reservations ignored on purpose, only 2 of 200 simulator seeds noticed, since few payers run short while a run is pending. That is too few for a stable test, so the ledger's tests cover the rule.
+
+A scheduled run of 1 million rows survived the wipe and the rebuild of each of its three replicas in turn, and was then paid.
