@@ -163,22 +163,14 @@ impl Api {
         mut request: Request,
         memory: &Arc<ConnectionMemory>,
     ) -> ResponseFuture {
-        self.serve_direct_request(&mut request, memory).unwrap_or_else(|| {
+        let route = DirectRoute::find(&request);
+        let response = route.and_then(|it| it.start_request(&self.gateway, &mut request, memory));
+        response.unwrap_or_else(|| {
             let method = request.method().clone();
             request.extensions_mut().insert(Arc::clone(memory));
             // A router is always ready.
             finish_response(self.router.clone().call(request), method, memory, ())
         })
-    }
-
-    /// Serves a valid request of the most frequent kinds, which need no header but `Authorization`.
-    /// The body of the response is a single buffer. Any other request is left as it is.
-    pub fn serve_direct_request(
-        &self,
-        request: &mut Request,
-        memory: &Arc<ConnectionMemory>,
-    ) -> Option<ResponseFuture> {
-        DirectRoute::find(request)?.start_request(&self.gateway, request, memory)
     }
 }
 

@@ -16,7 +16,12 @@ pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const INTERVAL: Duration = Duration::from_millis(50);
 
 const READ_DELAY_MAX: Duration = Duration::from_millis(10);
+/// A refused read misses every deadline, so the usual ones are refused only to protect the writes.
+const USUAL_READ_DELAY_MAX: Duration = Duration::from_millis(40);
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(60);
+
+/// The further decreases of the reads in an interval whose delay is long and growing.
+const LONG_QUEUE_STEP_COUNT: u32 = 3;
 
 /// No limit rises while the delay or the latency grows by more per interval.
 const GROWTH_MAX: Duration = Duration::from_millis(1);
@@ -138,10 +143,24 @@ impl LoadShedder {
         writes.measure_rates(interval_count);
         let has_relief;
         if delay > READ_DELAY_MAX {
-            // The usual reads yield only to a queue that is long or does not shrink.
-            let is_tolerable = delay < previous_delay.min(WRITE_DELAY_MAX);
+            // The usual reads yield only to a queue that is long or does not shrink. One
+            // interval does not show that, since a stall of the thread can fill it.
+            let is_short =
+                delay.min(previous_delay) <= USUAL_READ_DELAY_MAX && !writes.is_limited();
+            let is_tolerable = is_short || delay < previous_delay.min(WRITE_DELAY_MAX);
             has_relief =
                 is_draining || reads.lower_excess() || is_tolerable || reads.lower_usual_share();
+            // An interval lasts at least as long as the delay, so single steps would fall behind.
+            if !is_short && delay > previous_delay.max(WRITE_DELAY_MAX) {
+                for _ in 0..LONG_QUEUE_STEP_COUNT {
+                    if !reads.lower_excess() {
+                        reads.lower_usual_share();
+                    }
+                }
+            }
+            if is_short && !is_delay_growing {
+                reads.raise_limits(false);
+            }
         } else {
             has_relief = are_reads_slow && reads.lower_excess();
             if !writes.is_limited() && !is_delay_growing {

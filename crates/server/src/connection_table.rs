@@ -44,6 +44,8 @@ pub struct Connection {
     pub resets_unless_shut_down: AtomicBool,
     /// The client may still be sending a body that no handler reads.
     pub has_unread_body: AtomicBool,
+    /// Asks the socket to pause its input.
+    pub has_shed_read: AtomicBool,
     /// Replaced by an upgrade to the binary protocol, which has its own budget.
     memory: Mutex<Arc<ConnectionMemory>>,
 }
@@ -84,6 +86,7 @@ impl ConnectionTable {
             eviction: CancellationToken::new(),
             resets_unless_shut_down: AtomicBool::new(false),
             has_unread_body: AtomicBool::new(false),
+            has_shed_read: AtomicBool::new(false),
             memory: Mutex::new(memory),
         });
         let id = self.connections.lock().insert_connection(Arc::clone(&connection));
@@ -156,6 +159,11 @@ impl Connections {
 impl Connection {
     pub fn get_memory(&self) -> Arc<ConnectionMemory> {
         Arc::clone(&self.memory.lock())
+    }
+
+    /// Changes with each read and write.
+    pub fn get_activity_mark(&self) -> u64 {
+        self.last_active_us.load(Ordering::Relaxed)
     }
 
     pub fn set_memory(&self, memory: Arc<ConnectionMemory>) {

@@ -35,13 +35,19 @@ enum Session {
 /// A thread's connections share these, so that they stay in the cache.
 pub struct Buffers {
     input: Box<[u8]>,
-    /// Empty between calls.
+    /// Empty between calls, unless one has failed.
     output: Vec<u8>,
 }
 
 impl Default for Buffers {
     fn default() -> Self {
         Self { input: vec![0; READ_BUFFER_BYTES].into(), output: Vec::new() }
+    }
+}
+
+impl Buffers {
+    pub fn discard_output(&mut self) {
+        self.output.clear();
     }
 }
 
@@ -83,13 +89,16 @@ impl Connection {
         request: &HttpRequest,
         ticket: Ticket,
         Buffers { output, .. }: &mut Buffers,
-    ) -> io::Result<()> {
+        on_end: &mut impl OnEnd,
+    ) -> anyhow::Result<()> {
         match &mut self.session {
             Session::Connecting => unreachable!("the connection has no capacity"),
             Session::Http1(it) => it.send_request(&endpoint.http1_head, request, ticket, output),
-            Session::Http2(it) => it.send_request(&endpoint.http2_head, request, ticket, output),
+            Session::Http2(it) => {
+                it.send_request(&endpoint.http2_head, request, ticket, output, on_end)?
+            }
         }
-        self.write_output(output)
+        Ok(self.write_output(output)?)
     }
 
     /// Ends the requests whose deadlines are not after `now`.
@@ -98,13 +107,13 @@ impl Connection {
         now: Duration,
         Buffers { output, .. }: &mut Buffers,
         on_end: &mut impl OnEnd,
-    ) -> io::Result<()> {
+    ) -> anyhow::Result<()> {
         match &mut self.session {
             Session::Connecting => {}
             Session::Http1(session) => session.expire_requests(now, on_end),
-            Session::Http2(session) => session.expire_requests(now, output, on_end),
+            Session::Http2(session) => session.expire_requests(now, output, on_end)?,
         }
-        if output.is_empty() { Ok(()) } else { self.write_output(output) }
+        if output.is_empty() { Ok(()) } else { Ok(self.write_output(output)?) }
     }
 
     /// After an error, the connection must be closed.
@@ -123,7 +132,7 @@ impl Connection {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 result => result?,
             };
-            self.receive_bytes(&input[..length], output, on_end).inspect_err(|_| output.clear())?;
+            self.receive_bytes(&input[..length], output, on_end)?;
             // A short read has emptied the socket, and later bytes cause another event.
             has_input = length == input.len() || is_closed;
         }
@@ -133,8 +142,7 @@ impl Connection {
             self.start_session(endpoint, output)?;
             // An HTTP/2 server may send its settings together with the end of the handshake.
             let early_input = std::mem::take(&mut self.partial_input);
-            (self.session.receive_bytes(&early_input, &mut self.partial_input, output, on_end))
-                .inspect_err(|_| output.clear())?;
+            (self.session.receive_bytes(&early_input, &mut self.partial_input, output, on_end))?;
         }
         Ok(self.write_output(output)?)
     }
@@ -144,7 +152,7 @@ impl Connection {
         self.session = match endpoint.version {
             HttpVersion::Http1 => Session::Http1(http1::Session::default()),
             HttpVersion::Http2 if may_be_http2 => {
-                Session::Http2(Box::new(http2::Session::start(output)))
+                Session::Http2(Box::new(http2::Session::start(output)?))
             }
             HttpVersion::Http2 => bail!("it does not negotiate HTTP/2; pass --http-version 1.1"),
         };

@@ -41,7 +41,10 @@ impl Endpoint {
                 tls: has_tls.then(|| (Arc::clone(&tls), name)),
                 version,
                 http1_head: http1::CommonHead::new(authority.as_str(), &authorization),
-                http2_head: http2::CommonHead::new(has_tls, authority.as_str(), &authorization),
+                http2_head: http2::CommonHead {
+                    uri: uri.clone(),
+                    authorization: authorization.parse()?,
+                },
                 uri,
             })
         };

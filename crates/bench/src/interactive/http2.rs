@@ -1,199 +1,146 @@
-//! The client side of HTTP/2, without I/O.
-//!
-//! It compresses headers as `h2` and nghttp2 do: the path and the token are Huffman literals in every
-//! request. So a node's work to decode them is that for a common client.
+//! The client side of HTTP/2: the `h2` crate on buffers in memory, polled without a runtime.
 
-use std::collections::VecDeque;
+use std::cell::RefCell;
+use std::io;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use bursa_http2::frame::{
-    self, CLIENT_PREFACE, ErrorCode, Frame, FrameReader, INITIAL_WINDOW_BYTES, PAYLOAD_BYTES_MAX,
-    STREAM_ID_MAX, Settings, StreamId, WINDOW_BYTES_MAX, flag, kind, setting,
-};
-use bursa_http2::hpack::{self, Decoder, Literal};
-use bytes::{Buf, Bytes};
-use http::StatusCode;
+use anyhow::{Context as _, bail};
+use bytes::{Buf, Bytes, BytesMut};
+use futures::FutureExt;
+use h2::RecvStream;
+use h2::client::{Builder, ResponseFuture, SendRequest};
+use http::header::{AUTHORIZATION, CONTENT_LENGTH};
+use http::uri::PathAndQuery;
+use http::{HeaderValue, Method, Request, StatusCode, Uri};
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::exchange::{HttpRequest, HttpResponse, OnEnd, Ticket};
 
 /// Unless the server allows fewer.
 const STREAM_COUNT_MAX: usize = 256;
+const STREAM_WINDOW_BYTES: u32 = 4 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 
-const HEADER_BLOCK_BYTES_MAX: usize = 64 << 10;
-
-/// The encoded fields that every request to one node has after its method and path.
+/// What every request to one node has.
 pub struct CommonHead {
-    /// Adds the authority to the server's table.
-    first: Vec<u8>,
-    later: Vec<u8>,
+    pub uri: Uri,
+    pub authorization: HeaderValue,
 }
 
 pub struct Session {
-    reader: FrameReader,
-    decoder: Decoder,
-    scratch: Vec<u8>,
-    state: State,
-}
-
-struct State {
-    /// Ascending by id and by deadline.
-    streams: VecDeque<Stream>,
-    next_id: StreamId,
-    /// Absent until the server's settings arrive.
-    stream_count_max: Option<usize>,
-    initial_window_bytes: i64,
-    window_bytes: i64,
-    /// Since the last update of the connection's window. A stream's own is never exhausted.
-    received_bytes: u32,
+    sender: SendRequest<Bytes>,
+    driver: h2::client::Connection<MemoryStream, Bytes>,
+    buffers: Rc<RefCell<StreamBuffers>>,
+    streams: Slab<Stream>,
+    /// By the keys of `streams`. Each adds its key to `woken_keys`.
+    wakers: Vec<Waker>,
+    woken_keys: Arc<Mutex<Vec<usize>>>,
+    /// A copy of the sender's, which takes a lock. Zero until the server's settings arrive.
+    stream_count_max: usize,
+    /// It has refused a request, or has ended.
     is_closing: bool,
 }
 
 struct Stream {
-    id: StreamId,
     ticket: Ticket,
-    unsent_body: Bytes,
-    window_bytes: i64,
-    status: Option<StatusCode>,
-    body: Vec<u8>,
+    stage: Stage,
 }
 
-impl CommonHead {
-    pub fn new(has_tls: bool, authority: &str, authorization: &str) -> Self {
-        let [first, later] = [true, false].map(|is_first| {
-            let (mut block, scheme) = (Vec::new(), if has_tls { "https" } else { "http" });
-            hpack::encode_field(":scheme", scheme.as_bytes(), Literal::Huffman, &mut block);
-            if is_first {
-                hpack::encode_field(
-                    ":authority",
-                    authority.as_bytes(),
-                    Literal::Indexed,
-                    &mut block,
-                );
-            } else {
-                hpack::encode_index(hpack::FIRST_DYNAMIC_INDEX, &mut block);
-            }
-            let token = authorization.as_bytes();
-            hpack::encode_field("authorization", token, Literal::Huffman, &mut block);
-            block
-        });
-        Self { first, later }
-    }
+enum Stage {
+    Head(ResponseFuture),
+    Body { status: StatusCode, stream: RecvStream, bytes: Vec<u8> },
+}
+
+struct StreamWaker {
+    key: usize,
+    woken_keys: Arc<Mutex<Vec<usize>>>,
+}
+
+struct MemoryStream(Rc<RefCell<StreamBuffers>>);
+
+#[derive(Default)]
+struct StreamBuffers {
+    input: BytesMut,
+    /// The caller's buffer, during a poll.
+    output: Vec<u8>,
 }
 
 impl Session {
-    pub fn start(output: &mut Vec<u8>) -> Self {
-        output.extend(CLIENT_PREFACE);
-        let settings =
-            [(setting::ENABLE_PUSH, 0), (setting::INITIAL_WINDOW_SIZE, WINDOW_BYTES_MAX)];
-        frame::encode_settings(&settings, output);
-        frame::encode_window_update(0, WINDOW_BYTES_MAX - INITIAL_WINDOW_BYTES, output);
-        let state = State {
-            streams: VecDeque::new(),
-            next_id: 1,
-            stream_count_max: None,
-            initial_window_bytes: INITIAL_WINDOW_BYTES.into(),
-            window_bytes: INITIAL_WINDOW_BYTES.into(),
-            received_bytes: 0,
-            is_closing: false,
+    pub fn start(output: &mut Vec<u8>) -> anyhow::Result<Self> {
+        let buffers = Rc::<RefCell<StreamBuffers>>::default();
+        let handshake = Builder::new()
+            .initial_max_send_streams(0)
+            .initial_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .handshake(MemoryStream(Rc::clone(&buffers)));
+        let (sender, driver) =
+            pin!(handshake).now_or_never().context("the preface has blocked")??;
+        output.append(&mut buffers.borrow_mut().output);
+        let (streams, wakers, woken_keys, stream_count_max, is_closing) = Default::default();
+        let mut session = Self {
+            sender,
+            driver,
+            buffers,
+            streams,
+            wakers,
+            woken_keys,
+            stream_count_max,
+            is_closing,
         };
-        let reader = FrameReader::new(HEADER_BLOCK_BYTES_MAX);
-        Self { reader, decoder: Decoder::new(HEADER_BLOCK_BYTES_MAX), scratch: Vec::new(), state }
+        session.poll_driver(output)?;
+        Ok(session)
     }
 
     pub fn has_capacity(&self) -> bool {
-        !self.state.is_closing && Some(self.state.streams.len()) < self.state.stream_count_max
+        !self.is_closing && self.streams.len() < self.stream_count_max
     }
 
     pub fn is_finished(&self) -> bool {
-        self.state.is_closing && self.state.streams.is_empty()
+        self.is_closing && self.streams.is_empty()
     }
 
     pub fn send_request(
         &mut self,
         head: &CommonHead,
-        HttpRequest { path, body }: &HttpRequest,
+        request: &HttpRequest,
         ticket: Ticket,
         output: &mut Vec<u8>,
-    ) {
-        let (state, block) = (&mut self.state, &mut self.scratch);
-        let (id, method) = (state.next_id, if body.is_some() { "POST" } else { "GET" });
-        state.next_id += 2;
-        state.is_closing |= state.next_id > STREAM_ID_MAX;
-        block.clear();
-        hpack::encode_field(":method", method.as_bytes(), Literal::Huffman, block);
-        hpack::encode_field(":path", path.as_bytes(), Literal::Huffman, block);
-        block.extend(if id == 1 { &head.first } else { &head.later });
-        if let Some(body) = body {
-            let mut digits = itoa::Buffer::new();
-            let length = digits.format(body.len()).as_bytes();
-            hpack::encode_field("content-length", length, Literal::Huffman, block);
+        on_end: &mut impl OnEnd,
+    ) -> anyhow::Result<()> {
+        let Ok(response) = self.open_stream(head, request) else {
+            self.is_closing = true;
+            on_end(ticket, None);
+            return Ok(());
+        };
+        let key = self.streams.insert(Stream { ticket, stage: Stage::Head(response) });
+        if key == self.wakers.len() {
+            let woken_keys = Arc::clone(&self.woken_keys);
+            self.wakers.push(Arc::new(StreamWaker { key, woken_keys }).into());
         }
-        let unsent_body = body.clone().unwrap_or_default();
-        frame::encode_headers(id, block, unsent_body.is_empty(), output);
-        let window_bytes = state.initial_window_bytes;
-        let mut stream =
-            Stream { id, ticket, unsent_body, window_bytes, status: None, body: Vec::new() };
-        stream.send_body(&mut state.window_bytes, output);
-        state.streams.push_back(stream);
+        self.poll_stream(key, on_end);
+        self.poll_driver(output)
     }
 
-    /// Removes the complete frames from `input`.
     pub fn receive(
         &mut self,
         input: &mut &[u8],
         output: &mut Vec<u8>,
         on_end: &mut impl OnEnd,
     ) -> anyhow::Result<()> {
-        let Self { reader, decoder, scratch, state } = self;
-        while let Some(frame) = reader.take_frame(input)? {
-            match frame {
-                Frame::Headers { stream, block, is_last } => {
-                    let mut status = None;
-                    decoder.decode_block(block, scratch, |name, value| {
-                        if name == b":status" {
-                            status = StatusCode::from_bytes(value).ok();
-                        }
-                    })?;
-                    if let Some(index) = state.find_stream(stream) {
-                        state.streams[index].status = status.or(state.streams[index].status);
-                        state.receive_body(index, &[], is_last, output, on_end)?;
-                    }
-                }
-                Frame::Data { stream, bytes, window_bytes, is_last } => {
-                    state.received_bytes += window_bytes;
-                    if state.received_bytes > WINDOW_BYTES_MAX / 2 {
-                        let increment = std::mem::take(&mut state.received_bytes);
-                        frame::encode_window_update(0, increment, output);
-                    }
-                    if let Some(index) = state.find_stream(stream) {
-                        state.receive_body(index, bytes, is_last, output, on_end)?;
-                    }
-                }
-                Frame::Reset { stream } => {
-                    let stream = state.find_stream(stream).and_then(|it| state.streams.remove(it));
-                    stream.into_iter().for_each(|stream| on_end(stream.ticket, None));
-                }
-                Frame::GoAway { last_stream } => {
-                    state.is_closing = true;
-                    while let Some(stream) = state.streams.pop_back_if(|it| it.id > last_stream) {
-                        on_end(stream.ticket, None);
-                    }
-                }
-                Frame::WindowUpdate { stream, increment } => {
-                    if stream == 0 {
-                        state.window_bytes += i64::from(increment);
-                    } else if let Some(index) = state.find_stream(stream) {
-                        state.streams[index].window_bytes += i64::from(increment);
-                    }
-                    state.send_bodies(output);
-                }
-                Frame::Settings(settings) => state.apply_settings(settings, output)?,
-                Frame::Ping(payload) => {
-                    frame::encode_frame(kind::PING, flag::ACK, 0, payload, output)
-                }
-                Frame::Ignored => {}
-            }
+        self.buffers.borrow_mut().input.extend_from_slice(std::mem::take(input));
+        self.poll_driver(output)?;
+        if self.stream_count_max == 0 {
+            self.stream_count_max = self.sender.current_max_send_streams().min(STREAM_COUNT_MAX);
+        }
+        // The window updates that this causes leave with the next poll of the driver.
+        while let Some(key) = { self.woken_keys.lock().pop() } {
+            self.poll_stream(key, on_end);
         }
         Ok(())
     }
@@ -204,84 +151,130 @@ impl Session {
         now: Duration,
         output: &mut Vec<u8>,
         on_end: &mut impl OnEnd,
-    ) {
-        while let Some(stream) = self.state.streams.pop_front_if(|it| it.ticket.deadline <= now) {
-            frame::encode_reset(stream.id, ErrorCode::Cancel, output);
-            on_end(stream.ticket, None);
-        }
-    }
-}
-
-impl State {
-    fn find_stream(&self, id: StreamId) -> Option<usize> {
-        self.streams.binary_search_by_key(&id, |stream| stream.id).ok()
-    }
-
-    fn receive_body(
-        &mut self,
-        index: usize,
-        bytes: &[u8],
-        is_last: bool,
-        output: &mut Vec<u8>,
-        on_end: &mut impl OnEnd,
     ) -> anyhow::Result<()> {
-        let stream = &mut self.streams[index];
-        let status = stream.status.context("a response has no valid status")?;
-        let mut body = bytes;
-        if !is_last || !stream.body.is_empty() {
-            stream.body.extend_from_slice(bytes);
-            body = &stream.body;
-        }
-        if is_last {
-            on_end(stream.ticket, Some(HttpResponse { status, body }));
-            if !stream.unsent_body.is_empty() {
-                frame::encode_reset(stream.id, ErrorCode::Cancel, output);
+        self.streams.retain(|_, stream| {
+            let is_open = stream.ticket.deadline > now;
+            if !is_open {
+                on_end(stream.ticket, None);
             }
-            self.streams.remove(index);
+            is_open
+        });
+        self.poll_driver(output)
+    }
+
+    fn open_stream(
+        &mut self,
+        head: &CommonHead,
+        HttpRequest { path, body }: &HttpRequest,
+    ) -> anyhow::Result<ResponseFuture> {
+        let mut parts = head.uri.clone().into_parts();
+        parts.path_and_query = Some(PathAndQuery::try_from(path.as_str())?);
+        let mut request = Request::new(());
+        *request.uri_mut() = Uri::from_parts(parts)?;
+        request.headers_mut().insert(AUTHORIZATION, head.authorization.clone());
+        if let Some(body) = body {
+            *request.method_mut() = Method::POST;
+            request.headers_mut().insert(CONTENT_LENGTH, body.len().into());
+        }
+        let (response, mut stream) = self.sender.send_request(request, body.is_none())?;
+        if let Some(body) = body {
+            stream.send_data(body.clone(), true)?;
+        }
+        Ok(response)
+    }
+
+    fn poll_driver(&mut self, output: &mut Vec<u8>) -> anyhow::Result<()> {
+        std::mem::swap(output, &mut self.buffers.borrow_mut().output);
+        let poll = self.driver.poll_unpin(&mut Context::from_waker(Waker::noop()));
+        std::mem::swap(output, &mut self.buffers.borrow_mut().output);
+        match poll {
+            Poll::Pending => {}
+            // The last responses may still be unread.
+            Poll::Ready(Ok(())) => self.is_closing = true,
+            Poll::Ready(Err(error)) => bail!(error),
         }
         Ok(())
     }
 
-    fn apply_settings(&mut self, settings: Settings, output: &mut Vec<u8>) -> anyhow::Result<()> {
-        let stream_count_max = self.stream_count_max.get_or_insert(STREAM_COUNT_MAX);
-        for (id, value) in settings {
-            match id {
-                setting::MAX_CONCURRENT_STREAMS => {
-                    *stream_count_max = STREAM_COUNT_MAX.min(value as usize);
-                }
-                setting::INITIAL_WINDOW_SIZE => {
-                    let change = i64::from(value) - self.initial_window_bytes;
-                    self.initial_window_bytes += change;
-                    self.streams.iter_mut().for_each(|stream| stream.window_bytes += change);
-                }
-                setting::HEADER_TABLE_SIZE => ensure!(
-                    value as usize >= hpack::TABLE_BYTES_MAX,
-                    "the server's header table has {value} bytes, which is below the default"
-                ),
-                _ => {}
-            }
-        }
-        frame::encode_frame(kind::SETTINGS, flag::ACK, 0, &[], output);
-        self.send_bodies(output);
-        Ok(())
-    }
-
-    fn send_bodies(&mut self, output: &mut Vec<u8>) {
-        self.streams.iter_mut().for_each(|stream| stream.send_body(&mut self.window_bytes, output));
+    fn poll_stream(&mut self, key: usize, on_end: &mut impl OnEnd) {
+        let Some(Stream { ticket, stage }) = self.streams.get_mut(key) else { return };
+        let Poll::Ready(result) = stage.poll_response(&mut Context::from_waker(&self.wakers[key]))
+        else {
+            return;
+        };
+        on_end(
+            *ticket,
+            result.as_ref().ok().map(|(status, body)| HttpResponse { status: *status, body }),
+        );
+        self.streams.remove(key);
     }
 }
 
-impl Stream {
-    fn send_body(&mut self, connection_window_bytes: &mut i64, output: &mut Vec<u8>) {
-        let get_length = |body: &Bytes| body.len().min(PAYLOAD_BYTES_MAX) as i64;
-        while let length @ 1.. =
-            get_length(&self.unsent_body).min(self.window_bytes).min(*connection_window_bytes)
-        {
-            let (bytes, rest) = self.unsent_body.split_at(length as usize);
-            frame::encode_data(self.id, bytes, rest.is_empty(), output);
-            self.unsent_body.advance(length as usize);
-            self.window_bytes -= length;
-            *connection_window_bytes -= length;
+impl Stage {
+    fn poll_response(
+        &mut self,
+        context: &mut Context,
+    ) -> Poll<Result<(StatusCode, Bytes), h2::Error>> {
+        loop {
+            match self {
+                Self::Head(response) => {
+                    let (head, stream) = ready!(response.poll_unpin(context))?.into_parts();
+                    *self = Self::Body { status: head.status, stream, bytes: Vec::new() };
+                }
+                Self::Body { status, stream, bytes } => {
+                    let Some(chunk) = ready!(stream.poll_data(context)).transpose()? else {
+                        return Poll::Ready(Ok((*status, std::mem::take(bytes).into())));
+                    };
+                    stream.flow_control().release_capacity(chunk.len())?;
+                    if bytes.is_empty() && stream.is_end_stream() {
+                        return Poll::Ready(Ok((*status, chunk)));
+                    }
+                    bytes.extend_from_slice(&chunk);
+                }
+            }
         }
+    }
+}
+
+impl Wake for StreamWaker {
+    fn wake(self: Arc<Self>) {
+        self.woken_keys.lock().push(self.key);
+    }
+}
+
+impl AsyncRead for MemoryStream {
+    /// It registers no waker, since the driver is polled after each input.
+    fn poll_read(
+        self: Pin<&mut Self>,
+        _: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        let input = &mut self.0.borrow_mut().input;
+        if input.is_empty() {
+            return Poll::Pending;
+        }
+        let length = input.len().min(buffer.remaining());
+        buffer.put_slice(&input[..length]);
+        input.advance(length);
+        if input.is_empty() {
+            // A new allocation is more likely to be in the cache.
+            *input = BytesMut::new();
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for MemoryStream {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.0.borrow_mut().output.extend_from_slice(bytes);
+        Poll::Ready(Ok(bytes.len()))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }

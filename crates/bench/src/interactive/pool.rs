@@ -17,7 +17,7 @@ use super::readiness::Readiness;
 use super::timer::PreciseTimer;
 
 /// Per thread and node. More would delay the thread's requests when a node returns.
-const HANDSHAKE_COUNT_MAX: usize = 8;
+const HANDSHAKE_COUNT_MAX: usize = 16;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
@@ -201,8 +201,8 @@ impl Pool {
         let Slot { node, connection, .. } = &mut self.slots[index];
         let connection = connection.as_mut().expect("an acquired slot has a connection");
         let endpoint = &self.nodes[*node].endpoint;
-        let result = connection.send_request(endpoint, request, ticket, &mut self.buffers);
-        self.update_slot(index, result.map_err(Into::into), on_end);
+        let result = connection.send_request(endpoint, request, ticket, &mut self.buffers, on_end);
+        self.update_slot(index, result, on_end);
     }
 
     /// Serves the connections for a short time, while no request is open.
@@ -254,9 +254,7 @@ impl Pool {
             };
             let result = match connect_deadline.is_some_and(|deadline| instant >= deadline) {
                 true => Err(anyhow!("no answer within {CONNECT_TIMEOUT:?}")),
-                false => {
-                    connection.expire_requests(now, &mut self.buffers, on_end).map_err(Into::into)
-                }
+                false => connection.expire_requests(now, &mut self.buffers, on_end),
             };
             self.update_slot(index, result, on_end);
         }
@@ -271,6 +269,7 @@ impl Pool {
         {
             // The socket is about to be closed.
             let _ = connection.expire_requests(Duration::MAX, &mut self.buffers, on_end);
+            self.buffers.discard_output();
             node.empty_slots.push(index);
             match slot.connect_deadline.take() {
                 Some(_) => node.record_failure(result.err()),

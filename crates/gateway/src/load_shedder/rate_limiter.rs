@@ -11,6 +11,9 @@ const CREDIT_MAX: f64 = 256.0;
 /// Covers random arrivals, and the clients of a failed node.
 const USUAL_FACTOR_MAX: f64 = 1.5;
 
+/// A sole token's usual rate rises at once to keep its rate below this multiple.
+const SOLE_FACTOR_MAX: f64 = 1.4;
+
 /// A storm arrives in bursts, so one quiet interval must not lift the limits.
 const QUIET_INTERVAL_COUNT_MIN: u32 = 40;
 
@@ -88,9 +91,15 @@ impl RateLimiter {
 
     /// Ends an interval that has lasted `interval_count` times its nominal duration.
     pub fn measure_rates(&mut self, interval_count: f64) {
+        let allows_excess = self.tokens.len() == 1
+            && self.limits.is_none_or(|limits| limits.usual_factor >= USUAL_FACTOR_MAX);
         for token in self.tokens.values_mut() {
             token.offered_rate =
                 f64::from(std::mem::take(&mut token.offered_count)) / interval_count;
+            // A sole token's excess would be refused in favor of no other token.
+            if allows_excess {
+                token.usual_rate = token.usual_rate.max(token.offered_rate / SOLE_FACTOR_MAX);
+            }
         }
         let is_quiet = self.limits.is_some_and(|limits| {
             self.tokens.values().all(|token| token.offered_rate * 1.25 < limits.get_limit(token))
@@ -140,12 +149,7 @@ impl RateLimiter {
     /// Moves the usual rate of each token that is within its limit toward its last rate, by `weight`.
     pub fn update_usual_rates(&mut self, weight: f64, is_warmup: bool) {
         let limits = self.limits.unwrap_or(Limits::NONE);
-        let is_sole_token = self.tokens.len() == 1;
         self.tokens.retain(|_, token| {
-            // Its excess would be refused in favor of no other token.
-            if is_sole_token {
-                token.usual_rate = token.usual_rate.max(token.offered_rate / USUAL_FACTOR_MAX);
-            }
             if token.offered_rate <= limits.get_limit(token) {
                 let rate_max = SAMPLE_FACTOR_MAX * token.usual_rate.max(LIMIT_MIN);
                 let rate =

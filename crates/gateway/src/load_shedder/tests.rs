@@ -197,7 +197,7 @@ fn slow_replicas_do_not_prolong_the_limits_of_an_earlier_stall() {
         for _ in 0..90 {
             model.shedder.admit_request(Read, 1);
         }
-        model.shedder.record_delay(20 * STEP, model.now + index * SAMPLE_INTERVAL);
+        model.shedder.record_delay(50 * STEP, model.now + index * SAMPLE_INTERVAL);
     }
     model.now += 30 * SAMPLE_INTERVAL;
     assert!(model.run_streams(1, &PAYDAY)[1] < 0.9, "the stall has caused no limit");

@@ -32,7 +32,8 @@ use crate::tls::ClientPortTls;
 const TLS_WRITE_BUFFER_BYTES: usize = 64 << 10;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const TLS_HANDSHAKES_PER_THREAD: usize = 4;
+/// A node that returns under load must take thousands of connections within a second.
+const TLS_HANDSHAKES_PER_THREAD: usize = 32;
 
 /// Drops a client that is unreachable or does not read.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);

@@ -1,34 +1,25 @@
 //! HTTP/1 or HTTP/2 on one client connection, whichever its first bytes are.
 
 use std::convert::Infallible;
-use std::future::poll_fn;
-use std::io::Cursor;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{StatusCode, Version};
 use axum::response::IntoResponse;
-use bursa_api::{Api, Problem, ResponseFuture};
-use bursa_budget::{ConnectionMemory, MemoryClass};
-use bursa_http2::frame::CLIENT_PREFACE;
+use bursa_api::{Api, Problem, ShedRead};
+use bursa_budget::{ConnectionMemory, MemoryClass, Reservation};
 use bursa_protocol::wire::UPGRADE_PATH;
-use futures::FutureExt;
-use futures::future::{self, BoxFuture};
-use hyper::server::conn::http1::Builder;
+use futures::{FutureExt, future};
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::AsyncReadExt;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
-use super::http1::{Ending, serve_plain_requests};
-use super::http2::serve_http2;
 use super::request_body::{BodyHeaders, RequestBody};
-use super::transport::{ClientStream, Transport};
 use crate::connection_table::Connection;
 use crate::gated_future::GatedFuture;
 
@@ -38,168 +29,129 @@ const HTTP_BUFFER_BYTES: usize = 32 << 10;
 /// With more shards, a cursor of the event feed may need a head of twice that size.
 const SHORT_CURSOR_SHARD_COUNT_MAX: u32 = 2048;
 
-/// Covers the idle time before a request too.
-const REQUEST_HEAD_TIMEOUT: Duration = Duration::from_secs(60);
+/// A connection is idle if no request begins in one such interval. hyper's own timeouts would cost
+/// a timer per request, and cover neither the first bytes nor HTTP/2.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
-/// A longer head of a stream is charged, since a connection can have 256 of them.
+const STREAM_COUNT_MAX: u32 = 256;
+
+/// A longer head of a stream is charged, since a connection can have `STREAM_COUNT_MAX` of them.
 const UNCHARGED_HEAD_BYTES_MAX: usize = 2 << 10;
 
-/// Passes the requests of one connection to the API.
-pub struct Service {
-    pub connection: Arc<Connection>,
-    pub head_bytes_max: usize,
-    api: Api,
-    memory: Arc<ConnectionMemory>,
-    has_recent_request: AtomicBool,
-}
-
-/// Begins when the node stops or the connection is idle. The open requests are still answered.
-pub struct Closing<'a>(Option<GatedFuture<BoxFuture<'a, ()>>>);
+/// The bytes of request bodies that no handler has read yet. No budget covers them.
+const CONNECTION_WINDOW_BYTES: u32 = 512 << 10;
+const STREAM_WINDOW_BYTES: u32 = 128 << 10;
 
 pub async fn serve_http(
-    stream: impl ClientStream,
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     connection: &Arc<Connection>,
     api: Api,
-    shutdown: watch::Receiver<()>,
+    mut shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
-    let service = &Service {
-        connection: Arc::clone(connection),
-        head_bytes_max: HTTP_BUFFER_BYTES << u32::from(has_long_cursors),
-        api,
-        memory: connection.get_memory(),
-        has_recent_request: AtomicBool::new(false),
-    };
-    // The node waits until every receiver is dropped, so one must outlast the signal.
-    let closing = &mut Closing::new(service, shutdown.clone());
-    let mut transport = Transport::new(stream);
-    while transport.input.len() < CLIENT_PREFACE.len()
-        && CLIENT_PREFACE.starts_with(&transport.input)
-    {
-        let receive = poll_fn(|context| match closing.has_begun(context) {
-            true => Poll::Ready(Ok(None)),
-            false => transport.poll_receive(context, |_| ()),
-        });
-        if receive.await?.is_none() {
-            return Ok(());
-        }
-    }
-    if transport.input.starts_with(CLIENT_PREFACE) {
-        return Ok(Box::pin(serve_http2(transport, service, closing)).await?);
-    }
-    match serve_plain_requests(&mut transport, service, closing).await? {
-        Ending::Closed => Ok(()),
-        Ending::OtherRequest => Box::pin(serve_with_hyper(transport, service, closing)).await,
-    }
-}
-
-async fn serve_with_hyper(
-    transport: Transport<impl ClientStream>,
-    service: &Service,
-    closing: &mut Closing<'_>,
-) -> anyhow::Result<()> {
-    let connection = &service.connection;
-    let serve_request = service_fn(move |request: Request<_>| {
+    let head_bytes_max = HTTP_BUFFER_BYTES << u32::from(has_long_cursors);
+    let builder = create_builder(head_bytes_max);
+    let (has_request, has_recent_request) = &<(AtomicBool, AtomicBool)>::default();
+    let memory = connection.get_memory();
+    let service = service_fn(move |request: Request<_>| {
+        has_request.store(true, Ordering::Relaxed);
+        has_recent_request.store(true, Ordering::Relaxed);
         if request.version() < Version::HTTP_11 {
             connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
         }
         let body_headers = BodyHeaders::new(&request);
-        let mut request = request.map(|body| Body::new(RequestBody::new(body, connection)));
+        let mut request = request.map(|body| RequestBody::wrap(body, connection));
         if request.uri().path() == UPGRADE_PATH {
             request.extensions_mut().insert(Arc::clone(connection));
         }
-        let response = service.serve_request(request);
-        response.map(move |response| Ok::<_, Infallible>(body_headers.mark_response(response)))
+        let response = match admit_head(&request, head_bytes_max, &memory) {
+            Ok(None) => api.serve_request(request, &memory),
+            Ok(reservation) => {
+                api.serve_request(request, &memory).inspect(|_| drop(reservation)).boxed()
+            }
+            Err(problem) => future::ready(problem.into_response()).boxed(),
+        };
+        let connection = Arc::clone(connection);
+        response.map(move |response| {
+            if response.extensions().get::<ShedRead>().is_some() {
+                connection.has_shed_read.store(true, Ordering::Relaxed);
+            }
+            Ok::<_, Infallible>(body_headers.mark_response(response))
+        })
     });
-    let (reader, writer) = tokio::io::split(transport.stream);
-    let stream = tokio::io::join(Cursor::new(transport.input).chain(reader), writer);
-    let mut hyper = pin!(
-        Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(REQUEST_HEAD_TIMEOUT)
-            .max_buf_size(service.head_bytes_max)
-            // Otherwise hyper may copy a body, and release its reservation before it is sent.
-            .writev(true)
-            .serve_connection(TokioIo::new(stream), serve_request)
-            .with_upgrades()
-    );
+    let wait_for_close = GatedFuture::new(async {
+        tokio::select! {
+            _ = shutdown.changed() => {}
+            () = wait_for_interval(|| !has_recent_request.swap(false, Ordering::Relaxed)) => {}
+        }
+    });
+    let mut serve = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
     tokio::select! {
         biased;
-        result = &mut hyper => return Ok(result?),
-        () = poll_fn(|context| closing.poll_start(context)) => {}
+        result = &mut serve => return result.map_err(anyhow::Error::from_boxed),
+        () = wait_for_close => {}
     }
-    hyper.as_mut().graceful_shutdown();
-    Ok(hyper.await?)
-}
-
-impl<'a> Closing<'a> {
-    fn new(service: &'a Service, mut shutdown: watch::Receiver<()>) -> Self {
-        let wait_until_idle = async {
-            loop {
-                tokio::time::sleep(REQUEST_HEAD_TIMEOUT).await;
-                if !service.has_recent_request.swap(false, Ordering::Relaxed) {
-                    return;
-                }
-            }
-        };
-        let wait = async move {
-            tokio::select! {
-                _ = shutdown.changed() => {}
-                () = wait_until_idle => {}
-            }
-        };
-        Self(Some(GatedFuture::new(wait.boxed())))
-    }
-
-    /// If it has not, the task is woken when it does.
-    pub fn has_begun(&mut self, context: &mut Context) -> bool {
-        self.poll_start(context).is_ready()
-    }
-
-    fn poll_start(&mut self, context: &mut Context) -> Poll<()> {
-        self.0.take_if(|wait| wait.poll_unpin(context).is_ready());
-        if self.0.is_none() { Poll::Ready(()) } else { Poll::Pending }
+    serve.as_mut().graceful_shutdown();
+    // hyper would wait for the rest of a first head, or for a client that ignores the shutdown.
+    let mut mark = connection.get_activity_mark();
+    let is_abandoned = || {
+        std::mem::replace(&mut mark, connection.get_activity_mark()) == mark
+            || !has_request.load(Ordering::Relaxed)
+    };
+    tokio::select! {
+        result = serve => result.map_err(anyhow::Error::from_boxed),
+        () = wait_for_interval(is_abandoned) => Ok(()),
     }
 }
 
-impl Service {
-    pub fn serve_request(&self, request: Request) -> ResponseFuture {
-        self.has_recent_request.store(true, Ordering::Relaxed);
-        // The limit of hyper's buffer applies only to a head that is incomplete after a read.
-        let head_bytes = measure_head(&request);
-        if head_bytes > self.head_bytes_max {
-            return self.refuse_long_head();
+/// Returns at the end of the first `IDLE_CHECK_INTERVAL` at which `condition` holds.
+async fn wait_for_interval(mut condition: impl FnMut() -> bool) {
+    loop {
+        tokio::time::sleep(IDLE_CHECK_INTERVAL).await;
+        if condition() {
+            return;
         }
-        if head_bytes <= UNCHARGED_HEAD_BYTES_MAX || request.version() < Version::HTTP_2 {
-            return self.api.serve_request(request, &self.memory);
-        }
-        let Some(reservation) = self.memory.try_reserve(MemoryClass::Request, head_bytes) else {
-            let detail = format!("the node has no memory free for a head of {head_bytes} bytes");
-            return create_refusal(StatusCode::SERVICE_UNAVAILABLE, detail);
-        };
-        self.api.serve_request(request, &self.memory).inspect(|_| drop(reservation)).boxed()
-    }
-
-    /// Has no effect unless `request` is a valid one of the frequent kinds.
-    pub fn serve_direct_request(&self, mut request: Request) -> Option<ResponseFuture> {
-        self.has_recent_request.store(true, Ordering::Relaxed);
-        self.api.serve_direct_request(&mut request, &self.memory)
-    }
-
-    pub fn refuse_long_head(&self) -> ResponseFuture {
-        let bytes_max = self.head_bytes_max;
-        let detail = format!("the request's head is longer than the limit of {bytes_max} bytes");
-        create_refusal(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail)
     }
 }
 
-fn create_refusal(status: StatusCode, detail: String) -> ResponseFuture {
-    future::ready(Problem::new(status, detail).into_response()).boxed()
-}
-
-fn measure_head(request: &Request) -> usize {
+/// The limit of HTTP/1's buffer applies only to a head that is incomplete after a read.
+fn admit_head<B>(
+    request: &Request<B>,
+    bytes_max: usize,
+    memory: &Arc<ConnectionMemory>,
+) -> Result<Option<Reservation>, Problem> {
     let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
     let lines = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len() + 4);
     let framing_bytes = request.method().as_str().len() + "  HTTP/1.1\r\n\r\n".len();
-    framing_bytes + target_bytes + lines.sum::<usize>()
+    let head_bytes = framing_bytes + target_bytes + lines.sum::<usize>();
+    if head_bytes > bytes_max {
+        let detail = format!("the request's head is longer than the limit of {bytes_max} bytes");
+        return Err(Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail));
+    }
+    if head_bytes <= UNCHARGED_HEAD_BYTES_MAX || request.version() < Version::HTTP_2 {
+        return Ok(None);
+    }
+    memory.try_reserve(MemoryClass::Request, head_bytes).map(Some).ok_or_else(|| {
+        let detail = format!("the node has no memory free for a head of {head_bytes} bytes");
+        Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail)
+    })
+}
+
+fn create_builder(head_bytes_max: usize) -> Builder<TokioExecutor> {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder
+        .http1()
+        .header_read_timeout(None)
+        .max_buf_size(head_bytes_max)
+        // Otherwise hyper may copy a body, and release its reservation before it is sent.
+        .writev(true);
+    builder
+        .http2()
+        .max_concurrent_streams(STREAM_COUNT_MAX)
+        // After a stall, every stream may have timed out. More resets in one read end the connection.
+        .max_pending_accept_reset_streams(STREAM_COUNT_MAX as usize)
+        .max_header_list_size(head_bytes_max as u32)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES);
+    builder
 }

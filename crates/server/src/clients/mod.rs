@@ -1,22 +1,17 @@
 //! Serves clients: HTTP, the binary protocol, and the gateway that forwards HTTP requests.
 
-mod body_channel;
 mod frame_header;
 mod gateway;
 mod handshake_queue;
 mod http;
-mod http1;
-mod http2;
 mod http_connection;
 mod read_pause;
 mod reply_writer;
 mod request_body;
 mod request_reader;
-mod response_fields;
 mod session;
 mod socket;
 mod threads;
-mod transport;
 
 pub use gateway::start_gateway;
 pub use http::{ClientLimits, HttpServer};

@@ -32,8 +32,11 @@ pub struct BodyHeaders {
 }
 
 impl RequestBody {
-    pub fn new(incoming: Incoming, connection: &Arc<Connection>) -> Self {
-        Self { incoming: Some(incoming), connection: Arc::clone(connection) }
+    pub fn wrap(incoming: Incoming, connection: &Arc<Connection>) -> axum::body::Body {
+        if incoming.is_end_stream() {
+            return axum::body::Body::empty();
+        }
+        axum::body::Body::new(Self { incoming: Some(incoming), connection: Arc::clone(connection) })
     }
 }
 

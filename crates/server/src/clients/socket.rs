@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
 
+use super::read_pause::ReadPause;
 use crate::connection_table::ConnectionSlot;
 
 /// The thread's other connections get a turn after this many bytes.
@@ -27,6 +28,7 @@ pub struct ClientSocket {
     stream: TcpStream,
     slot: ConnectionSlot,
     turn_bytes: usize,
+    pause: ReadPause,
     /// Present while reads fill their buffers, with the unread range. So small requests are not copied.
     read_ahead: Option<(Box<[u8]>, Range<usize>)>,
     /// Whether closing the socket resets the connection, also if the process is killed.
@@ -41,6 +43,7 @@ impl ClientSocket {
             stream,
             slot,
             turn_bytes: 0,
+            pause: ReadPause::default(),
             read_ahead: None,
             resets_on_close: false,
             linger_timeout: None,
@@ -102,7 +105,10 @@ impl AsyncRead for ClientSocket {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         ready!(self.poll_turn(context));
-        let (start, Self { stream, read_ahead, .. }) = (buffer.filled().len(), &mut *self);
+        let (start, Self { stream, read_ahead, pause, slot, .. }) =
+            (buffer.filled().len(), &mut *self);
+        ready!(pause.poll_end(context, &slot.connection.has_shed_read));
+        pause.is_input_exhausted = true;
         if let Some((bytes, unread)) = read_ahead {
             if Range::is_empty(unread) {
                 let mut ahead = ReadBuf::new(bytes);
@@ -120,6 +126,7 @@ impl AsyncRead for ClientSocket {
                 *read_ahead = Some((vec![0; READ_AHEAD_BYTES].into(), 0..0));
             }
         }
+        pause.is_input_exhausted = read_ahead.is_none() && buffer.remaining() > 0;
         self.record_bytes(buffer.filled().len() - start);
         Poll::Ready(Ok(()))
     }

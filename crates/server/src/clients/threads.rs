@@ -10,6 +10,9 @@ use tokio::runtime::{Builder, Handle};
 
 use crate::process::spawn_thread;
 
+/// The runtime's default of 61 costs a system call per few requests, and splits their batches.
+const TASKS_PER_SOCKET_POLL: u32 = 1024;
+
 pub struct ClientThreads {
     runtimes: Vec<Handle>,
     pacers: Vec<Arc<Pacer>>,
@@ -22,7 +25,10 @@ impl ClientThreads {
         let pacers = Vec::from_iter((0..thread_count).map(|_| Arc::<Pacer>::default()));
         let start_thread = |pacer: Arc<Pacer>| {
             let mut builder = Builder::new_current_thread();
-            builder.thread_name("client").on_thread_park(move || pacer.delay_poll());
+            builder
+                .thread_name("client")
+                .event_interval(TASKS_PER_SOCKET_POLL)
+                .on_thread_park(move || pacer.delay_poll());
             let runtime = builder.enable_all().build()?;
             let handle = runtime.handle().clone();
             spawn_thread("client", move || runtime.block_on(std::future::pending()))?;
