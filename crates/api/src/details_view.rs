@@ -31,11 +31,15 @@ pub struct DetailsView {
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     pub is_partial: bool,
+    /// Present if an admin has taken the money.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    pub is_seizure: bool,
 }
 
 impl From<Details> for DetailsView {
     fn from(
-        Details { reference, refund_of, leg, code, first_payer, is_partial, .. }: Details,
+        Details { reference, refund_of, leg, code, first_payer, is_partial, is_seizure, .. }: Details,
     ) -> Self {
         Self {
             reference,
@@ -43,6 +47,7 @@ impl From<Details> for DetailsView {
             refund_of,
             first_payer,
             is_partial,
+            is_seizure,
             leg_index: leg.map(|leg| leg.index),
             leg_count: leg.map(|leg| leg.count),
         }

@@ -55,6 +55,13 @@ impl Problem {
         }
     }
 
+    /// Makes the problem's field a member of `parent`.
+    pub(crate) fn nest_field(self, parent: &str) -> Self {
+        let Some(field) = &self.field else { return self };
+        let (field, detail) = (format!("{parent}.{field}"), format!("{parent}.{}", self.detail));
+        Self { field: Some(field), detail, ..self }
+    }
+
     pub(crate) fn unavailable(detail: impl Display) -> Self {
         Self::new(StatusCode::SERVICE_UNAVAILABLE, detail)
     }
@@ -97,10 +104,14 @@ impl From<ClientError> for Problem {
             ClientError::Request(RequestError::FreezeVersionConflict(_)) => {
                 return Self::for_field(StatusCode::CONFLICT, "freeze_version", error);
             }
+            ClientError::Request(RequestError::LimitsVersionConflict(_)) => {
+                return Self::for_field(StatusCode::CONFLICT, "version", error);
+            }
             ClientError::Request(RequestError::VersionConflict) => {
                 return Self::for_field(StatusCode::CONFLICT, "map_version", error);
             }
-            ClientError::Request(RequestError::VersionInactive { .. }) => StatusCode::CONFLICT,
+            ClientError::Request(RequestError::VersionInactive { .. })
+            | ClientError::AssetConflict { .. } => StatusCode::CONFLICT,
             ClientError::NotPayer(_)
             | ClientError::NotFirstPayer { .. }
             | ClientError::IssuerIsPayee(_) => {

@@ -1,8 +1,8 @@
 //! The JSON Schemas that no Rust type's derive can express, with the bounds that handlers enforce.
 
 use bursa_protocol::{
-    LEG_COUNT_MAX, RECOVERY_ACCOUNT, REFERENCE_BYTES_MAX, SHARD_COUNT_MAX, SOURCE_COUNT_MAX, Scope,
-    get_fee_account,
+    ASSET_COUNT_MAX, LEG_COUNT_MAX, RECOVERY_ACCOUNT, REFERENCE_BYTES_MAX, SHARD_COUNT_MAX,
+    SOURCE_COUNT_MAX, Scope, get_fee_account,
 };
 use serde_json::{Value, json};
 use utoipa::openapi::{Ref, RefOr, Schema};
@@ -47,16 +47,22 @@ define_schemas! {
         "not": {"minimum": RECOVERY_ACCOUNT, "maximum": get_fee_account(SHARD_COUNT_MAX - 1)},
     }),
     AnyAccount => json!({
-        "description": "An account's id, `issuer`, `recovery`, or `fees:SHARD` for the fees of a shard.",
+        "description": "An account's id, `issuer`, `recovery`, or `fees:SHARD` for the fees of a shard. \
+            For an asset after the first, the name ends with `@` and its id.",
         "anyOf": [
             {"type": "integer", "format": "uint64", "minimum": 0, "maximum": u64::MAX},
             {
                 "type": "string",
-                "pattern": format!("^(issuer|recovery|fees:{})$", create_range_pattern(u64::from(SHARD_COUNT_MAX) - 1)),
+                "pattern": format!(
+                    "^(issuer|recovery|fees:{})(@{})?$",
+                    create_range_pattern(u64::from(SHARD_COUNT_MAX) - 1),
+                    create_range_pattern(ASSET_COUNT_MAX as u64 - 1),
+                ),
             },
         ],
     }),
     AccountStatusName => create_enum(&["open", "closing", "closed"]),
+    LimitPeriodName => create_enum(&["day", "month"]),
     ClosureStage => create_enum(&["closing", "closed"]),
     NewPayment => json!({"oneOf": [NewTransfer::schema(), NewSplit::schema()]}),
     NewTransfer => create_payment_schema(&["to", "amount"], json!({

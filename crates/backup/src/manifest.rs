@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{
-    ArchiveConfig, Audit, AuditCapture, ClusterMap, ClusterVersion, LedgerConfig, ShardBackup,
-    TokenInfo, VersionRange,
+    ArchiveConfig, Asset, AssetList, Audit, AuditCapture, ClusterMap, ClusterVersion, LedgerConfig,
+    ShardBackup, TokenInfo, VersionRange,
 };
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -27,6 +27,8 @@ pub struct Manifest {
     pub cluster_version: ClusterVersion,
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,
+    #[serde(default)]
+    pub assets: AssetList,
     /// The valid tokens. Only their digests are stored.
     pub tokens: Vec<TokenInfo>,
     /// Where the cluster went on to archive its history. A restore does not depend on it.
@@ -55,6 +57,7 @@ impl Manifest {
             cluster_version: map.cluster_version,
             ledger: map.ledger,
             currency_decimals: map.currency_decimals,
+            assets: map.get_asset_list(),
             tokens: map.tokens.iter().filter(|token| !token.is_revoked).cloned().collect(),
             archive_url: map.archive.as_ref().map(|archive| archive.url.clone()),
             archive: map.archive.clone(),
@@ -98,6 +101,11 @@ impl Manifest {
 
     pub(crate) fn has_recovery_count(&self) -> bool {
         self.format > 1
+    }
+
+    /// Returns the assets, indexed by id.
+    pub fn get_assets(&self) -> Vec<Asset> {
+        self.assets.clone().into_assets(self.currency_decimals, self.ledger.fee_ceiling)
     }
 
     pub fn get_event_count(&self) -> u64 {

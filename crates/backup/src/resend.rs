@@ -4,6 +4,7 @@
 //! second: its funds may come from another lost transfer, and its accounts may be gone. So a transfer
 //! is sent only while the ledger would accept it. No other client may debit its payers meanwhile.
 
+mod limits;
 mod payments;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -11,9 +12,9 @@ use std::time::Duration;
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, HoldAction,
-    RECOVERY_ACCOUNT, RejectReason, RetryReason, StatementPage, Transfer, TransferId,
-    TransferResult, Wait, expand_legs, is_system_account,
+    Account, AccountId, AccountStatus, Amount, Capture, DetailedTransfer, HoldAction, RejectReason,
+    RetryReason, StatementPage, Transfer, TransferId, TransferResult, Wait, expand_legs,
+    is_recovery_account, is_system_account,
 };
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -118,6 +119,7 @@ pub async fn resend_transfers(
     resender.replay_settled().await?;
     resender.withhold_unidentified();
     resender.withhold_invalid().await?;
+    resender.withhold_over_limit().await?;
     resender.find_originals().await?;
     resender.reserve_withheld_funds();
     resender.pay_funded().await?;
@@ -150,7 +152,7 @@ async fn is_paid_by_later_payer(
     (from, id): (AccountId, TransferId),
     payee: AccountId,
 ) -> Result<bool, ClientError> {
-    if from == RECOVERY_ACCOUNT {
+    if is_recovery_account(from) {
         return Ok(false);
     }
     let pages = client.stream_statement(from, None).await?;
@@ -282,8 +284,8 @@ impl Resender<'_> {
         let payments = queued.iter().flat_map(|&index| self.get_payments(index));
         let ids = payments.flat_map(|it| [it.from, it.to]).chain(self.queues.keys().copied());
         let mut accounts = self.fetch_accounts(ids.collect()).await?;
-        // The client derives this account from an audit. The ledger rejects it as unknown.
-        accounts.remove(&RECOVERY_ACCOUNT);
+        // The client derives these accounts from an audit. The ledger rejects them as unknown.
+        accounts.retain(|&id, _| !is_recovery_account(id));
         let mut withheld = BTreeSet::new();
         for index in queued {
             let payments = self.get_payments(index);
@@ -349,10 +351,12 @@ impl Resender<'_> {
     /// A later transfer may have been funded through a withheld one. If it took that one's funds,
     /// neither the operator nor a repetition could pay the withheld one.
     fn reserve_withheld_funds(&mut self) {
-        use RejectReason::{BatchNotOpen, PayeeAlreadyPaid, UnknownAccount, UnknownOriginal};
+        use RejectReason::{
+            BatchNotOpen, LimitExceeded, PayeeAlreadyPaid, UnknownAccount, UnknownOriginal,
+        };
         for (index, outcome) in self.outcomes.iter().enumerate() {
             if let ResendOutcome::Withheld(
-                BatchNotOpen | PayeeAlreadyPaid | UnknownAccount | UnknownOriginal,
+                BatchNotOpen | LimitExceeded | PayeeAlreadyPaid | UnknownAccount | UnknownOriginal,
             )
             | ResendOutcome::Unidentified = outcome
             {
@@ -462,7 +466,7 @@ impl Resender<'_> {
     /// ever, so this ends at the client's timeout.
     async fn wait_for_credits(&self) -> Result<(), ClientError> {
         let deadline = Instant::now() + self.client.get_timeout();
-        while self.client.audit().await?.in_flight > 0 && Instant::now() < deadline {
+        while self.client.audit().await?.has_money_in_flight() && Instant::now() < deadline {
             sleep(IN_FLIGHT_POLL_INTERVAL).await;
         }
         Ok(())

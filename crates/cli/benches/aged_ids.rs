@@ -84,6 +84,7 @@ impl Bench {
             },
             replica_count: Default::default(),
             currency_decimals: 2,
+            assets: Default::default(),
             tls_names: Default::default(),
             tls: false,
         })?;

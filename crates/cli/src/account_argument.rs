@@ -4,16 +4,20 @@ use std::str::FromStr;
 
 use bursa_client::Client;
 pub use bursa_protocol::format_account;
-use bursa_protocol::{AccountId, get_account_name, parse_account};
+use bursa_protocol::{
+    AccountGroup, AccountId, AccountKey, get_account_name, parse_account, parse_digits,
+};
 use serde_json::Value;
 
 use crate::exit::NotFound;
 
-/// An id, `@EXTERNAL_ID`, `issuer`, `recovery` or `fees:SHARD`.
+/// An id, `@EXTERNAL_ID`, `group:NAME/@EXTERNAL_ID`, `shard:INDEX/@EXTERNAL_ID`, or the name of a
+/// system account.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AccountArgument {
     Id(AccountId),
     ExternalId(String),
+    Member(AccountGroup, String),
 }
 
 impl AccountArgument {
@@ -21,6 +25,12 @@ impl AccountArgument {
         let external_id = match self {
             Self::Id(id) => return Ok(*id),
             Self::ExternalId(external_id) => external_id,
+            Self::Member(group, external_id) => {
+                let key =
+                    AccountKey { group: Some(group.clone()), external_id: external_id.clone() };
+                let name = format!("account with external id {external_id:?} in that group");
+                return Ok(client.find_account(key).await?.ok_or(NotFound(name))?.id);
+            }
         };
         let account = client.resolve_external_ids(vec![external_id.clone()]).await?.pop().flatten();
         Ok(account.ok_or_else(|| NotFound(format!("account with external id {external_id:?}")))?)
@@ -34,9 +44,19 @@ impl FromStr for AccountArgument {
         if let Some(external_id) = text.strip_prefix('@') {
             return Ok(Self::ExternalId(external_id.into()));
         }
-        parse_account(text)
-            .map(Self::Id)
-            .ok_or("expected an account id, @EXTERNAL_ID, issuer, recovery or fees:SHARD")
+        let parse_member = || {
+            let (group, external_id) = text.split_once("/@")?;
+            let group = match group.split_once(':')? {
+                ("group", name) => AccountGroup::Named(name.into()),
+                ("shard", index) => AccountGroup::House(parse_digits(index)?),
+                _ => return None,
+            };
+            Some(Self::Member(group, external_id.into()))
+        };
+        parse_account(text).map(Self::Id).or_else(parse_member).ok_or(
+            "expected an account id, @EXTERNAL_ID, issuer, recovery or fees:SHARD, or else \
+             group:NAME/@EXTERNAL_ID or shard:INDEX/@EXTERNAL_ID",
+        )
     }
 }
 

@@ -7,9 +7,11 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 pub use bursa_client::format_time;
-use bursa_client::{Client, ClientConfig, Currency, WriteLog};
-use bursa_protocol::Amount;
+use bursa_client::{Client, ClientConfig, Currency, WriteLog, format_account_amount};
+use bursa_protocol::{AccountId, Amount};
 use serde::Serialize;
+
+use crate::account_argument::{AccountArgument, create_not_found};
 
 /// What the command has sent, which decides the exit code of a later error.
 pub static WRITE_LOG: LazyLock<Arc<WriteLog>> = LazyLock::new(Arc::default);
@@ -30,8 +32,10 @@ pub struct ClientOptions {
     pub timeout: Duration,
 }
 
+#[derive(Clone)]
 pub struct Context {
     pub client: Client,
+    /// Of the first asset, until an account or an asset is selected.
     pub currency: Currency,
     pub is_json: bool,
 }
@@ -46,6 +50,19 @@ impl ClientOptions {
 }
 
 impl Context {
+    /// Resolves `account`, and reads and prints amounts in its asset from now on.
+    pub async fn select_account(&mut self, account: &AccountArgument) -> anyhow::Result<AccountId> {
+        let id = account.resolve_id(&self.client).await?;
+        let assets = self.client.load_assets([id]).await?;
+        self.currency = Currency::for_account(&assets, id).ok_or_else(|| create_not_found(id))?;
+        Ok(id)
+    }
+
+    /// Formats `amount` in the asset of `account`, for a list that may have several.
+    pub fn format_account_amount(&self, account: AccountId, amount: impl Into<u128>) -> String {
+        format_account_amount(&self.client.get_assets(), account, amount)
+    }
+
     /// Prints `json` with `--json`, and otherwise the output of `format_text`.
     pub fn print_result(
         &self,

@@ -111,6 +111,7 @@ impl Exit {
                 UnknownAccount(_) | RequestError::Close(_) | RequestError::VersionInactive { .. },
             )
             | ClientError::NotPayer(_)
+            | ClientError::AssetConflict { .. }
             | ClientError::NotFirstPayer { .. }
             | ClientError::IssuerIsPayee(_) => Self::Failed,
             ClientError::Request(RequestError::HistoryUnavailable(_)) => Self::Unknown,

@@ -4,7 +4,7 @@ use anyhow::ensure;
 use bursa_client::create_transfer_id;
 use bursa_protocol::{
     AccountId, Amount, DetailedTransfer, Transfer, TransferId, TransferResult, Wait,
-    format_account, is_system_account,
+    format_account, get_asset, get_issuer_account, is_system_account,
 };
 use serde_json::{Value, json};
 
@@ -54,13 +54,35 @@ impl Submission {
         to: AccountArgument,
         add_details: impl FnOnce(DetailedTransfer) -> DetailedTransfer,
     ) -> anyhow::Result<Exit> {
-        let context = self.options.client.connect().await?;
-        let amount = parse_positive_amount(&context, "--amount", &self.amount)?;
-        let client = &context.client;
-        let (from, to) = tokio::try_join!(from.resolve_id(client), to.resolve_id(client))?;
+        let mut context = self.options.client.connect().await?;
+        let client = context.client.clone();
+        let (from, to) = tokio::try_join!(context.select_account(&from), to.resolve_id(&client))?;
+        self.send(&context, (from, to), add_details).await
+    }
+
+    /// Mints or burns. `get_parties` takes `account` and the issuer of its asset, and returns the
+    /// payer and the payee.
+    pub async fn submit_with_issuer(
+        self,
+        account: AccountArgument,
+        get_parties: fn(AccountId, AccountId) -> (AccountId, AccountId),
+    ) -> anyhow::Result<Exit> {
+        let mut context = self.options.client.connect().await?;
+        let account = context.select_account(&account).await?;
+        let parties = get_parties(account, get_issuer_account(get_asset(account)));
+        self.send(&context, parties, |transfer| transfer).await
+    }
+
+    async fn send(
+        &self,
+        context: &Context,
+        (from, to): (AccountId, AccountId),
+        add_details: impl FnOnce(DetailedTransfer) -> DetailedTransfer,
+    ) -> anyhow::Result<Exit> {
+        let amount = parse_positive_amount(context, "--amount", &self.amount)?;
         let create_transfer =
             |id, max_fee| add_details(Transfer { id, from, to, amount, max_fee }.into());
-        self.options.send_transfer(&context, create_transfer).await
+        self.options.send_transfer(context, create_transfer).await
     }
 }
 

@@ -1,20 +1,21 @@
 //! Creating, reading and freezing accounts.
 
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, CreatedAccount, EXTERNAL_ID_BYTES_MAX, IdPadding,
-    RECOVERY_ACCOUNT, RequestError, SUPPLY_MAX, ShardId, get_external_id_shard, ops,
+    Account, AccountId, AccountStatus, Amount, Audit, CreatedAccount, EXTERNAL_ID_BYTES_MAX,
+    FIRST_ASSET, IdPadding, NewAccount, RECOVERY_ACCOUNT, RequestError, SUPPLY_MAX, ShardId,
+    get_asset, get_external_id_shard, is_recovery_account, ops,
 };
 
 use futures::future::try_join_all;
 
 use crate::client::check_length;
-use crate::{Client, ClientError, WriteLog};
+use crate::{Client, ClientError};
 
 impl Client {
     /// Returns `None` if the account does not exist.
     pub async fn get_account(&self, account: AccountId) -> Result<Option<Account>, ClientError> {
-        if account == RECOVERY_ACCOUNT {
-            return Box::pin(self.get_recovery_account()).await.map(Some);
+        if is_recovery_account(account) {
+            return Ok(Box::pin(self.get_accounts(vec![account])).await?.remove(0));
         }
         let query = ops::accounts::GetAccounts { accounts: vec![account] };
         Ok(check_length(self.call(self.get_shard(account), query).await?, 1)?.pop().flatten())
@@ -28,25 +29,27 @@ impl Client {
         let run_batch = |shard, accounts: Vec<AccountId>| {
             self.call_list(shard, accounts.len(), ops::accounts::GetAccounts { accounts })
         };
-        let recovery_indexes = Vec::from_iter(
-            (0..accounts.len()).filter(|&index| accounts[index] == RECOVERY_ACCOUNT),
-        );
+        let recovery_accounts = accounts.iter().copied().enumerate();
+        let recovery_accounts =
+            Vec::from_iter(recovery_accounts.filter(|&(_, id)| is_recovery_account(id)));
         let mut found =
             Self::run_by_shard(accounts, |&account| self.get_shard(account), run_batch).await?;
-        if !recovery_indexes.is_empty() {
-            let account = self.get_recovery_account().await?;
-            for index in recovery_indexes {
-                found[index] = Some(account.clone());
+        if !recovery_accounts.is_empty() {
+            // Every shard pays from these accounts, so only an audit gives their balances.
+            let audit = self.audit().await?;
+            let height =
+                self.get_shard_status(self.get_shard(RECOVERY_ACCOUNT)).await?.summary.height;
+            for (index, id) in recovery_accounts {
+                found[index] = Some(Self::create_recovery_account(id, &audit, height));
             }
         }
         Ok(found)
     }
 
-    /// Every shard pays from this account, so only an audit gives its balance.
-    async fn get_recovery_account(&self) -> Result<Account, ClientError> {
-        let balance = i128::from(SUPPLY_MAX) - self.audit().await?.recovery_adjustment;
-        Ok(Account {
-            id: RECOVERY_ACCOUNT,
+    fn create_recovery_account(id: AccountId, audit: &Audit, height: u64) -> Account {
+        let balance = i128::from(SUPPLY_MAX) - audit.get_totals(get_asset(id)).recovery_adjustment;
+        Account {
+            id,
             balance: balance.clamp(0, Amount::MAX.into()) as Amount,
             held: 0,
             debt: 0,
@@ -55,8 +58,8 @@ impl Client {
             status: AccountStatus::Open,
             external_id: None,
             group: None,
-            height: self.get_shard_status(self.get_shard(RECOVERY_ACCOUNT)).await?.summary.height,
-        })
+            height,
+        }
     }
 
     /// Returns one element per external id, in order.
@@ -101,21 +104,15 @@ impl Client {
         Self::run_by_shard(external_ids, get_shard, run_batch).await
     }
 
-    /// Returns the account of each external id, in order, and creates those that are missing.
+    /// Returns the account of each external id, in order, and creates those that are missing in the
+    /// first asset. See [`Self::open_accounts`].
     pub async fn create_accounts(
         &self,
         external_ids: Vec<String>,
     ) -> Result<Vec<CreatedAccount>, ClientError> {
         validate_external_ids(&external_ids)?;
-        let log = &WriteLog::default();
-        let run_batch = |shard, external_ids: Vec<String>| async move {
-            let count = external_ids.len();
-            let operation = ops::accounts::CreateAccounts { external_ids };
-            check_length(self.call_step(shard, operation, log).await?, count)
-        };
-        let get_shard = |id: &String| get_external_id_shard(id, self.get_shard_count());
-        let result = Self::run_by_shard(external_ids, get_shard, run_batch).await;
-        result.map_err(|error| log.qualify_error(error))
+        let create = |id: String| NewAccount { key: id.into(), asset: FIRST_ASSET };
+        self.open_accounts(external_ids.into_iter().map(create).collect()).await
     }
 
     /// Returns the forms of all padded external ids. Needs every shard.

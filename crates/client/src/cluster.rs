@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bursa_protocol::ops::admin::AuditReply;
 use bursa_protocol::{
-    AccountId, Audit, CLUSTER_MAP_SHARD, ClusterMap, NodeFault, NodeId, NodeStatus, Operation,
-    Query, Quote, RecoveryId, RequestError, Response, Scope, ShardId, ShardStatus, UnknownReason,
-    merge_gateway_shedding, ops,
+    AccountId, Audit, CLUSTER_MAP_SHARD, ClusterMap, FeeScale, NodeFault, NodeId, NodeStatus,
+    Operation, Query, Quote, RecoveryId, RequestError, Response, Scope, ShardId, ShardStatus,
+    UnknownReason, get_asset, merge_gateway_shedding, ops,
 };
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
@@ -35,13 +35,17 @@ impl Client {
         self.call(shard, ops::admin::GetShardStatus {}).await
     }
 
-    /// Returns the current fee and delay of a transfer between two accounts.
+    /// Returns the current fee and delay of a transfer between two accounts. The fee is in the asset
+    /// of `from`.
     pub async fn get_quote(&self, from: AccountId, to: AccountId) -> Result<Quote, ClientError> {
-        self.call(
-            self.get_shard(from),
-            ops::transfers::GetQuote { destination: self.get_shard(to) },
-        )
-        .await
+        let query = ops::transfers::GetQuote { destination: self.get_shard(to) };
+        let quote = self.call(self.get_shard(from), query).await?;
+        let assets = self.load_assets([from]).await?;
+        let asset =
+            assets.get(usize::from(get_asset(from))).ok_or(RequestError::UnknownAccount(from))?;
+        let scale =
+            FeeScale { fee_ceiling: asset.fee_ceiling, price_ceiling: assets[0].fee_ceiling };
+        Ok(Quote { fee: scale.to_fee(quote.fee), ..quote })
     }
 
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, ClientError> {

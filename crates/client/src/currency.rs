@@ -1,6 +1,9 @@
 //! Converts between minor units and the major units that people type and read.
 
-use bursa_protocol::{Amount, SUPPLY_MAX};
+use bursa_protocol::{AccountId, Amount, Asset, SUPPLY_MAX, get_asset};
+
+/// Follows an amount of an asset whose decimals are unknown.
+const MINOR_UNITS_SUFFIX: &str = " minor units";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Currency {
@@ -19,7 +22,32 @@ pub enum AmountError {
     TooLarge(String),
 }
 
+/// Formats `amount` in the asset of `account`. `assets` are indexed by id, and may lack that one.
+pub fn format_account_amount(
+    assets: &[Asset],
+    account: AccountId,
+    amount: impl Into<u128>,
+) -> String {
+    match Currency::for_account(assets, account) {
+        Some(currency) => currency.format_amount(amount),
+        None => format!("{}{MINOR_UNITS_SUFFIX}", amount.into()),
+    }
+}
+
 impl Currency {
+    /// `assets` are indexed by id.
+    pub fn for_account(assets: &[Asset], account: AccountId) -> Option<Self> {
+        assets.get(usize::from(get_asset(account))).map(|asset| Self { decimals: asset.decimals })
+    }
+
+    /// Parses what [`format_account_amount`] returns, whether or not that knew the asset.
+    pub fn parse_account_amount(self, text: &str) -> Result<Amount, AmountError> {
+        match text.strip_suffix(MINOR_UNITS_SUFFIX) {
+            Some(digits) => Self { decimals: 0 }.parse_amount(digits),
+            None => self.parse_amount(text),
+        }
+    }
+
     /// Parses digits with an optional decimal point. Never rounds.
     pub fn parse_amount(self, text: &str) -> Result<Amount, AmountError> {
         let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));

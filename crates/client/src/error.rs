@@ -52,6 +52,9 @@ pub enum ClientError {
         name = format_account(*.account)
     )]
     PayeeCheckIncomplete { account: AccountId, id: TransferId, cause: Box<ClientError> },
+    /// The key at `index` of the call has `account` already.
+    #[error("the key has account {account} already, which is of another asset")]
+    AssetConflict { index: usize, account: AccountId },
     /// A node's response breaks the protocol.
     #[error("protocol violation: {0}")]
     Protocol(String),

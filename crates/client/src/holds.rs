@@ -122,7 +122,7 @@ impl Client {
     }
 
     /// A gateway's map follows its node's. Any other client's may be from before an upgrade.
-    async fn fetch_cluster_version(&self) -> Result<ClusterVersion, ClientError> {
+    pub(crate) async fn fetch_cluster_version(&self) -> Result<ClusterVersion, ClientError> {
         let cached = self.get_map().cluster_version;
         match cached == ClusterVersion::LATEST || self.caller.is_some() {
             true => Ok(cached),

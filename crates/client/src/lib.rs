@@ -14,6 +14,7 @@
 //! ```
 
 mod accounts;
+mod assets;
 mod attempts;
 mod backoff;
 mod call_driver;
@@ -32,6 +33,7 @@ mod detailed_transfers;
 mod error;
 mod feed;
 mod flow;
+mod groups;
 mod history;
 mod holds;
 mod hot_accounts;
@@ -44,6 +46,7 @@ mod pool;
 mod replica_reader;
 mod router;
 mod session;
+mod spending_limits;
 mod statement;
 mod statement_search;
 mod timestamp;
@@ -54,6 +57,7 @@ mod transfers;
 mod write_log;
 mod write_queue;
 
+pub use assets::CreatedAsset;
 pub use backoff::Backoff;
 pub use bursa_client_core::{Admission, CallUpdates, FlowPolicy, QueueOrder};
 pub use bursa_protocol as protocol;
@@ -62,7 +66,7 @@ pub use config::ClientConfig;
 pub use connection::{Connection, Connector};
 pub use crypto::create_crypto_provider;
 pub use csv_cell::{format_csv_cell, strip_leading_escape, unescape_cell};
-pub use currency::{AmountError, Currency};
+pub use currency::{AmountError, Currency, format_account_amount};
 pub use cursor::Page;
 pub use error::ClientError;
 pub use feed::{

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    ClusterMap, LedgerOperation, NodeId, NodeInfo, Operation, Request, RequestError, Response,
+    Asset, ClusterMap, LedgerOperation, NodeId, NodeInfo, Operation, Request, RequestError,
+    Response,
 };
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -62,6 +63,10 @@ impl Pool {
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.map.get_map()
+    }
+
+    pub fn get_assets(&self) -> Arc<[Asset]> {
+        self.map.get_assets()
     }
 
     /// Ignores a map that is older than the cached one or belongs to another cluster.

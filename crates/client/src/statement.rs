@@ -2,8 +2,8 @@
 
 pub use bursa_protocol::PostingKind as LineKind;
 use bursa_protocol::{
-    AccountId, Amount, AnchoredStatement, Event, Period, Posting, RECOVERY_ACCOUNT, RequestError,
-    SHARD_COUNT_MAX, Stamp, StatementCursor, StatementPage, format_account, get_shard, ops,
+    AccountId, Amount, AnchoredStatement, Event, Period, Posting, RequestError, SHARD_COUNT_MAX,
+    Stamp, StatementCursor, StatementPage, format_account, get_shard, is_recovery_account, ops,
 };
 use futures::{Stream, stream};
 
@@ -91,9 +91,9 @@ fn create_rewind_error(account: AccountId) -> ClientError {
 pub(crate) fn check_statement_account(account: AccountId) -> Result<(), ClientError> {
     let message = "the recovery account has no statement; its payments are the shards' `shortfall` \
                    events, which `bursa cluster recovery-report` and each payee's statement list";
-    match account {
-        RECOVERY_ACCOUNT => Err(ClientError::Request(RequestError::Invalid(message.into()))),
-        _ => Ok(()),
+    match is_recovery_account(account) {
+        true => Err(ClientError::Request(RequestError::Invalid(message.into()))),
+        false => Ok(()),
     }
 }
 

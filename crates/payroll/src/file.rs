@@ -8,7 +8,7 @@ use bursa_protocol::{AccountId, Amount, SUPPLY_MAX};
 use compact_str::CompactString;
 use rayon::prelude::*;
 
-use crate::columns::{REFERENCE, create_columns};
+use crate::columns::{ACCOUNT, REFERENCE, create_columns};
 use crate::normalize::normalize_appearance;
 use crate::reference::normalize_reference;
 use crate::results::{RESULTS_HEADER, is_results_file};
@@ -154,6 +154,7 @@ pub fn read_unconfirmed_rows(
     joined_rows.overridable_problems.extend(truncations.next().flatten());
     // No total shows that a payee is complete.
     problems.extend(truncations.flatten());
+    problems.extend(find_rounded_ids(rows).filter(|_| !options.trusts_columns));
     if problems.is_empty() {
         problems = check_totals(rows, options);
     }
@@ -172,6 +173,19 @@ pub fn read_unconfirmed_rows(
                      mean to pay";
     }
     Ok((parser.file, problem))
+}
+
+/// A spreadsheet replaces the 16th digit of a number with 0, which can give another account's id.
+fn find_rounded_ids(rows: &[Row]) -> Option<Problem> {
+    let mut long_ids = rows.iter().filter_map(|row| match row.payee {
+        Payee::Account(id) if id >= 10_u64.pow(15) => Some((row.line, id)),
+        _ => None,
+    });
+    let (line, id) = long_ids.clone().next()?;
+    let cause = "ends with 0, like every account id of 16 digits in the file, so a spreadsheet may \
+                 have rounded them; if they are right, pass --trust-columns";
+    let is_rounded = long_ids.all(|(_, id)| id % 10 == 0);
+    is_rounded.then(|| Problem::for_cell(line, ACCOUNT, &id.to_string(), cause))
 }
 
 /// A results file has its own headers, whatever the options of the file that it came from.

@@ -18,6 +18,10 @@ pub enum AccountGroup<Name = String> {
 }
 
 impl<Name: AsRef<str>> AccountGroup<Name> {
+    pub fn get_name(self) -> Option<Name> {
+        if let Self::Named(name) = self { Some(name) } else { None }
+    }
+
     pub fn get_shard(&self, shard_count: u32) -> ShardId {
         match self {
             Self::Named(name) => get_external_id_shard(name.as_ref(), shard_count),

@@ -35,6 +35,14 @@ impl Extension for AssetList {
     const TAG: u32 = 76;
 }
 
+impl AssetList {
+    /// Returns the assets, indexed by id. The arguments are the first asset's.
+    pub fn into_assets(self, decimals: u8, fee_ceiling: Amount) -> Vec<Asset> {
+        let code = self.first_code.unwrap_or_else(|| DEFAULT_ASSET_CODE.into());
+        std::iter::once(Asset { code, decimals, fee_ceiling }).chain(self.later_assets).collect()
+    }
+}
+
 pub fn validate_asset_code(code: &str) -> Result<(), String> {
     let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'-' | b'.');
     let is_valid = code.len() <= ASSET_CODE_BYTES_MAX
@@ -77,13 +85,7 @@ impl ClusterMap {
 
     /// Returns the assets, indexed by id.
     pub fn get_assets(&self) -> Vec<Asset> {
-        let AssetList { first_code, later_assets } = self.get_asset_list();
-        let first = Asset {
-            code: first_code.unwrap_or_else(|| DEFAULT_ASSET_CODE.into()),
-            decimals: self.currency_decimals,
-            fee_ceiling: self.ledger.fee_ceiling,
-        };
-        std::iter::once(first).chain(later_assets).collect()
+        self.get_asset_list().into_assets(self.currency_decimals, self.ledger.fee_ceiling)
     }
 
     /// An empty `list` leaves the map valid at cluster version 7.

@@ -131,9 +131,8 @@ impl Audit {
         }
     }
 
-    /// Returns the highest asset that any shard has.
-    pub fn get_last_asset(&self) -> AssetId {
-        self.later_assets.last_key_value().map_or(FIRST_ASSET, |(&asset, _)| asset)
+    pub fn has_money_in_flight(&self) -> bool {
+        self.first_asset.in_flight > 0 || self.later_assets.values().any(|it| it.in_flight > 0)
     }
 
     /// Covers every asset.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Details, HoldState, RejectReason, ShardId, TransferId, get_asset,
+    AccountId, Amount, AssetId, Details, HoldState, RejectReason, ShardId, TransferId, get_asset,
     get_asset_fee_account,
 };
 
@@ -209,6 +209,11 @@ impl Record {
     #[inline]
     pub const fn is_rejection(&self) -> bool {
         matches!(self.kind, RecordKind::Rejected(_))
+    }
+
+    /// Returns the asset of `amount` and `fee`, or that of the new account.
+    pub const fn get_asset(&self) -> AssetId {
+        get_asset(if matches!(self.kind, RecordKind::AccountCreated) { self.to } else { self.from })
     }
 
     /// Returns what the record adds to the audit's `recovery_adjustment`.

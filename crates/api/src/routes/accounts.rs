@@ -1,9 +1,9 @@
-//! Creating, reading and freezing accounts.
+//! Reading and freezing accounts.
 
 use bursa_client::{Client, Timestamp, format_time};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, CreatedAccount, EXTERNAL_ID_BYTES_MAX, format_account,
-    get_account_name,
+    Account, AccountGroup, AccountId, AccountStatus, Asset, format_account, get_account_name,
+    get_asset,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -12,47 +12,10 @@ use super::statements::require_statement;
 use super::transfers::validate_ordinary_account;
 use crate::Problem;
 use crate::account_input::AccountParameter;
-use crate::auth::{AdminAccess, ReadAccess, TransferAccess};
-use crate::extract::{Json, Path, Query};
-use crate::json::{Batch, Decimal};
+use crate::auth::{AdminAccess, ReadAccess};
+use crate::extract::{Path, Query};
+use crate::json::Decimal;
 use crate::schemas::{AccountStatusName, AnyAccount, OrdinaryAccount};
-
-/// The caller's own key for an account: 1 to 128 bytes of UTF-8.
-#[derive(Deserialize, ToSchema)]
-#[serde(try_from = "String")]
-#[schema(min_length = 1, max_length = 128)]
-struct ExternalId(String);
-
-impl TryFrom<String> for ExternalId {
-    type Error = String;
-
-    fn try_from(text: String) -> Result<Self, String> {
-        match text.len() {
-            1..=EXTERNAL_ID_BYTES_MAX => Ok(Self(text)),
-            length => Err(format!("has {length} bytes, expected 1 to {EXTERNAL_ID_BYTES_MAX}")),
-        }
-    }
-}
-
-#[derive(Deserialize, IntoParams, ToSchema)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub(super) struct AccountKey {
-    external_id: ExternalId,
-}
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub(super) struct AccountKeys {
-    #[schema(value_type = Vec<ExternalId>, max_items = 16384)]
-    external_ids: Batch<ExternalId>,
-}
-
-impl AccountKeys {
-    fn into_strings(self) -> Vec<String> {
-        self.external_ids.0.into_iter().map(|id| id.0).collect()
-    }
-}
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -91,12 +54,55 @@ pub(super) struct AccountView {
     #[schema(value_type = AccountStatusName)]
     status: AccountStatus,
     external_id: Option<String>,
+    #[serde(flatten)]
+    #[schema(inline)]
+    key: KeyView,
     /// The shard's height when the account was read.
     height: u64,
 }
 
-impl From<Account> for AccountView {
-    fn from(account: Account) -> Self {
+#[derive(Serialize, ToSchema)]
+pub(super) struct KeyView {
+    /// The code of the account's asset.
+    asset: String,
+    /// Null for a house account, and for an account without an external id.
+    group: Option<String>,
+    /// It is a house account of its shard.
+    house: bool,
+}
+
+impl KeyView {
+    /// `assets` must have that of `account`.
+    pub fn new(assets: &[Asset], account: AccountId, group: Option<AccountGroup<&str>>) -> Self {
+        let asset = assets[usize::from(get_asset(account))].code.clone();
+        match group {
+            Some(AccountGroup::Named(name)) => {
+                Self { asset, group: Some(name.into()), house: false }
+            }
+            _ => Self { asset, group: None, house: group.is_some() },
+        }
+    }
+}
+
+/// A shard has the system accounts of every possible asset, but those of no asset get no view.
+pub(super) async fn create_account_views(
+    client: &Client,
+    accounts: Vec<Option<Account>>,
+) -> Result<impl Iterator<Item = Option<AccountView>>, Problem> {
+    let last_id = accounts.iter().flatten().map(|it| it.id).max_by_key(|&id| get_asset(id));
+    let assets = client.load_assets(last_id).await?;
+    Ok(accounts.into_iter().map(move |account| AccountView::new(&assets, account?)))
+}
+
+impl AccountView {
+    pub async fn load(client: &Client, account: Account) -> Result<Self, Problem> {
+        let (id, assets) = (account.id, client.load_assets([account.id]).await?);
+        require_account(id, Self::new(&assets, account))
+    }
+
+    fn new(assets: &[Asset], account: Account) -> Option<Self> {
+        assets.get(usize::from(get_asset(account.id)))?;
+        let key = KeyView::new(assets, account.id, account.get_group());
         let available = account.get_available().into();
         let Account {
             id,
@@ -110,7 +116,7 @@ impl From<Account> for AccountView {
             height,
             ..
         } = account;
-        Self {
+        Some(Self {
             id,
             name: get_account_name(id),
             balance: balance.into(),
@@ -121,8 +127,9 @@ impl From<Account> for AccountView {
             freeze_version,
             status,
             external_id,
+            key,
             height,
-        }
+        })
     }
 }
 
@@ -161,99 +168,10 @@ pub(super) enum AccountState {
     Past(PastBalance),
 }
 
-#[derive(Serialize, ToSchema)]
-#[schema(as = CreatedAccount)]
-pub(super) struct CreatedView {
-    id: u64,
-    external_id: String,
-    /// The external id already had this account.
-    replayed: bool,
-    /// An external id stays with its account, also once that is closed.
-    #[schema(value_type = AccountStatusName)]
-    status: AccountStatus,
-}
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct CreatedAccounts {
-    /// One per external id, in request order.
-    accounts: Vec<CreatedView>,
-}
-
-#[derive(Serialize, ToSchema)]
-pub(super) struct FoundAccounts {
-    /// One per external id, in request order; null where it has no account.
-    accounts: Vec<Option<AccountView>>,
-}
-
 pub(super) fn require_account<T>(id: AccountId, found: Option<T>) -> Result<T, Problem> {
     found.ok_or_else(|| {
         Problem::not_found("id", format!("account {} does not exist", format_account(id)))
     })
-}
-
-/// Create an account, or return the one that has this external id
-#[utoipa::path(post, path = "/v1/accounts", tag = "accounts", security(("token" = ["transfer"])),
-    request_body = AccountKey,
-    responses((status = OK, description = "The new or existing account.", body = CreatedView)))]
-pub(super) async fn create_account(
-    access: TransferAccess,
-    Json(key, _reservation): Json<AccountKey>,
-) -> Result<axum::Json<CreatedView>, Problem> {
-    Ok(axum::Json(
-        create_missing_accounts(&access.client, vec![key.external_id.0]).await?.remove(0),
-    ))
-}
-
-/// Create many accounts
-#[utoipa::path(post, path = "/v1/accounts/bulk", tag = "accounts", security(("token" = ["transfer"])),
-    request_body = AccountKeys,
-    responses((status = OK, description = "The new or existing accounts.", body = CreatedAccounts)))]
-pub(super) async fn create_accounts(
-    access: TransferAccess,
-    Json(keys, _reservation): Json<AccountKeys>,
-) -> Result<axum::Json<CreatedAccounts>, Problem> {
-    let accounts = create_missing_accounts(&access.client, keys.into_strings()).await?;
-    Ok(axum::Json(CreatedAccounts { accounts }))
-}
-
-async fn create_missing_accounts(
-    client: &Client,
-    external_ids: Vec<String>,
-) -> Result<Vec<CreatedView>, Problem> {
-    let accounts = client.create_accounts(external_ids.clone()).await?;
-    let create_view = |(CreatedAccount { id, replayed, status }, external_id)| CreatedView {
-        id,
-        external_id,
-        replayed,
-        status,
-    };
-    Ok(accounts.into_iter().zip(external_ids).map(create_view).collect())
-}
-
-/// Find an account by its external id
-#[utoipa::path(get, path = "/v1/accounts", tag = "accounts", security(("token" = ["read"])),
-    params(AccountKey),
-    responses((status = OK, description = "The account.", body = AccountView)))]
-pub(super) async fn find_account(
-    access: ReadAccess,
-    Query(key): Query<AccountKey>,
-) -> Result<axum::Json<AccountView>, Problem> {
-    let account = access.client.find_accounts(vec![key.external_id.0]).await?.remove(0);
-    let account = account.ok_or_else(|| Problem::not_found("external_id", "no account has it"))?;
-    Ok(axum::Json(account.into()))
-}
-
-/// Find many accounts by their external ids
-#[utoipa::path(post, path = "/v1/accounts/lookup", tag = "accounts", security(("token" = ["read"])),
-    request_body = AccountKeys,
-    responses((status = OK, description = "The accounts that exist.", body = FoundAccounts)))]
-pub(super) async fn find_accounts(
-    access: ReadAccess,
-    Json(keys, _reservation): Json<AccountKeys>,
-) -> Result<axum::Json<FoundAccounts>, Problem> {
-    let accounts = access.client.find_accounts(keys.into_strings()).await?;
-    let accounts = accounts.into_iter().map(|account| account.map(AccountView::from)).collect();
-    Ok(axum::Json(FoundAccounts { accounts }))
 }
 
 /// Get an account, or its balance at a past time
@@ -268,7 +186,9 @@ pub(super) async fn get_account(
 ) -> Result<axum::Json<AccountState>, Problem> {
     let Some(unix_ms) = as_of.map(Timestamp::floor_to_unix_ms) else {
         let account = require_account(id, access.client.get_account(id).await?)?;
-        return Ok(axum::Json(AccountState::Current(account.into())));
+        return Ok(axum::Json(AccountState::Current(
+            AccountView::load(&access.client, account).await?,
+        )));
     };
     require_statement(id)?;
     let balance = Box::pin(access.client.get_balance_as_of(id, unix_ms)).await;
@@ -316,5 +236,5 @@ async fn set_frozen(
         Some(version) => client.set_frozen_at_version(id, frozen, version).await?,
         None => client.set_frozen(id, frozen).await?,
     };
-    Ok(axum::Json(require_account(id, account)?.into()))
+    Ok(axum::Json(AccountView::load(client, require_account(id, account)?).await?))
 }

@@ -108,7 +108,9 @@ pub(super) async fn get_status(
             || !gateway.node_client.get_map().is_member(node),
         age_ms: overview.get_age().as_millis() as u64,
         overview: &overview,
-        audit: audit.as_ref().map(|report| report.audit.clone().into()),
+        audit: audit
+            .as_ref()
+            .map(|report| AuditView::new(&report.audit, &gateway.node_client.get_assets())),
         audit_age_ms: audit.map(|report| report.completed.elapsed().as_millis() as u64),
     })
     .into_response())

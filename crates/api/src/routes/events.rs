@@ -5,7 +5,9 @@ use std::fmt::{self, Display, Formatter};
 use axum::extract::State;
 use axum::response::Response;
 use bursa_client::Page;
-use bursa_protocol::{Event, HoldState, PostingKind, RecordKind, ShardId, get_account_name};
+use bursa_protocol::{
+    AssetId, Event, FIRST_ASSET, HoldState, PostingKind, RecordKind, ShardId, get_account_name,
+};
 use serde::{Deserialize, Serialize, Serializer};
 use strum::{EnumString, IntoStaticStr, VariantNames};
 use utoipa::{IntoParams, ToSchema};
@@ -59,6 +61,9 @@ pub struct EventView {
     /// The name of `to`, if it is a system account.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub to_name: Option<String>,
+    /// The `id` of the asset, unless that is the first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub asset_id: Option<AssetId>,
     pub amount: Decimal,
     pub fee: Decimal,
     /// The receipt's number in its pair, for either half of a cross-shard transfer.
@@ -175,6 +180,7 @@ pub(crate) fn create_views(shard: ShardId, event: Event) -> impl Iterator<Item =
         from_name: get_account_name(record.from),
         to: record.to,
         to_name: get_account_name(record.to),
+        asset_id: Some(record.get_asset()).filter(|&asset| asset != FIRST_ASSET),
         amount: record.amount.into(),
         fee: record.fee.into(),
         sequence,

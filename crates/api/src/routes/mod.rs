@@ -1,6 +1,8 @@
 //! The handlers, with their request and response types.
 
+mod account_keys;
 mod accounts;
+mod assets;
 mod closures;
 mod cluster;
 mod direct;
@@ -8,7 +10,9 @@ pub(crate) mod events;
 mod feed;
 mod holds;
 mod hot_accounts;
+mod limits;
 mod payrolls;
+mod seizures;
 mod service;
 mod shards;
 mod statements;
@@ -46,16 +50,19 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(holds::get_hold))
         .routes(routes!(holds::list_holds))
         .merge(payrolls::create_routes())
-        .routes(routes!(accounts::create_account, accounts::find_account))
-        .routes(routes!(accounts::create_accounts))
-        .routes(routes!(accounts::find_accounts))
+        .routes(routes!(account_keys::create_account, account_keys::find_account))
+        .routes(routes!(account_keys::create_accounts))
+        .routes(routes!(account_keys::find_accounts))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::freeze_account))
         .routes(routes!(accounts::unfreeze_account))
+        .routes(routes!(limits::get_limits, limits::set_limits))
+        .routes(routes!(seizures::seize_money))
         .routes(routes!(closures::close_account))
         .routes(routes!(closures::get_closure))
         .routes(routes!(statements::get_statement))
         .routes(routes!(statements::export_statement))
+        .routes(routes!(assets::create_asset, assets::list_assets))
         .routes(routes!(supply::mint_money))
         .routes(routes!(supply::burn_money))
         .routes(routes!(supply::collect_fees))

@@ -15,8 +15,8 @@ use bursa_client::{
     format_csv_cell,
 };
 use bursa_protocol::{
-    AccountId, Event, Memo, RECOVERY_ACCOUNT, Scope, ShardId, StatementOrder, StatementPage,
-    get_account_name,
+    AccountId, Event, Memo, Scope, ShardId, StatementOrder, StatementPage, get_account_name,
+    is_recovery_account,
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
@@ -366,7 +366,7 @@ impl Export {
 
 pub(super) fn require_statement(account: AccountId) -> Result<(), Problem> {
     let detail = "the recovery account has no statement; its payments are the `shortfall` events";
-    if account == RECOVERY_ACCOUNT { Err(Problem::not_found("id", detail)) } else { Ok(()) }
+    if is_recovery_account(account) { Err(Problem::not_found("id", detail)) } else { Ok(()) }
 }
 
 fn encode_rows(search: &StatementSearch, page: &Page<StatementPage>, output: &mut Vec<u8>) {

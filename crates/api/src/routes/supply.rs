@@ -3,7 +3,8 @@
 
 use bursa_client::Client;
 use bursa_protocol::{
-    Audit, DetailedTransfer, ISSUER_ACCOUNT, Memo, ShardId, Transfer, Wait, get_fee_account,
+    Asset, AssetTotals, Audit, DetailedTransfer, FIRST_ASSET, Memo, ShardId, Transfer, Wait,
+    get_asset, get_asset_fee_account, get_issuer_account,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -58,7 +59,7 @@ pub(super) struct Burn {
 #[serde(deny_unknown_fields)]
 pub(super) struct FeeCollection {
     id: Uuid,
-    /// The shard whose fee balance pays.
+    /// The shard whose fees in the asset of `to` pay.
     shard: ShardId,
     #[schema(value_type = OrdinaryAccount)]
     to: AccountField,
@@ -74,6 +75,8 @@ pub(super) struct FeeCollection {
 }
 
 /// Create money in an account
+///
+/// Its payer is the issuer of that account's asset.
 #[utoipa::path(post, path = "/v1/mint", tag = "supply", security(("token" = ["mint"])),
     params(WaitQuery), request_body = Mint,
     responses((status = OK, description = "The mint's result.", body = ResultView)))]
@@ -82,7 +85,7 @@ pub(super) async fn mint_money(
     Query(WaitQuery { wait }): Query<WaitQuery>,
     Json(Mint { id, to, amount, max_fee, reference, code }, _reservation): Json<Mint>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let (from, to) = (ISSUER_ACCOUNT, validate_ordinary_account("to", to.0)?);
+    let (from, to) = (get_issuer_account(get_asset(to.0)), validate_ordinary_account("to", to.0)?);
     submit_transfer(
         &access.client,
         Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
@@ -101,7 +104,7 @@ pub(super) async fn burn_money(
     Query(WaitQuery { wait }): Query<WaitQuery>,
     Json(Burn { id, from, amount, max_fee, reference, code }, _reservation): Json<Burn>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let (from, to) = (from.0, ISSUER_ACCOUNT);
+    let (from, to) = (from.0, get_issuer_account(get_asset(from.0)));
     submit_transfer(
         &access.client,
         Transfer { id, from, to, amount: amount.0, max_fee: max_fee.0 },
@@ -122,7 +125,8 @@ pub(super) async fn collect_fees(
         FeeCollection,
     >,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let from = get_fee_account(validate_shard(&access.client, "shard", shard)?);
+    let from =
+        get_asset_fee_account(get_asset(to.0), validate_shard(&access.client, "shard", shard)?);
     let to = validate_ordinary_account("to", to.0)?;
     submit_transfer(
         &access.client,
@@ -148,6 +152,25 @@ async fn submit_transfer(
 #[derive(Serialize, ToSchema)]
 #[schema(as = Audit)]
 pub(super) struct AuditView {
+    /// Of the first asset, except that `ok` covers all.
+    #[serde(flatten)]
+    #[schema(inline)]
+    totals: TotalsView,
+    /// By ascending id.
+    assets: Vec<AssetAudit>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct AssetAudit {
+    code: String,
+    decimals: u8,
+    #[serde(flatten)]
+    #[schema(inline)]
+    totals: TotalsView,
+}
+
+#[derive(Serialize, ToSchema)]
+struct TotalsView {
     supply: Decimal,
     balances: Decimal,
     fees: Decimal,
@@ -160,8 +183,22 @@ pub(super) struct AuditView {
     ok: bool,
 }
 
-impl From<Audit> for AuditView {
-    fn from(audit: Audit) -> Self {
+impl AuditView {
+    pub fn new(audit: &Audit, assets: &[Asset]) -> Self {
+        let assets = (FIRST_ASSET..=bursa_protocol::AssetId::MAX).zip(assets).map(|(id, asset)| {
+            AssetAudit {
+                code: asset.code.clone(),
+                decimals: asset.decimals,
+                totals: audit.get_totals(id).into(),
+            }
+        });
+        let totals = TotalsView { ok: audit.is_ok(), ..audit.get_totals(FIRST_ASSET).into() };
+        Self { totals, assets: assets.collect() }
+    }
+}
+
+impl From<AssetTotals> for TotalsView {
+    fn from(audit: AssetTotals) -> Self {
         Self {
             supply: Decimal(audit.supply),
             balances: Decimal(audit.balances.cast_signed()),
@@ -178,5 +215,6 @@ impl From<Audit> for AuditView {
 #[utoipa::path(get, path = "/v1/audit", tag = "supply", security(("token" = ["read"])),
     responses((status = OK, description = "The totals.", body = AuditView)))]
 pub(super) async fn run_audit(access: ReadAccess) -> Result<axum::Json<AuditView>, Problem> {
-    Ok(axum::Json(access.client.audit().await?.into()))
+    let audit = access.client.audit().await?;
+    Ok(axum::Json(AuditView::new(&audit, &access.client.fetch_assets().await?)))
 }

@@ -1,6 +1,6 @@
 use bursa_client::Currency;
-use bursa_protocol::Audit;
-use serde_json::json;
+use bursa_protocol::{Asset, AssetId, AssetTotals, Audit, FIRST_ASSET};
+use serde_json::{Value, json};
 
 use crate::context::ClientOptions;
 use crate::exit::Exit;
@@ -15,20 +15,45 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let audit = context.client.audit().await?;
-    let json = json!({
-        "supply": audit.supply.to_string(),
-        "balances": audit.balances.to_string(),
-        "fees": audit.fees.to_string(),
-        "in_flight": audit.in_flight.to_string(),
-        "recovery_adjustment": audit.recovery_adjustment.to_string(),
-        "closed_balances": audit.closed_balances.to_string(),
-        "ok": audit.is_ok(),
-    });
-    context.print_result(&json, || format_audit(&audit, context.currency))?;
+    let assets = context.client.fetch_assets().await?;
+    let mut json = create_json(&audit);
+    json["ok"] = audit.is_ok().into();
+    let create_item = |(id, asset): (AssetId, &Asset)| {
+        let mut item = create_json(&audit.get_totals(id));
+        (item["code"], item["decimals"]) = (json!(asset.code), json!(asset.decimals));
+        item
+    };
+    json["assets"] = (FIRST_ASSET..=AssetId::MAX).zip(assets.iter()).map(create_item).collect();
+    context.print_result(&json, || format_audit(&audit, &assets))?;
     Ok(Exit::from_check(audit.is_ok()))
 }
 
-pub fn format_audit(audit: &Audit, currency: Currency) -> String {
+fn create_json(totals: &AssetTotals) -> Value {
+    json!({
+        "supply": totals.supply.to_string(),
+        "balances": totals.balances.to_string(),
+        "fees": totals.fees.to_string(),
+        "in_flight": totals.in_flight.to_string(),
+        "recovery_adjustment": totals.recovery_adjustment.to_string(),
+        "closed_balances": totals.closed_balances.to_string(),
+        "ok": totals.is_ok(),
+    })
+}
+
+/// Names the assets only if there are several.
+pub fn format_audit(audit: &Audit, assets: &[Asset]) -> String {
+    let mut fields = Vec::new();
+    for (id, Asset { code, decimals, .. }) in (FIRST_ASSET..=AssetId::MAX).zip(assets) {
+        let totals = audit.get_totals(id);
+        let verdict = if totals.is_ok() { "" } else { " (MISMATCH)" };
+        fields.extend((assets.len() > 1).then(|| ("asset", format!("{code}{verdict}"))));
+        fields.extend(list_totals(&totals, Currency { decimals: *decimals }));
+    }
+    fields.push(("audit", if audit.is_ok() { "ok" } else { "MISMATCH" }.into()));
+    format_fields(fields)
+}
+
+fn list_totals(audit: &AssetTotals, currency: Currency) -> Vec<(&'static str, String)> {
     let mut fields = vec![
         ("supply", currency.format_signed_amount(audit.supply)),
         ("balances", currency.format_amount(audit.balances)),
@@ -43,6 +68,5 @@ pub fn format_audit(audit: &Audit, currency: Currency) -> String {
     if audit.closed_balances > 0 {
         fields.push(("in closed accounts", currency.format_amount(audit.closed_balances)));
     }
-    fields.push(("audit", if audit.is_ok() { "ok" } else { "MISMATCH" }.into()));
-    format_fields(fields)
+    fields
 }

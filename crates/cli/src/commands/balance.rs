@@ -1,5 +1,5 @@
 use bursa_client::{Timestamp, format_time};
-use bursa_protocol::{Account, AccountId, AccountStatus};
+use bursa_protocol::{Account, AccountGroup, AccountId, AccountStatus, get_asset};
 use serde_json::{Value, json};
 
 use crate::account_argument::{AccountArgument, add_account_name, create_not_found};
@@ -18,13 +18,13 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let context = arguments.client.connect().await?;
-    let id = arguments.account.resolve_id(&context.client).await?;
+    let mut context = arguments.client.connect().await?;
+    let id = context.select_account(&arguments.account).await?;
     if let Some(time) = arguments.as_of {
         return print_past_balance(&context, id, time.floor_to_unix_ms()).await;
     }
     let account = context.client.get_account(id).await?.ok_or_else(|| create_not_found(id))?;
-    context.print_result(&create_account_json(&account), || {
+    context.print_result(&create_account_json(&context, &account), || {
         let [mut text, held, available] = [account.balance, account.held, account.get_available()]
             .map(|it| context.format_amount(it));
         if account.held > 0 {
@@ -62,7 +62,8 @@ fn get_state_suffix(account: &Account) -> &'static str {
     }
 }
 
-pub fn create_account_json(account: &Account) -> Value {
+pub fn create_account_json(context: &Context, account: &Account) -> Value {
+    let (assets, group) = (context.client.get_assets(), account.get_group());
     let mut json = json!({
         "id": account.id,
         "balance": account.balance.to_string(),
@@ -72,6 +73,9 @@ pub fn create_account_json(account: &Account) -> Value {
         "frozen": account.frozen,
         "status": account.status,
         "external_id": account.external_id,
+        "asset": assets.get(usize::from(get_asset(account.id))).map(|asset| &asset.code),
+        "group": group.and_then(|group| group.get_name()),
+        "house": matches!(group, Some(AccountGroup::House(_))),
         "height": account.height,
     });
     add_account_name(&mut json, "name", account.id);

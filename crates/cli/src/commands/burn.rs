@@ -1,5 +1,3 @@
-use bursa_protocol::ISSUER_ACCOUNT;
-
 use crate::account_argument::AccountArgument;
 use crate::exit::Exit;
 use crate::submission::Submission;
@@ -14,5 +12,5 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    arguments.submission.submit_transfer(arguments.from, AccountArgument::Id(ISSUER_ACCOUNT)).await
+    arguments.submission.submit_with_issuer(arguments.from, |from, issuer| (from, issuer)).await
 }

@@ -25,8 +25,8 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { account, id, as_payer, client }: Arguments) -> anyhow::Result<Exit> {
-    let context = client.connect().await?;
-    let from = account.resolve_id(&context.client).await?;
+    let mut context = client.connect().await?;
+    let from = context.select_account(&account).await?;
     let result = match as_payer {
         true => context.client.cancel_as_payer(from, id).await,
         false => context.client.cancel(from, id).await,

@@ -66,7 +66,7 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
         return Ok(Exit::Failed);
     };
     let report = tally.into_report();
-    let audit = format_audit(&audit.context("no audit was taken")?, client.get_currency());
+    let audit = format_audit(&audit.context("no audit was taken")?, &client.get_assets());
     print_line(&format!("\n{report}\n\n{}", audit.trim_end()))?;
     if arguments.keep_running {
         print_status("\nThe cluster keeps running. Ctrl-C stops it and deletes its data.");

@@ -105,8 +105,8 @@ fn format_event(context: &Context, event: &FeedEvent) -> [String; COLUMNS.len()]
         event.id.to_string(),
         format_account(event.from),
         format_account(event.to),
-        context.format_amount(event.amount.0.unsigned_abs()),
-        context.format_amount(event.fee.0.unsigned_abs()),
+        context.format_account_amount(event.from, event.amount.0.unsigned_abs()),
+        context.format_account_amount(event.from, event.fee.0.unsigned_abs()),
         event.details.reference.map_or_else(String::new, |reference| reference.as_str().into()),
     ]
 }

@@ -1,7 +1,10 @@
 use bursa_client::create_transfer_id;
-use bursa_protocol::{Account, Transfer, Wait, get_fee_account};
+use bursa_protocol::{
+    Account, AccountId, Transfer, Wait, get_asset, get_asset_fee_account, get_issuer_account,
+};
 use serde_json::json;
 
+use super::asset::resolve_asset;
 use crate::account_argument::{AccountArgument, create_not_found, format_account};
 use crate::context::{ClientOptions, Context};
 use crate::exit::Exit;
@@ -19,8 +22,12 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Show the fees that each shard holds
-    Show,
-    /// Move every shard's fees to one account. Safe to repeat
+    Show {
+        /// [default: the first asset]
+        #[arg(long, value_name = "CODE")]
+        asset: Option<String>,
+    },
+    /// Move every shard's fees in an account's asset to that account. Safe to repeat
     Collect {
         #[arg(long, value_name = "ACCOUNT")]
         to: AccountArgument,
@@ -28,14 +35,22 @@ enum Action {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let context = arguments.client.connect().await?;
-    let ids = (0..context.client.get_shard_count()).map(get_fee_account).collect();
+    let mut context = arguments.client.connect().await?;
+    let subject = match &arguments.action {
+        Action::Show { asset } => &AccountArgument::Id(get_issuer_account(
+            resolve_asset(&context, asset.as_deref()).await?,
+        )),
+        Action::Collect { to } => to,
+    };
+    let subject = context.select_account(subject).await?;
+    let shards = 0..context.client.get_shard_count();
+    let ids = shards.map(|shard| get_asset_fee_account(get_asset(subject), shard)).collect();
     let accounts = context.client.get_accounts(ids).await?;
     let accounts: Vec<_> =
         accounts.into_iter().flatten().filter(|account| account.balance > 0).collect();
     match arguments.action {
-        Action::Show => show_fees(&context, &accounts),
-        Action::Collect { to } => collect_fees(&context, &accounts, to).await,
+        Action::Show { .. } => show_fees(&context, &accounts),
+        Action::Collect { .. } => collect_fees(&context, &accounts, subject).await,
     }
 }
 
@@ -57,9 +72,8 @@ fn show_fees(context: &Context, accounts: &[Account]) -> anyhow::Result<Exit> {
 async fn collect_fees(
     context: &Context,
     accounts: &[Account],
-    to: AccountArgument,
+    to: AccountId,
 ) -> anyhow::Result<Exit> {
-    let to = to.resolve_id(&context.client).await?;
     context.client.get_account(to).await?.ok_or_else(|| create_not_found(to))?;
     // Ids are scoped to the payer, so one id serves every shard.
     let id = create_transfer_id();

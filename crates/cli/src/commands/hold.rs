@@ -89,15 +89,21 @@ struct HoldName {
 }
 
 pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit> {
-    let context = &client.connect().await?;
+    let mut context = client.connect().await?;
+    let (Action::Create(Creation { from: account, .. })
+    | Action::Capture { hold: HoldName { account, .. }, .. }
+    | Action::Void(HoldName { account, .. })
+    | Action::List { account }
+    | Action::Show(HoldName { account, .. })) = &action;
+    let (from, context) = (context.select_account(account).await?, &context);
     let client = &context.client;
     match action {
-        Action::Create(creation) => create_hold(context, creation).await,
-        Action::Capture { hold: HoldName { account, id }, amount, legs, memo, max_fee, wait } => {
+        Action::Create(creation) => create_hold(context, from, creation).await,
+        Action::Capture { hold: HoldName { id, .. }, amount, legs, memo, max_fee, wait } => {
             check_leg_count(&legs)?;
             let amount = amount.map(|text| parse_positive_amount(context, &text)).transpose()?;
             let max_fee = context.parse_amount("--max-fee", &max_fee)?;
-            let capture = Capture { id, from: account.resolve_id(client).await?, amount, max_fee };
+            let capture = Capture { id, from, amount, max_fee };
             let wait = if wait == "saved" { Wait::Saved } else { Wait::Credited };
             let row =
                 capture.to_detailed_row(resolve_legs(context, &legs).await?).with_memo(memo.into());
@@ -107,21 +113,22 @@ pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit
                 .results[0];
             report_hold_result(context, id, HoldResult::Other(result))
         }
-        Action::Void(HoldName { account, id }) => {
-            let from = account.resolve_id(client).await?;
+        Action::Void(HoldName { id, .. }) => {
             report_hold_result(context, id, client.void_holds(vec![(from, id)]).await?[0])
         }
-        Action::List { account } => list_holds(context, account.resolve_id(client).await?).await,
-        Action::Show(HoldName { account, id }) => {
-            show_hold(context, account.resolve_id(client).await?, id).await
-        }
+        Action::List { .. } => list_holds(context, from).await,
+        Action::Show(HoldName { id, .. }) => show_hold(context, from, id).await,
     }
 }
 
-async fn create_hold(context: &Context, creation: Creation) -> anyhow::Result<Exit> {
-    let Creation { from, to, amount, expires_in: expires_in_ms, id, memo } = creation;
+async fn create_hold(
+    context: &Context,
+    from: AccountId,
+    creation: Creation,
+) -> anyhow::Result<Exit> {
+    let Creation { to, amount, expires_in: expires_in_ms, id, memo, .. } = creation;
     let (client, amount) = (&context.client, parse_positive_amount(context, &amount)?);
-    let (from, to) = tokio::try_join!(from.resolve_id(client), to.resolve_id(client))?;
+    let to = to.resolve_id(client).await?;
     // If the process dies from here on, the id is the only way to end the hold early.
     let id = id.unwrap_or_else(create_transfer_id);
     match context.is_json {

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context as _, anyhow, ensure};
-use bursa_protocol::{Amount, ArchiveConfig, LedgerConfig, ReplicaCount};
+use bursa_protocol::{Amount, ArchiveConfig, AssetList, LedgerConfig, ReplicaCount};
 use bursa_server::{
     Host, InitOptions, TlsNames, get_client_config_path, get_node_directory, init_cluster,
 };
@@ -60,7 +60,10 @@ pub struct Arguments {
     /// The balance of each initial account, in minor units
     #[arg(long, value_name = "MINOR_UNITS", default_value_t = DEFAULTS.initial_balance)]
     initial_balance: Amount,
-    /// Decimal places of the currency
+    /// The code of the first asset, such as EUR [default: default]
+    #[arg(long, value_name = "CODE")]
+    asset: Option<String>,
+    /// Decimal places of the first asset
     #[arg(long, value_name = "COUNT", default_value_t = 2)]
     #[arg(value_parser = clap::value_parser!(u8).range(..=18))]
     currency_decimals: u8,
@@ -97,6 +100,7 @@ impl Arguments {
             replica_count: self.nodes.replica_count,
             ledger: self.get_ledger_config(),
             currency_decimals: self.currency_decimals,
+            assets: AssetList { first_code: self.asset.clone(), ..AssetList::default() },
             tls: self.nodes.tls,
             tls_names: self.nodes.get_tls_names()?,
             archive: self.nodes.get_archive(),

@@ -1,6 +1,7 @@
 //! One module per command, each with its `Arguments` and a `run` function.
 
 mod account;
+mod asset;
 mod audit;
 mod backup;
 mod balance;
@@ -15,6 +16,7 @@ mod fees;
 mod history_status;
 mod hold;
 mod init;
+mod limits;
 mod mint;
 mod node;
 mod payroll;
@@ -24,6 +26,7 @@ mod refund;
 mod relay;
 mod resend;
 mod restore;
+mod seize;
 mod simulate;
 mod statement;
 mod status;
@@ -72,8 +75,14 @@ pub enum Command {
     Relay(relay::Arguments),
     /// Write events and balances to Parquet or CSV files
     Export(export::Arguments),
-    /// Create, freeze or unfreeze accounts
+    /// Create or list assets, such as currencies
+    Asset(asset::Arguments),
+    /// Create, list, freeze or close accounts
     Account(account::Arguments),
+    /// Show or set an account's daily and monthly spending limits
+    Limits(limits::Arguments),
+    /// Take money from an account despite a freeze or a limit. Needs an admin token
+    Seize(seize::Arguments),
     /// Pay the rows of a CSV file, each exactly once
     Payroll(payroll::Arguments),
     /// Add money to the supply
@@ -128,6 +137,8 @@ impl Command {
             Self::Export(arguments) => run_async(export::run(arguments)),
             Self::Account(arguments) => run_async(account::run(arguments)),
             Self::Payroll(arguments) => run_on(arguments.start_threads()?, payroll::run(arguments)),
+            Self::Limits(arguments) => run_async(limits::run(arguments)),
+            Self::Seize(arguments) => run_async(seize::run(arguments)),
             Self::Mint(arguments) => run_async(mint::run(arguments)),
             Self::Burn(arguments) => run_async(burn::run(arguments)),
             Self::Fees(arguments) => run_async(fees::run(arguments)),
@@ -135,6 +146,7 @@ impl Command {
             Self::Status(arguments) => run_async(status::run(arguments)),
             Self::Top(arguments) => run_async(top::run(arguments)),
             Self::Queues(arguments) => run_async(queues::run(arguments)),
+            Self::Asset(arguments) => run_async(asset::run(arguments)),
             Self::Audit(arguments) => run_async(audit::run(arguments)),
             Self::Backup(arguments) => run_async(backup::run(arguments)),
             Self::Restore(arguments) => restore::run(arguments),

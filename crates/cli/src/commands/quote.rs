@@ -16,9 +16,9 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { from, to, client }: Arguments) -> anyhow::Result<Exit> {
-    let context = client.connect().await?;
-    let client = &context.client;
-    let (from, to) = tokio::try_join!(from.resolve_id(client), to.resolve_id(client))?;
+    let mut context = client.connect().await?;
+    let client = &context.client.clone();
+    let (from, to) = tokio::try_join!(context.select_account(&from), to.resolve_id(client))?;
     let quote = client.get_quote(from, to).await?;
     let json = json!({
         "fee": quote.fee.to_string(),

@@ -72,8 +72,8 @@ fn parse_order(name: String) -> StatementOrder {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let period = create_period(arguments.from, arguments.to).map_err(anyhow::Error::msg)?;
-    let context = arguments.client.connect().await?;
-    let account = arguments.account.resolve_id(&context.client).await?;
+    let mut context = arguments.client.connect().await?;
+    let account = context.select_account(&arguments.account).await?;
     let cursor = arguments.cursor.as_deref().unwrap_or_default();
     let memo = Memo { reference: arguments.reference, code: arguments.code };
     let search = StatementSearch { account, period, order: arguments.order, memo };

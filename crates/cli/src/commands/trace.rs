@@ -20,8 +20,8 @@ pub struct Arguments {
 }
 
 pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result<Exit> {
-    let context = client.connect().await?;
-    let from = account.resolve_id(&context.client).await?;
+    let mut context = client.connect().await?;
+    let from = context.select_account(&account).await?;
     let mut trace = context.client.trace(from, id).await?;
     if trace.is_none()
         && let Some(hold) = context.client.get_hold(from, id).await?

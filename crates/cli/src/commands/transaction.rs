@@ -30,19 +30,25 @@ pub async fn run(Arguments { postings, options }: Arguments) -> anyhow::Result<E
         "--posting is given {} times, but a transaction has at most {LEG_COUNT_MAX} postings",
         postings.len()
     );
-    let context = &options.client.connect().await?;
-    let postings = try_join_all(postings.iter().map(|it| resolve_posting(context, it))).await?;
+    let mut context = options.client.connect().await?;
+    let postings = try_join_all(postings.iter().map(|it| resolve_posting(&context, it))).await?;
+    // The fee is in the asset of the first posting to another shard.
+    let get_shard = |account| context.client.get_shard(account);
+    let remote = postings.iter().find(|it| get_shard(it.to) != get_shard(it.sources[0].account));
+    context.select_account(&AccountArgument::Id(remote.unwrap_or(&postings[0]).to)).await?;
     let create_transaction = |id, max_fee| {
         DetailedTransfer::from_postings(id, &postings, max_fee).expect("clap requires --posting")
     };
-    options.send_transfer(context, create_transaction).await
+    options.send_transfer(&context, create_transaction).await
 }
 
 async fn resolve_posting(
     context: &Context,
     [sources, to, amount]: &[String; 3],
 ) -> anyhow::Result<TransactionPosting> {
-    let to = resolve_account(context, to).await?;
+    let mut context = context.clone();
+    let to = AccountArgument::Id(resolve_account(&context, to).await?);
+    let (to, context) = (context.select_account(&to).await?, &context);
     let resolve_source = async |text: &str| {
         // An external id may contain `=`, and an amount cannot.
         let (account, max) = text.rsplit_once('=').map_or((text, None), |it| (it.0, Some(it.1)));

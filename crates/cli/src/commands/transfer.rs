@@ -56,9 +56,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         return submission.submit_transfer(from, to).await;
     }
     check_leg_count(&legs)?;
-    let context = &options.client.connect().await?;
-    let (from, legs) =
-        tokio::try_join!(from.resolve_id(&context.client), resolve_legs(context, &legs))?;
+    let mut context = options.client.connect().await?;
+    let (from, context) = (context.select_account(&from).await?, &context);
+    let legs = resolve_legs(context, &legs).await?;
     let create_split = |id, max_fee| {
         DetailedTransfer::from_legs(id, from, legs, max_fee).expect("clap requires --to or --leg")
     };

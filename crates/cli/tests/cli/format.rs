@@ -185,7 +185,7 @@ fn assert_past_times(cluster: &TestCluster) {
     let directory = format!("export-{}", uuid::Uuid::new_v4());
     cluster.run_json(&format!("export {directory} --format csv --only balances --to {time}"), 0);
     let rows = cluster.directory.read_file(&format!("{directory}/balances.csv"));
-    assert!(rows.contains(&format!("\n0,0,,,{balance}\n")), "{rows}");
+    assert!(rows.contains(&format!("\n0,0,,,{balance},default,\n")), "{rows}");
 }
 
 /// Runs the fixture's payroll file again first. Its exit code depends on the fixture's age.

@@ -19,6 +19,11 @@ fn the_wallet_guide_leads_from_sign_up_to_a_clean_audit() {
     assert_guide(include_str!("../../../../docs/wallet.md"));
 }
 
+#[test]
+fn the_assets_guide_matches_its_commands() {
+    assert_guide(include_str!("../../../../docs/assets.md"));
+}
+
 fn assert_guide(guide: &str) {
     let (mut script, mut expected_lines) = (PRELUDE.to_owned(), Vec::new());
     let blocks = guide.split("```console\n").skip(1).flat_map(|rest| rest.split("```").next());

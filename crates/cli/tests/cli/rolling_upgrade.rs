@@ -157,6 +157,10 @@ impl Upgrade {
             "transfer --from 0 --to 1 --amount 1 --code 1",
             "hold create --from 0 --to 1 --amount 1 --reference order",
             "hold list 0",
+            "asset create USD --decimals 2",
+            "account create cash --group ann",
+            "limits set 0 --day 1",
+            "seize --from 0 --to 1 --amount 1",
         ] {
             let output = self.cluster.run_command(command).assert_code(1);
             output.assert_contains(&format!("needs cluster version {NEW_VERSION}"));

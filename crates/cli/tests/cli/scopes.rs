@@ -136,6 +136,12 @@ fn create_transaction(second_source: AccountId) -> LedgerOperation {
     LedgerOperation::from_rows(None, vec![transfer], vec![details], Wait::Saved)
 }
 
+fn create_seizure() -> LedgerOperation {
+    let DetailedTransfer { transfer, details } =
+        DetailedTransfer::from(create_transfers(OWN, 3)[0]).into_seizure();
+    LedgerOperation::from_rows(None, vec![transfer], vec![details], Wait::Saved)
+}
+
 fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
     use PayrollAction::*;
     let opening = PayrollOpening {
@@ -249,6 +255,20 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         (GetBlocks { first_height: u64::MAX }, ANY_TOKEN),
         (Audit { epoch: 0 }, READ_ALL),
         (GetIdPaddings, ANY_PAYER),
+        (
+            CreateGroupAccounts {
+                accounts: vec![NewAccount { key: "own".to_owned().into(), asset: 0 }],
+            },
+            WRITE_ALL,
+        ),
+        (GetGroup { group: AccountGroup::House(0), external_id: None }, READ_ALL),
+        (SetLimits { account: OWN, version: 0, limits: DebitLimits::default() }, ADMIN),
+        (GetLimits { accounts: vec![OWN] }, READ_OWN),
+        (GetLimits { accounts: vec![OWN, OTHER] }, READ_ALL),
+        (create_seizure(), ADMIN),
+        (create_batch(get_issuer_account(1), OTHER), MINT_ALL),
+        (create_batch(OWN, get_issuer_account(1)), ADMIN),
+        (create_batch(get_asset_fee_account(1, 0), OWN), ADMIN),
         (GetRecoveryDetails, READ_ALL),
         (ResolveAccounts { accounts: vec![OTHER] }, ANY_PAYER),
         (create_lookup("own"), ANY_PAYER),
@@ -284,6 +304,7 @@ fn list_history_cases() -> Vec<(HistoryQuery, &'static str)> {
         (GetEventChecksum { index: 0 }, READ_ALL),
         (CountEventsBefore { unix_ms: 0 }, READ_ALL),
         (GetAccountPage { skipped_count: 0, limit: 1 }, READ_ALL),
+        (GetAssetAccountPage { asset: 1, skipped_count: 0, limit: 1 }, READ_ALL),
         (GetFeedHead { known_event_count: 0, wait_ms: 0 }, READ_ALL),
     ];
     for (account, lookup, read) in [
@@ -360,6 +381,7 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
         (Request::Delegate(Query::ShardRevocation { shard: 9, digest: [0; 32] }), ADMIN),
         (Request::Delegate(Query::NodeRevocation { node: 0, digest: [0; 32] }), ADMIN),
         (Request::Delegate(Query::FindBurn { id: TransferId::nil() }), MINT_ALL),
+        (Request::Delegate(Query::FindAssetBurn { asset: 1, id: TransferId::nil() }), MINT_ALL),
         (Request::ProbeArchive { config, nonce: uuid::Uuid::nil(), step }, ADMIN),
         (Request::Backup { shard: 9, request: Box::new(backup) }, ADMIN),
     ];
@@ -449,6 +471,7 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
         ("POST /v1/mint", create_transfer(json!({"to": OTHER})), MINT_ALL),
         ("POST /v1/burn", create_transfer(json!({"from": OWN})), ADMIN),
         ("POST /v1/fees/collect", create_transfer(json!({"shard": 0, "to": OWN})), ADMIN),
+        ("POST /v1/assets", json!({"code": "default", "decimals": 2}), ADMIN),
         ("POST /v1/tokens", json!({"name": "new", "scope": "read"}), ADMIN),
     ];
     let mut without_body = vec![
@@ -461,6 +484,8 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
         ("POST /v1/accounts/{id}/transfers/{uuid}/cancel", "issuer", MINT_ALL),
         ("GET /v1/accounts/{id}/transfers/{uuid}", "issuer", READ_MINTS),
         ("POST /v1/accounts/{id}/transfers/{uuid}/cancel", "fees:0", ADMIN),
+        ("GET /v1/assets", "", ANY_TOKEN),
+        ("GET /v1/accounts?group=other", "", READ_ALL),
         ("GET /v1/audit", "", READ_ALL),
         ("GET /v1/shards/{index}", "", READ_OWN),
         ("GET /v1/shards/{index}/queues", "", READ_OWN),
@@ -490,6 +515,7 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
             ("POST /v1/accounts/{id}/holds/{uuid}/void", account, write),
             ("GET /v1/accounts/{id}/holds/{uuid}", account, read),
             ("GET /v1/accounts/{id}/holds", account, read),
+            ("GET /v1/accounts/{id}/limits", account, read),
         ]);
     }
     let without_body =
@@ -506,6 +532,10 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
         .into_iter()
         .map(|(route, body, row)| (route, "", body, row))
         .chain(without_body)
+        .chain([
+            ("PUT /v1/accounts/{id}/limits", "1", json!({"debit_limits": []}), ADMIN),
+            ("POST /v1/accounts/{id}/seize", "1", create_transfer(json!({"to": 3})), ADMIN),
+        ])
         .chain(closures)
         .collect()
 }

@@ -31,6 +31,7 @@ impl TestCluster {
             replica_count: Default::default(),
             ledger: LedgerConfig::new(1, 500),
             currency_decimals: 2,
+            assets: Default::default(),
             tls: false,
             tls_names: Default::default(),
             archive: None,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use bursa_client::{ClientConfig, generate_token, get_token_digest};
 use bursa_protocol::{
-    ArchiveConfig, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, ReplicaCount, Scope,
-    TokenInfo,
+    ArchiveConfig, AssetList, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, ReplicaCount,
+    Scope, TokenInfo, validate_asset_code,
 };
 use bursa_storage::{Archive, Disk};
 use rayon::prelude::*;
@@ -46,6 +46,7 @@ pub struct InitOptions {
     pub replica_count: ReplicaCount,
     pub ledger: LedgerConfig,
     pub currency_decimals: u8,
+    pub assets: AssetList,
     /// Serves clients over TLS even on loopback.
     pub tls: bool,
     /// Any name implies `tls`.
@@ -135,6 +136,10 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
         currency_decimals <= CURRENCY_DECIMALS_MAX,
         "currency_decimals is {currency_decimals}, but must be at most {CURRENCY_DECIMALS_MAX}"
     );
+    if let Some(code) = &options.assets.first_code {
+        validate_asset_code(code)
+            .map_err(|message| anyhow::anyhow!("--asset {code:?} {message}"))?;
+    }
     let nodes = create_nodes(&options.hosts, options.base_port)?;
     let digest = get_token_digest(token);
     let mut map = ClusterMap {
@@ -144,6 +149,7 @@ fn create_map(options: &InitOptions, token: &str) -> anyhow::Result<ClusterMap> 
         archive: options.archive.clone(),
         ..ClusterMap::new(uuid::Uuid::new_v4(), ledger)
     };
+    map.set_asset_list(&options.assets);
     map.set_replica_count(options.replica_count).map_err(anyhow::Error::msg)?;
     bursa_placement::initialize_placement(&mut map);
     Ok(map)

@@ -49,7 +49,7 @@ fn print_closure(context: &Context, closure: &Closure) -> anyhow::Result<Exit> {
 
 fn format_closure(context: &Context, closure: &Closure) -> String {
     let Closure { account, status, sweep_to, balance, held, ref pending_shards, .. } = *closure;
-    let (name, swept) = (status.get_name(), context.format_amount(closure.swept));
+    let (name, swept) = (status.get_name(), context.format_account_amount(account, closure.swept));
     let mut lines =
         vec![format!("account {account} is {name}; {swept} swept to account {sweep_to}")];
     if status == AccountStatus::Closed {
@@ -62,10 +62,16 @@ fn format_closure(context: &Context, closure: &Closure) -> String {
         lines.push(format!("waiting for shards: {}{ellipsis}", shards.join(", ")));
     }
     if held > 0 {
-        lines.push(format!("waiting for holds of {} to end", context.format_amount(held)));
+        lines.push(format!(
+            "waiting for holds of {} to end",
+            context.format_account_amount(account, held)
+        ));
     }
     if balance > held {
-        lines.push(format!("{} is not swept yet", context.format_amount(balance - held)));
+        lines.push(format!(
+            "{} is not swept yet",
+            context.format_account_amount(account, balance - held)
+        ));
     }
     lines.push(match closure.blocked_by {
         Some(SweepBlocker::AccountFrozen) => "blocked: the account is frozen; unfreeze it".into(),

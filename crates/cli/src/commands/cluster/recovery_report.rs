@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{bail, ensure};
 use bursa_client::ClientError;
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, HistoryPoint, LedgerOperation, NodeId, Operation, RecoveryDetails,
-    RecoveryPhase, RecoverySummary, Response, ShardId, format_account,
+    CLUSTER_MAP_SHARD, FIRST_ASSET, HistoryPoint, LedgerOperation, NodeId, Operation,
+    RecoveryDetails, RecoveryPhase, RecoverySummary, Response, ShardId, format_account, get_asset,
 };
 use futures::future::try_join_all;
 use serde_json::{Value, json};
@@ -212,15 +212,23 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
         "  - What it committed {since} and no other shard holds: transfers within the shard, debits \
          that were not credited, rejections, cancels, freezes, new accounts and fees."
     )?;
-    if summary.shortfall > 0 {
+    if !details.shortfalls.is_empty() {
         let shortfalls = details.shortfalls.iter().map(|(&account, &amount)| {
-            format!("{} for account {}", context.format_amount(amount), format_account(account))
+            format!(
+                "{} for account {}",
+                context.format_account_amount(account, amount),
+                format_account(account)
+            )
         });
+        // The summary has only the first asset.
+        let total = match details.shortfalls.keys().all(|&id| get_asset(id) == FIRST_ASSET) {
+            true => context.format_amount(summary.shortfall),
+            false => "them, each in its account's asset".into(),
+        };
         writeln!(
             text,
-            "  - The funds of some restored debits. The recovery account paid {}: {}. \
+            "  - The funds of some restored debits. The recovery account paid {total}: {}. \
              Each account repays that from its next funds.",
-            context.format_amount(summary.shortfall),
             format_list(shortfalls)
         )?;
     }

@@ -117,7 +117,8 @@ async fn print_transfers(context: &Context, history: RetainedHistory<'_>) -> any
     };
     let create_row = |&(Event { stamp, record, details, .. }, is_paid): &(Event, bool)| {
         let [from, to] = [record.from, record.to].map(format_account);
-        let (time, amount) = (format_time(stamp.unix_ms), context.format_amount(record.amount));
+        let (time, amount) =
+            (format_time(stamp.unix_ms), context.format_account_amount(record.from, record.amount));
         let (id, status) = (record.id.to_string(), get_status_name(is_paid).into());
         let [refund_of, leg_index, reference] = format_details(&details);
         let leg_count = details.leg.map_or_else(String::new, |leg| leg.count.to_string());

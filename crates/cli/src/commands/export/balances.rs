@@ -6,25 +6,24 @@
 use std::pin::pin;
 
 use bursa_client::Client;
-use bursa_protocol::{
-    ACCOUNT_PAGE_LENGTH_MAX, Account, AccountId, Amount, Event, ISSUER_ACCOUNT, RecordKind,
-    SUPPLY_MAX, ShardId, get_account_name, is_system_account,
-};
+use bursa_protocol::*;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Totals;
 use super::cut::{Cut, scan_events};
 use super::directory::ExportDirectory;
 use super::in_flight::PairSequences;
 use super::table::{Cell, Column, ColumnType};
+use super::{Totals, get_asset_cell};
 
-const COLUMNS: [Column; 5] = [
+const COLUMNS: [Column; 7] = [
     ("shard", ColumnType::Integer),
     ("account", ColumnType::Integer),
     ("name", ColumnType::Text),
     ("external_id", ColumnType::Text),
     ("balance", ColumnType::Integer),
+    ("asset", ColumnType::Text),
+    ("group_name", ColumnType::Text),
 ];
 
 /// Each holds its accounts in memory.
@@ -38,9 +37,8 @@ struct ShardState {
     rows: Vec<AccountRow>,
     row_indexes: HashMap<AccountId, usize>,
     sequences: PairSequences,
-    recovery_adjustment: i128,
-    /// The position at which `recovery_adjustment` was read.
-    adjustment_event_count: u64,
+    /// By asset: the sum, and the position at which it was read.
+    recovery_adjustments: Vec<(i128, u64)>,
     /// The latest position at which anything was read.
     event_count: u64,
 }
@@ -48,29 +46,34 @@ struct ShardState {
 struct AccountRow {
     id: AccountId,
     external_id: Option<String>,
+    /// Absent for a house account.
+    group_name: Option<String>,
     balance: Amount,
     /// The position at which `balance` was read.
     event_count: u64,
     is_created_after_cut: bool,
 }
 
-/// Returns every total but `in_flight`, and each shard's sequences at the cut.
+/// Adds all but `in_flight` to the `totals`, which are by asset. Returns each shard's sequences at the cut.
 pub async fn write_balances(
     client: &Client,
     cut: &Cut,
+    assets: &[Asset],
+    totals: &mut [Totals],
     directory: &mut ExportDirectory,
-) -> anyhow::Result<(Totals, Vec<PairSequences>)> {
+) -> anyhow::Result<Vec<PairSequences>> {
     let mut table = directory.create_table("balances", &COLUMNS)?;
-    let (mut totals, mut sequences) = (Totals::default(), Vec::new());
+    let mut sequences = Vec::new();
     let shards = stream::iter(0..client.get_shard_count());
-    let states = shards.map(|shard| read_state_at(client, shard, cut.get_end(shard)));
+    let states = shards.map(|shard| read_state_at(client, shard, assets.len(), cut.get_end(shard)));
     let mut states = pin!(states.buffered(CONCURRENT_SHARD_COUNT));
     while let Some(state) = states.try_next().await? {
         for row in state.rows.iter().filter(|row| !row.is_created_after_cut) {
-            let balance = i128::from(row.balance);
+            let (balance, asset) = (i128::from(row.balance), get_asset(row.id));
+            let totals = &mut totals[usize::from(asset)];
             match row.id {
                 // Its balance is not money, and would spoil a sum of the column.
-                ISSUER_ACCOUNT => {
+                id if is_issuer_account(id) => {
                     totals.supply = i128::from(SUPPLY_MAX) - balance;
                     continue;
                 }
@@ -83,22 +86,27 @@ pub async fn write_balances(
                 get_account_name(row.id).as_deref().into(),
                 row.external_id.as_deref().into(),
                 Cell::from_integer(row.balance),
+                get_asset_cell(assets, asset),
+                row.group_name.as_deref().into(),
             ])?;
         }
-        totals.recovery_adjustment += state.recovery_adjustment;
+        for (totals, (adjustment, _)) in totals.iter_mut().zip(&state.recovery_adjustments) {
+            totals.recovery_adjustment += adjustment;
+        }
         sequences.push(state.sequences);
     }
     directory.complete_table(table)?;
-    Ok((totals, sequences))
+    Ok(sequences)
 }
 
 /// Returns the state of `shard` after its first `event_count` events.
 async fn read_state_at(
     client: &Client,
     shard: ShardId,
+    asset_count: usize,
     event_count: u64,
 ) -> anyhow::Result<ShardState> {
-    let mut state = ShardState::read_current(client, shard).await?;
+    let mut state = ShardState::read_current(client, shard, asset_count).await?;
     let mut pages = pin!(scan_events(client, [(shard, event_count..state.event_count)]));
     while let Some((_, events)) = pages.try_next().await? {
         events.iter().for_each(|event| state.revert_event(event));
@@ -107,51 +115,62 @@ async fn read_state_at(
 }
 
 impl ShardState {
-    async fn read_current(client: &Client, shard: ShardId) -> anyhow::Result<Self> {
+    async fn read_current(
+        client: &Client,
+        shard: ShardId,
+        asset_count: usize,
+    ) -> anyhow::Result<Self> {
         let status = client.get_shard_status(shard).await?;
-        // Accounts are never deleted, so those at the cut are among the first `account_count`.
-        let starts =
-            (0..status.summary.account_count.max(1)).step_by(ACCOUNT_PAGE_LENGTH_MAX as usize);
-        let read_page = |start| {
-            client.get_account_page(
-                shard,
-                bursa_protocol::FIRST_ASSET,
-                start,
-                ACCOUNT_PAGE_LENGTH_MAX,
-            )
-        };
-        let mut pages = pin!(stream::iter(starts).map(read_page).buffered(PREFETCH_PAGE_COUNT));
         let mut state = Self {
             shard,
             rows: Vec::new(),
             row_indexes: HashMap::default(),
             sequences: PairSequences::new(&status),
-            recovery_adjustment: 0,
-            adjustment_event_count: 0,
+            recovery_adjustments: Vec::new(),
             event_count: status.event_count,
         };
-        while let Some(page) = pages.try_next().await? {
-            if state.rows.is_empty() {
-                state.recovery_adjustment = page.recovery_adjustment;
-                state.adjustment_event_count = page.event_count;
-                state.add_accounts(page.system_accounts, page.event_count);
-            }
-            state.add_accounts(page.accounts, page.event_count);
+        for asset in 0..asset_count as AssetId {
+            state.read_asset(client, asset, status.summary.account_count).await?;
         }
         Ok(state)
     }
 
+    /// Accounts are never deleted, so those at the cut are among the first `count_max`.
+    async fn read_asset(
+        &mut self,
+        client: &Client,
+        asset: AssetId,
+        count_max: u64,
+    ) -> anyhow::Result<()> {
+        let (shard, limit) = (self.shard, ACCOUNT_PAGE_LENGTH_MAX);
+        let read_page = |start| client.get_account_page(shard, asset, start, limit);
+        let starts = stream::iter((0..count_max.max(1)).step_by(limit as usize));
+        let mut pages = pin!(starts.map(read_page).buffered(PREFETCH_PAGE_COUNT));
+        while let Some(page) = pages.try_next().await? {
+            if self.recovery_adjustments.len() == usize::from(asset) {
+                self.recovery_adjustments.push((page.recovery_adjustment, page.event_count));
+                self.add_accounts(page.system_accounts, page.event_count);
+            }
+            let is_last = page.accounts.len() < limit as usize;
+            self.add_accounts(page.accounts, page.event_count);
+            if is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     fn add_accounts(&mut self, accounts: Vec<Account>, event_count: u64) {
         self.event_count = self.event_count.max(event_count);
-        for Account { id, external_id, balance, .. } in accounts {
-            self.row_indexes.insert(id, self.rows.len());
-            let is_created_after_cut = false;
+        for account in accounts {
+            self.row_indexes.insert(account.id, self.rows.len());
             self.rows.push(AccountRow {
-                id,
-                external_id,
-                balance,
+                id: account.id,
+                group_name: account.get_group().and_then(AccountGroup::get_name).map(String::from),
+                external_id: account.external_id,
+                balance: account.balance,
                 event_count,
-                is_created_after_cut,
+                is_created_after_cut: false,
             });
         }
     }
@@ -165,8 +184,11 @@ impl ShardState {
             }
         }
         self.sequences.revert_record(record);
-        if *index < self.adjustment_event_count {
-            self.recovery_adjustment -= record.get_recovery_adjustment();
+        if let Some((adjustment, event_count)) =
+            self.recovery_adjustments.get_mut(usize::from(record.get_asset()))
+            && index < event_count
+        {
+            *adjustment -= record.get_recovery_adjustment();
         }
         if record.kind == RecordKind::AccountCreated
             && let Some(row) = self.find_row(record.to)

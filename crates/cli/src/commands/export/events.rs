@@ -1,19 +1,21 @@
 //! The table of events, which has the rows of the event feed.
 
 use std::pin::pin;
+use std::sync::Arc;
 
 use bursa_api::{FeedEvent, create_feed_events};
 use bursa_client::Client;
-use bursa_protocol::{Details, Event, Reference, ShardId};
+use bursa_protocol::{Asset, Details, Event, FIRST_ASSET, Reference, ShardId};
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
 
 use super::cut::{Cut, scan_events};
 use super::directory::ExportDirectory;
+use super::get_asset_cell;
 use super::table::{Batch, Cell, Column, ColumnType, EncodedBatch};
 
 /// `from` and `to` would have to be quoted in SQL.
-const COLUMNS: [Column; 21] = [
+const COLUMNS: [Column; 22] = [
     ("shard", ColumnType::Integer),
     ("index", ColumnType::Integer),
     ("kind", ColumnType::Text),
@@ -35,6 +37,7 @@ const COLUMNS: [Column; 21] = [
     ("code", ColumnType::Integer),
     ("first_payer", ColumnType::Integer),
     ("is_partial", ColumnType::Integer),
+    ("asset", ColumnType::Text),
 ];
 
 /// These make one Parquet row group.
@@ -46,6 +49,7 @@ const OPEN_BATCH_COUNT_MAX: usize = 8;
 pub async fn write_events(
     client: &Client,
     cut: &Cut,
+    assets: &Arc<[Asset]>,
     directory: &mut ExportDirectory,
 ) -> anyhow::Result<()> {
     let mut table = directory.create_table("events", &COLUMNS)?;
@@ -53,8 +57,8 @@ pub async fn write_events(
     let mut page_groups = pin!(pages.try_chunks(BATCH_PAGE_COUNT).map_err(|error| error.1));
     let mut jobs = FuturesOrdered::new();
     while let Some(pages) = page_groups.try_next().await? {
-        let batch = table.create_batch();
-        jobs.push_back(tokio::task::spawn_blocking(move || encode_pages(batch, pages)));
+        let (batch, assets) = (table.create_batch(), Arc::clone(assets));
+        jobs.push_back(tokio::task::spawn_blocking(move || encode_pages(batch, pages, &assets)));
         if jobs.len() == OPEN_BATCH_COUNT_MAX
             && let Some(batch) = jobs.try_next().await?
         {
@@ -70,11 +74,12 @@ pub async fn write_events(
 fn encode_pages(
     mut batch: Batch<{ COLUMNS.len() }>,
     pages: Vec<(ShardId, Vec<Event>)>,
+    assets: &[Asset],
 ) -> anyhow::Result<EncodedBatch> {
     for (shard, events) in pages {
         for event in &events {
             for view in create_feed_events(shard, *event) {
-                batch.push_row(create_row(&view, &event.details));
+                batch.push_row(create_row(&view, &event.details, assets));
             }
         }
     }
@@ -84,6 +89,7 @@ fn encode_pages(
 fn create_row<'a>(
     FeedEvent { shard, index, event }: &'a FeedEvent,
     details: &'a Details,
+    assets: &'a [Asset],
 ) -> [Cell<'a>; COLUMNS.len()] {
     [
         Cell::from_integer(*shard),
@@ -107,5 +113,6 @@ fn create_row<'a>(
         details.code.map_or(Cell::Null, Cell::from_integer),
         details.first_payer.map_or(Cell::Null, Cell::from_integer),
         details.leg.map_or(Cell::Null, |_| Cell::from_integer(u8::from(details.is_partial))),
+        get_asset_cell(assets, event.asset_id.unwrap_or(FIRST_ASSET)),
     ]
 }

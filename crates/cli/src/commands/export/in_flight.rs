@@ -10,15 +10,16 @@ use std::pin::pin;
 
 use bursa_client::Client;
 use bursa_protocol::{
-    Event, Record, RecordKind, ShardId, ShardStatus, get_account_name, get_shard,
+    Asset, Event, Record, RecordKind, ShardId, ShardStatus, get_account_name, get_shard,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::cut::{Cut, read_events};
 use super::directory::ExportDirectory;
 use super::table::{Cell, Column, ColumnType};
+use super::{Totals, get_asset_cell};
 
-const COLUMNS: [Column; 10] = [
+const COLUMNS: [Column; 11] = [
     ("source_shard", ColumnType::Integer),
     ("destination_shard", ColumnType::Integer),
     ("sequence", ColumnType::Integer),
@@ -29,6 +30,7 @@ const COLUMNS: [Column; 10] = [
     ("amount", ColumnType::Integer),
     ("from_name", ColumnType::Text),
     ("to_name", ColumnType::Text),
+    ("asset", ColumnType::Text),
 ];
 
 const PAGE_LENGTH: u64 = 8192;
@@ -80,14 +82,16 @@ impl PairSequences {
     }
 }
 
-/// `sequences` are by shard, at `cut`. Returns the total in flight.
+/// `sequences` are by shard, at `cut`. Adds to the `totals`, which are by asset.
 pub async fn write_receipts(
     client: &Client,
     cut: &Cut,
     sequences: &[PairSequences],
+    assets: &[Asset],
+    totals: &mut [Totals],
     directory: &mut ExportDirectory,
-) -> anyhow::Result<i128> {
-    let (mut table, mut total) = (directory.create_table("in_flight", &COLUMNS)?, 0);
+) -> anyhow::Result<()> {
+    let mut table = directory.create_table("in_flight", &COLUMNS)?;
     let read_shard = |shard| {
         read_unmatched_events(client, shard, cut.get_end(shard), find_unmatched(sequences, shard))
     };
@@ -97,7 +101,7 @@ pub async fn write_receipts(
         for Event { stamp, record, .. } in events {
             let sign = if record.kind == RecordKind::Debit { 1 } else { -1 };
             let amount = sign * i128::from(record.amount);
-            total += amount;
+            totals[usize::from(record.get_asset())].in_flight += amount;
             table.write_row([
                 Cell::from_integer(client.get_shard(record.from)),
                 Cell::from_integer(client.get_shard(record.to)),
@@ -109,11 +113,11 @@ pub async fn write_receipts(
                 Cell::from_integer(amount),
                 get_account_name(record.from).as_deref().into(),
                 get_account_name(record.to).as_deref().into(),
+                get_asset_cell(assets, record.get_asset()),
             ])?;
         }
     }
-    directory.complete_table(table)?;
-    Ok(total)
+    directory.complete_table(table)
 }
 
 /// Returns the sequences of the halves that `shard` has, and its peers lack the other half of.

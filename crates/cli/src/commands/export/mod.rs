@@ -11,14 +11,14 @@ mod table;
 
 use std::path::PathBuf;
 
-use bursa_client::{Client, Timestamp, create_period, format_time};
-use bursa_protocol::Period;
+use bursa_client::{Client, Currency, Timestamp, create_period, format_time};
+use bursa_protocol::{ASSET_COUNT_MAX, Asset, AssetId, Period};
 use serde::Serialize;
 
 use self::cut::Cut;
 use self::directory::ExportDirectory;
-use self::table::Format;
-use crate::context::{ClientOptions, Context};
+use self::table::{Cell, Format};
+use crate::context::ClientOptions;
 use crate::exit::Exit;
 use crate::table::format_fields;
 
@@ -59,10 +59,20 @@ struct Summary {
     row_counts: std::collections::BTreeMap<String, u64>,
     #[serde(flatten)]
     totals: Option<Totals>,
+    /// By ascending id. The fields above describe the first.
+    assets: Vec<AssetSummary>,
+}
+
+#[derive(Serialize)]
+struct AssetSummary {
+    code: String,
+    decimals: u8,
+    #[serde(flatten)]
+    totals: Option<Totals>,
 }
 
 /// The terms of the audit, summed over the rows that were written.
-#[derive(Default, Serialize)]
+#[derive(Clone, Copy, Default, Serialize)]
 struct Totals {
     #[serde(serialize_with = "serialize_amount")]
     supply: i128,
@@ -97,7 +107,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         result = export => result,
     };
     match result {
-        Ok(summary) => context.print_result(&summary, || format_summary(&context, &summary))?,
+        Ok(summary) => context.print_result(&summary, || format_summary(&summary))?,
         Err(error) if error.is::<Inconsistency>() => {
             eprintln!("error: {error}");
             return Ok(Exit::Failed);
@@ -115,48 +125,68 @@ async fn write_tables(
     directory: &mut ExportDirectory,
 ) -> anyhow::Result<Summary> {
     let cut = Cut::find(client, period).await?;
+    // An account at the cut has an earlier asset.
+    let assets = client.fetch_assets().await?;
     // The balances come first, since each event from the cut until their read must be reverted.
     let totals = match only {
         Some(Part::Events) => None,
-        _ => Some(write_state(client, &cut, directory).await?),
+        _ => Some(write_state(client, &cut, &assets, directory).await?),
     };
     if only != Some(Part::Balances) {
-        events::write_events(client, &cut, directory).await?;
+        events::write_events(client, &cut, &assets, directory).await?;
     }
     cut.verify_history(client).await?;
+    let get_totals = |asset: usize| totals.as_ref().map(|totals| totals[asset]);
+    let create_summary = |(id, Asset { code, decimals, .. }): (usize, &Asset)| AssetSummary {
+        code: code.clone(),
+        decimals: *decimals,
+        totals: get_totals(id),
+    };
     Ok(Summary {
         cluster_id: client.get_map().cluster_id,
         currency_decimals: client.get_currency().decimals,
         from: period.from_unix_ms.map(format_time),
         to: format_time(cut.to_unix_ms),
         row_counts: directory.get_row_counts().clone(),
-        totals,
+        totals: get_totals(0),
+        assets: assets.iter().enumerate().map(create_summary).collect(),
     })
 }
 
+/// Returns the totals of each asset.
 async fn write_state(
     client: &Client,
     cut: &Cut,
+    assets: &[Asset],
     directory: &mut ExportDirectory,
-) -> anyhow::Result<Totals> {
-    let (mut totals, sequences) = balances::write_balances(client, cut, directory).await?;
-    totals.in_flight = in_flight::write_receipts(client, cut, &sequences, directory).await?;
-    let Totals { supply, balances, fees, in_flight, recovery_adjustment } = totals;
-    anyhow::ensure!(
-        balances + fees + in_flight == supply + recovery_adjustment,
-        Inconsistency(format!(
-            "balances {balances}, fees {fees} and in_flight {in_flight} do not sum to supply \
-             {supply} and recovery_adjustment {recovery_adjustment}"
-        ))
-    );
+) -> anyhow::Result<Vec<Totals>> {
+    let mut totals = vec![Totals::default(); ASSET_COUNT_MAX];
+    let sequences = balances::write_balances(client, cut, assets, &mut totals, directory).await?;
+    in_flight::write_receipts(client, cut, &sequences, assets, &mut totals, directory).await?;
+    for (Asset { code, .. }, totals) in assets.iter().zip(&totals) {
+        let Totals { supply, balances, fees, in_flight, recovery_adjustment } = *totals;
+        anyhow::ensure!(
+            balances + fees + in_flight == supply + recovery_adjustment,
+            Inconsistency(format!(
+                "balances {balances}, fees {fees} and in_flight {in_flight} do not sum to supply \
+                 {supply} and recovery_adjustment {recovery_adjustment} in asset {code}"
+            ))
+        );
+    }
     Ok(totals)
 }
 
-fn format_summary(context: &Context, summary: &Summary) -> String {
+fn get_asset_cell(assets: &[Asset], asset: AssetId) -> Cell<'_> {
+    assets.get(usize::from(asset)).map(|asset| asset.code.as_str()).into()
+}
+
+fn format_summary(summary: &Summary) -> String {
     let mut fields = vec![("before", summary.to.clone())];
     let row_counts = summary.row_counts.iter();
     fields.extend(row_counts.map(|(file, count)| (file.as_str(), format!("{count} rows"))));
-    if let Some(totals) = &summary.totals {
+    for AssetSummary { code, decimals, totals } in &summary.assets {
+        let Some(totals) = totals else { continue };
+        fields.extend((summary.assets.len() > 1).then(|| ("asset", code.clone())));
         let amounts = [
             ("supply", totals.supply),
             ("balances", totals.balances),
@@ -165,7 +195,7 @@ fn format_summary(context: &Context, summary: &Summary) -> String {
         ];
         let adjustment = Some(("recovery adjustment", totals.recovery_adjustment));
         for (name, amount) in amounts.into_iter().chain(adjustment.filter(|it| it.1 != 0)) {
-            fields.push((name, context.currency.format_signed_amount(amount)));
+            fields.push((name, Currency { decimals: *decimals }.format_signed_amount(amount)));
         }
     }
     format_fields(fields)

@@ -9,7 +9,7 @@ use crate::context::{Context, format_time};
 use crate::exit::{Exit, NotFound};
 use crate::table::{format_fields, format_table};
 
-pub async fn list_batches(context: &Context, from: &AccountArgument) -> anyhow::Result<Exit> {
+pub async fn list_batches(context: &mut Context, from: &AccountArgument) -> anyhow::Result<Exit> {
     let payer = resolve_payer(context, from).await?;
     let mut batches = context.client.list_payroll_batches(payer).await?;
     batches.sort_by_key(get_start_time);
@@ -31,7 +31,7 @@ pub async fn list_batches(context: &Context, from: &AccountArgument) -> anyhow::
 }
 
 pub async fn show_batch(
-    context: &Context,
+    context: &mut Context,
     from: &AccountArgument,
     name: &str,
 ) -> anyhow::Result<Exit> {
@@ -62,7 +62,7 @@ pub async fn show_batch(
 }
 
 pub async fn cancel_batch(
-    context: &Context,
+    context: &mut Context,
     from: &AccountArgument,
     name: &str,
 ) -> anyhow::Result<Exit> {
@@ -86,8 +86,8 @@ pub async fn cancel_batch(
     Ok(Exit::Done)
 }
 
-async fn resolve_payer(context: &Context, from: &AccountArgument) -> anyhow::Result<AccountId> {
-    let payer = from.resolve_id(&context.client).await?;
+async fn resolve_payer(context: &mut Context, from: &AccountArgument) -> anyhow::Result<AccountId> {
+    let payer = context.select_account(from).await?;
     Ok(context.client.get_account(payer).await?.ok_or_else(|| create_not_found(payer))?.id)
 }
 

@@ -110,7 +110,8 @@ struct Source {
     /// The worksheet to read, if a workbook has several
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
-    /// Accept an amount that could be joined with the next cell, as in 100,40
+    /// Accept an amount that could be joined with the next cell, as in 100,40, and long account
+    /// ids that all end with 0
     #[arg(long)]
     trust_columns: bool,
     /// Write the result of every row to this CSV file
@@ -177,13 +178,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let client = &arguments.client;
     let (source, confirmation) = match &arguments.action {
         Action::List { from } => {
-            return batches::list_batches(&client.connect().await?, from).await;
+            return batches::list_batches(&mut client.connect().await?, from).await;
         }
         Action::Show(batch) => {
-            return batches::show_batch(&client.connect().await?, &batch.from, &batch.name).await;
+            return batches::show_batch(&mut client.connect().await?, &batch.from, &batch.name)
+                .await;
         }
         Action::Cancel(batch) => {
-            return batches::cancel_batch(&client.connect().await?, &batch.from, &batch.name).await;
+            return batches::cancel_batch(&mut client.connect().await?, &batch.from, &batch.name)
+                .await;
         }
         Action::Run { source, checks, options } => {
             return run_payroll(client, source, checks, options).await;
@@ -213,7 +216,8 @@ impl Source {
         bytes: Vec<u8>,
         confirmation: Confirmation,
     ) -> anyhow::Result<(Context, Result<Payroll, Vec<Problem>>)> {
-        let context = client.connect().await?;
+        let mut context = client.connect().await?;
+        let from = context.select_account(&self.batch.from).await?;
         let parse_total = |text| context.parse_amount("--expected-total", text);
         let options = FileOptions {
             currency: context.currency,
@@ -235,7 +239,6 @@ impl Source {
             Err(problems) => return Ok((context, Err(problems))),
         };
         drop(bytes);
-        let from = self.batch.from.resolve_id(&context.client).await?;
         let payer =
             context.client.get_account(from).await?.ok_or_else(|| create_not_found(from))?;
         let (client, name) = (context.client.clone(), &self.batch.name);

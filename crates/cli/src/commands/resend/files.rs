@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
-use bursa_client::unescape_cell;
+use bursa_client::{Currency, unescape_cell};
 use bursa_payroll::RowId;
 use bursa_protocol::{
-    AccountId, Amount, DetailedTransfer, Details, LEG_COUNT_MAX, LegPosition, PostingSource,
-    RecordKind, TransactionPosting, Transfer, TransferId, is_payroll_id, is_system_account,
-    parse_account,
+    AccountGroup, AccountId, AccountKey, Amount, Asset, DetailedTransfer, Details, FeeScale,
+    LEG_COUNT_MAX, LegPosition, PostingSource, RecordKind, ShardId, TransactionPosting, Transfer,
+    TransferId, get_asset, have_same_asset, is_payroll_id, is_system_account, parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -58,6 +58,8 @@ type TransferRows = Vec<(Transfer, Details)>;
 struct AccountRow {
     external_id: String,
     account: String,
+    group: Option<String>,
+    house_shard: Option<ShardId>,
 }
 
 const OPTIONAL_COLUMNS: [&str; 12] = [
@@ -86,7 +88,7 @@ pub fn read_transfers(
     max_fee: Amount,
 ) -> anyhow::Result<ListedTransfers> {
     let (mut transfers, mut credits) = (Vec::new(), Vec::new());
-    let mut listed = ListedTransfers::default();
+    let (mut listed, assets) = (ListedTransfers::default(), context.client.get_assets());
     for path in paths {
         visit_rows(
             path,
@@ -104,7 +106,8 @@ pub fn read_transfers(
                 let id = TransferId::parse_str(&row.id)
                     .with_context(|| format!("id is {:?}", row.id))?;
                 let (from, to) = (parse_cell("from", &row.from)?, parse_cell("to", &row.to)?);
-                let amount = context.parse_amount("amount", &row.amount)?;
+                let (amount, max_fee) = parse_amounts(&assets, from, &row.amount, max_fee)?;
+                ensure!(have_same_asset(from, to), "from and to are of different assets");
                 ensure!(amount > 0, "amount must be greater than zero");
                 ensure!(from != to, "from and to are the same account");
                 ensure!(
@@ -142,6 +145,28 @@ pub fn read_transfers(
         }
     }
     Ok(listed)
+}
+
+/// Returns `amount` and `max_fee` in the asset of `payer`. `max_fee` is of the first asset, and
+/// stands for the same fraction of another's ceiling.
+fn parse_amounts(
+    assets: &[Asset],
+    payer: AccountId,
+    amount: &str,
+    max_fee: Amount,
+) -> anyhow::Result<(Amount, Amount)> {
+    let id = get_asset(payer);
+    let &Asset { decimals, fee_ceiling, .. } = assets.get(usize::from(id)).with_context(|| {
+        format!(
+            "from is of asset {id}, which is lost; create the lost assets in their former order"
+        )
+    })?;
+    let parsed = Currency { decimals }.parse_account_amount(amount);
+    let scale = FeeScale { fee_ceiling, price_ceiling: assets[0].fee_ceiling };
+    Ok((
+        parsed.map_err(|error| anyhow::anyhow!("amount {amount:?} {error}"))?,
+        scale.to_fee(max_fee),
+    ))
 }
 
 impl TransferRow {
@@ -287,20 +312,25 @@ fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
     Some(DetailedTransfer::from_postings(id, &postings, max_fee)?.with_memo(details.get_memo()))
 }
 
-/// Returns the external id of each former account id.
-pub fn read_accounts(path: &Path) -> anyhow::Result<BTreeMap<AccountId, String>> {
-    let (mut external_ids, mut accounts) = (BTreeMap::new(), HashMap::new());
-    visit_rows(path, &["external_id", "account"], &[], |row: AccountRow| {
+/// Returns the key of each former account id.
+pub fn read_accounts(path: &Path) -> anyhow::Result<BTreeMap<AccountId, AccountKey>> {
+    let (mut keys, mut accounts) = (BTreeMap::new(), HashMap::new());
+    visit_rows(path, &["external_id", "account"], &["group", "house_shard"], |row: AccountRow| {
         let account = parse_cell("account", &row.account)?;
-        let external_id = unescape_cell(&row.external_id).into_owned();
+        ensure!(row.group.is_none() || row.house_shard.is_none(), "it has group and house_shard");
+        let group = row.group.map(|name| AccountGroup::Named(unescape_cell(&name).into_owned()));
+        let group = group.or(row.house_shard.map(AccountGroup::House));
+        let key = AccountKey { group, external_id: unescape_cell(&row.external_id).into_owned() }
+            .normalize();
         ensure!(
-            *accounts.entry(external_id.clone()).or_insert(account) == account
-                && *external_ids.entry(account).or_insert(external_id.clone()) == external_id,
-            "an earlier row pairs account {account} or external_id {external_id:?} with another"
+            *accounts.entry(key.clone()).or_insert(account) == account
+                && *keys.entry(account).or_insert(key.clone()) == key,
+            "an earlier row pairs account {account} or external_id {:?} with another",
+            key.external_id
         );
         Ok(())
     })?;
-    Ok(external_ids)
+    Ok(keys)
 }
 
 fn parse_cell(column: &str, text: &str) -> anyhow::Result<AccountId> {

@@ -8,7 +8,8 @@ use anyhow::bail;
 use bursa_backup::{ResendOutcome, RowPlan, resend_transfers};
 use bursa_client::Client;
 use bursa_protocol::{
-    AccountId, DetailedTransfer, RejectReason, Transfer, TransferId, TransferResult, format_account,
+    AccountId, AccountKey, DetailedTransfer, NewAccount, RejectReason, Transfer, TransferId,
+    TransferResult, format_account, get_asset,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -61,11 +62,12 @@ pub struct Arguments {
     /// needs is_payroll=false, or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// A CSV file with the columns external_id and account. Each lost account is created again, and
-    /// its new id replaces the former one in the transfers
+    /// A CSV file with the columns external_id and account, and optionally group or house_shard.
+    /// Each lost account is created again, and its new id replaces the former one in the transfers
     #[arg(long, value_name = "FILE")]
     accounts: Option<PathBuf>,
-    /// The highest congestion fee to pay per transfer, in major units
+    /// The highest congestion fee to pay per transfer, in major units of the first asset. Another
+    /// asset pays up to the same fraction of its fee ceiling
     #[arg(long, value_name = "AMOUNT", default_value = "0")]
     max_fee: String,
     #[command(flatten)]
@@ -99,6 +101,7 @@ struct RenumberedAccount {
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
     let max_fee = context.parse_amount("--max-fee", &arguments.max_fee)?;
+    context.client.fetch_assets().await?;
     let files::ListedTransfers {
         complete: mut transfers,
         incomplete_splits,
@@ -164,29 +167,35 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
 /// Creates the accounts whose former ids the ledger lacks. A repetition gets the same new ids.
 async fn recreate_accounts(
     client: &Client,
-    external_ids: &BTreeMap<AccountId, String>,
+    keys: &BTreeMap<AccountId, AccountKey>,
 ) -> anyhow::Result<Vec<RenumberedAccount>> {
-    let (rows, mut lost_rows) = (Vec::from_iter(external_ids), Vec::new());
+    let (rows, mut lost_rows) = (Vec::from_iter(keys), Vec::new());
     for rows in rows.chunks(CALL_ACCOUNT_COUNT) {
         let accounts = client.get_accounts(rows.iter().map(|row| *row.0).collect()).await?;
-        for (row @ (id, external_id), account) in rows.iter().zip(accounts) {
-            match account.map(|account| account.external_id) {
+        for (row @ (id, AccountKey { group, external_id }), account) in rows.iter().zip(accounts) {
+            match account.map(|account| (account.external_id, account.group)) {
                 None => lost_rows.push(row),
-                Some(Some(actual)) if actual != **external_id => bail!(
+                Some((Some(actual), _)) if actual != *external_id => bail!(
                     "--accounts gives account {id} the external_id {external_id:?}, but it has \
                      {actual:?}; nothing was sent"
                 ),
+                Some((Some(_), actual)) if actual != *group => {
+                    bail!(
+                        "--accounts gives account {id} another group than it has; nothing was sent"
+                    )
+                }
                 Some(_) => {}
             }
         }
     }
     let mut renumbered = Vec::new();
     for rows in lost_rows.chunks(CALL_ACCOUNT_COUNT) {
-        let created =
-            client.create_accounts(rows.iter().map(|row| row.1.clone()).collect()).await?;
-        renumbered.extend(rows.iter().zip(created).map(|((former_id, external_id), account)| {
+        let accounts =
+            rows.iter().map(|(id, key)| NewAccount { key: (*key).clone(), asset: get_asset(**id) });
+        let created = client.open_accounts(accounts.collect()).await?;
+        renumbered.extend(rows.iter().zip(created).map(|((former_id, key), account)| {
             RenumberedAccount {
-                external_id: (*external_id).clone(),
+                external_id: key.external_id.clone(),
                 former_id: **former_id,
                 id: account.id,
             }

@@ -6,9 +6,9 @@ use std::path::Path;
 
 use anyhow::{Context as _, ensure};
 use bursa_backup::{LaterHistory, LaterSummary};
-use bursa_client::Currency;
+use bursa_client::format_account_amount;
 use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
-use bursa_protocol::{Event, RecordKind, format_account, is_payroll_id};
+use bursa_protocol::{Asset, Event, RecordKind, format_account, is_payroll_id};
 use serde::Serialize;
 use tempfile::NamedTempFile;
 
@@ -70,7 +70,7 @@ impl ArchiveReport {
 /// Writes the events to a private temporary file beside `path`, in the form that `resend` reads.
 pub fn export_events(
     history: &LaterHistory,
-    currency: Currency,
+    assets: &[Asset],
     path: &Path,
 ) -> anyhow::Result<NamedTempFile> {
     let directory =
@@ -102,7 +102,8 @@ pub fn export_events(
     history.visit_events(|shard, Event { index, stamp, record, details }| {
         let (time, kind) = (format_time(stamp.unix_ms), get_kind_name(record.kind));
         let [from, to] = [record.from, record.to].map(format_account);
-        let [amount, fee] = [record.amount, record.fee].map(|it| currency.format_amount(it));
+        let [amount, fee] =
+            [record.amount, record.fee].map(|it| format_account_amount(assets, record.from, it));
         let reason = match record.kind {
             RecordKind::Rejected(reason) => reason.get_name(),
             _ => "",

@@ -56,7 +56,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         None => store.find_newest_manifest()?,
     };
     let (kept_tokens, dropped_tokens) = partition_tokens(&manifest, keep_tokens)?;
-    let currency = Currency { decimals: manifest.currency_decimals };
     let options = InitOptions {
         data_directory: nodes.data_directory.clone(),
         hosts: nodes.get_hosts()?,
@@ -64,6 +63,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         replica_count: nodes.replica_count,
         ledger: manifest.ledger,
         currency_decimals: manifest.currency_decimals,
+        assets: manifest.assets.clone(),
         tls: nodes.tls,
         tls_names: nodes.get_tls_names()?,
         archive: nodes.get_archive(),
@@ -110,7 +110,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
              to export the others",
             history.problems.join("; ")
         );
-        PendingExport::create(path, export_events(&history, currency, path)?)
+        PendingExport::create(path, export_events(&history, &manifest.get_assets(), path)?)
     });
     let export = export.transpose()?;
     let persist_export = || export.map_or(Ok(()), PendingExport::persist);
@@ -137,7 +137,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         dropped_tokens,
         archive: archive_report,
     };
-    print_result(arguments.json, &report.create_json(), || report.format_text(currency))?;
+    print_result(arguments.json, &report.create_json(), || report.format_text())?;
     Ok(Exit::Done)
 }
 
@@ -187,7 +187,8 @@ impl Report<'_> {
         json
     }
 
-    fn format_text(&self, currency: Currency) -> String {
+    fn format_text(&self) -> String {
+        let currency = Currency { decimals: self.manifest.currency_decimals };
         let Manifest { id, cluster_id, cut_unix_ms, .. } = self.manifest;
         let mut lines = vec![format!(
             "Backup {id} of cluster {cluster_id} has the ledger as of {}, with {} events.",
@@ -202,6 +203,11 @@ impl Report<'_> {
         if !self.dropped_tokens.is_empty() {
             let names = list_names(&self.dropped_tokens);
             lines.push(format!("These tokens are dropped, so create them again: {names:?}"));
+        }
+        if let later_count @ 1.. = self.manifest.assets.later_assets.len() {
+            lines.push(format!(
+                "It has {later_count} assets besides the first, whose totals `bursa audit` shows."
+            ));
         }
         lines.push(match &self.restored {
             None => "No cluster was written.".into(),

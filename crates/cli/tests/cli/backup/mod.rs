@@ -1,6 +1,7 @@
 //! Backups of real clusters, and the clusters that are restored from them.
 
 mod archive;
+mod assets;
 mod create;
 mod details;
 mod fixture;

@@ -1,5 +1,6 @@
 //! The HTTP API on real node processes.
 
+mod assets;
 mod holds;
 mod payrolls;
 
