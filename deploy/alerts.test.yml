@@ -38,6 +38,7 @@ tests:
       - { series: 'bursa_cluster_mismatched_shards{instance="a"}', values: 1 0x29 }
       - { series: 'bursa_disk_free_bytes{instance="a"}', values: 1000000-1000x30 }
       - { series: 'bursa_disk_full{instance="a"}', values: 1x30 }
+      - { series: 'bursa_certificate_expiry_timestamp_seconds{instance="a"}', values: 86400x30 }
       - { series: 'bursa_node_fault{instance="a",cause="slow_disk"}', values: 1x30 }
       - { series: 'bursa_node_fault{instance="a",cause="slow_cpu"}', values: 0x30 }
       - { series: 'bursa_disk_stalled{instance="a"}', values: 1x30 }
@@ -73,6 +74,7 @@ tests:
           - { labels: '{alertname="BursaArchiveBehind"}', value: 1 }
           - { labels: '{alertname="BursaArchiveDamaged"}', value: 1 }
           - { labels: '{alertname="BursaBackupOverdue"}', value: 1 }
+          - { labels: '{alertname="BursaCertificateExpiring"}', value: 1 }
           - { labels: '{alertname="BursaNodeFault"}', value: 1 }
           - { labels: '{alertname="BursaDiskStalled"}', value: 1 }
           - { labels: '{alertname="BursaHistoryCacheOutgrown"}', value: 1 }

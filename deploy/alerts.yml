@@ -136,6 +136,13 @@ groups:
         annotations:
           summary: The cluster has no backup from the last 26 hours.
 
+      - alert: BursaCertificateExpiring
+        expr: min(bursa_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A CA of the cluster expires within 30 days. Run bursa cluster rotate-ca.
+
       - alert: BursaNodeFault
         expr: bursa_node_fault == 1
         for: 1m

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{
-    ArchiveConfig, Asset, AssetList, Audit, AuditCapture, ClusterMap, ClusterVersion, LedgerConfig,
+    ArchiveConfig, Asset, AssetList, Audit, AuditCapture, ClusterMap, ClusterVersion, LedgerConfig, Settings,
     ShardBackup, TokenInfo, VersionRange,
 };
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,9 @@ pub struct Manifest {
     #[serde(default)]
     pub cluster_version: ClusterVersion,
     pub ledger: LedgerConfig,
+    /// Absent while they are those of `ledger`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub settings: Option<Settings>,
     pub currency_decimals: u8,
     #[serde(default)]
     pub assets: AssetList,
@@ -56,6 +59,8 @@ impl Manifest {
             cluster_id: map.cluster_id,
             cluster_version: map.cluster_version,
             ledger: map.ledger,
+            settings: Some(map.get_settings())
+                .filter(|&it| it != Settings::from_config(&map.ledger)),
             currency_decimals: map.currency_decimals,
             assets: map.get_asset_list(),
             tokens: map.tokens.iter().filter(|token| !token.is_revoked).cloned().collect(),

@@ -205,7 +205,7 @@ impl<'a> Benchmark<'a> {
     ) -> anyhow::Result<Self> {
         let client = cluster.connect().await?;
         let map = client.get_map();
-        check_compatibility(map.ledger, &map.placement, workload)?;
+        check_compatibility(map.get_current_config(), &map.placement, workload)?;
         let shards = options.part.get_shards(&map.placement);
         options.validate(workload, map.nodes.len(), shards.iter().copied())?;
         let history = options.create_history_writer()?;
@@ -426,7 +426,7 @@ impl<'a> Benchmark<'a> {
         }
         // The longest checks start first.
         shards.sort_by_key(|(_, run)| Reverse(self.plan.get_transfer_count(run.shard)));
-        let operations = Arc::new(OperationLog::new(self.reader.get_map().ledger));
+        let operations = Arc::new(OperationLog::new(self.reader.get_map().get_current_config()));
         let spawn_check = |(source, run): (Arc<Source>, ShardRun)| {
             let (client, operations) = (self.reader.clone(), Arc::clone(&operations));
             let windows = windows.to_vec();

@@ -9,7 +9,7 @@ use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
     AccountId, Amount, ClusterVersion, DebitLimits, DetailList, Details, NewAccount, RecordBatch,
-    RecordKind, ShardId,
+    RecordKind, ShardId, ShardSettings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,7 +32,7 @@ pub const NO_DIGEST: u64 = 0;
 pub const SECTION_LENGTH_MAX: usize = 1 << 21;
 
 /// An entry applies in this order: `audit_epoch`, `height_updates`, `pair_updates`, transfers,
-/// credits, `account_updates`, `seal`, `cluster_version`.
+/// credits, `account_updates`, `seal`, `settings`, `cluster_version`.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Header {
     /// The digest of the state that the leader built the entry against, or [`NO_DIGEST`].
@@ -55,6 +55,9 @@ pub struct Header {
     /// Makes the entry a version barrier: the entries after it are of this version. Also a section.
     #[serde(skip)]
     pub cluster_version: Option<ClusterVersion>,
+    /// Those of the block after the entry's seal, if they differ. Also a section.
+    #[serde(skip)]
+    pub settings: Option<ShardSettings>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -152,6 +155,7 @@ enum EntrySection<'a> {
     Details { transfers: Cow<'a, DetailList>, receipts: Cow<'a, IncomingDetails> },
     HeightUpdates(Cow<'a, [(ShardId, HeightUpdate)]>),
     ClusterVersion(ClusterVersion),
+    Settings(ShardSettings),
 }
 
 pub fn encode_entry(
@@ -182,6 +186,9 @@ pub fn encode_entry(
             &EntrySection::HeightUpdates(Cow::Borrowed(&header.height_updates)),
             &mut output,
         );
+    }
+    if let Some(settings) = header.settings {
+        encode_value(&EntrySection::Settings(settings), &mut output);
     }
     if let Some(version) = header.cluster_version {
         encode_value(&EntrySection::ClusterVersion(version), &mut output);
@@ -214,6 +221,7 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     while !input.is_empty() {
         match take_value(&mut input)? {
             EntrySection::HeightUpdates(updates) => header.height_updates = updates.into_owned(),
+            EntrySection::Settings(settings) => header.settings = Some(settings),
             EntrySection::ClusterVersion(version) => header.cluster_version = Some(version),
             EntrySection::Details { transfers, receipts } => {
                 (transfer_details, receipt_details) =

@@ -144,6 +144,7 @@ impl ClusterMap {
             );
         }
         self.validate_permanent_changes(previous)?;
+        self.validate_settings()?;
         self.validate_tokens()
     }
 }

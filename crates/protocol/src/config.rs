@@ -1,4 +1,4 @@
-//! Ledger parameters, fixed when the cluster is created.
+//! Ledger parameters, as they were when the cluster was created. See also [`crate::Settings`].
 
 use std::time::Duration;
 

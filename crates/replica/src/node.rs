@@ -31,7 +31,7 @@ use bursa_storage::{HistoryView, StorageError};
 use self::file_writer::NodeFileWriter;
 use self::history::HistoryState;
 use self::map_gossip::MapGossip;
-pub use self::open::{check_continuity, create_state};
+pub use self::open::{check_continuity, create_state, has_started_with_state};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;

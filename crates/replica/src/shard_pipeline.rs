@@ -175,6 +175,7 @@ impl ShardPipeline {
             }
             Operation::UpdateClusterMap(map) => self.queue_read(id, Read::MapUpdate(map)),
             Operation::GetClusterMap => self.queue_read(id, Read::ClusterMap),
+            Operation::GetSettings => self.queue_read(id, Read::Settings),
             Operation::GetShardStatus => self.queue_read(id, Read::ShardStatus),
             Operation::History(_) => unreachable!("the read service takes it"),
         };

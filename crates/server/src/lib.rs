@@ -1,6 +1,7 @@
 //! Runs a node: the threads, sockets and TLS around the sans-IO core of `bursa-replica`. Also
 //! creates clusters, and runs one on the local machine.
 
+mod bootstrap;
 mod clients;
 mod connection_table;
 mod descriptors;
@@ -20,6 +21,7 @@ mod supervisor;
 mod tls;
 mod usage;
 
+pub use bootstrap::BootstrapStage;
 pub use bursa_replica::Routing;
 pub use heap::prefault_heap;
 pub use local_cluster::{ClusterUsage, LocalCluster};
@@ -27,8 +29,9 @@ pub use operator::{Discovery, OperatorKey};
 pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
-    ADMIN_TOKEN_NAME, Authority, Host, InitOptions, NodeProvisioner, OpenNodeDisk, TlsNames,
-    Tuning, clear_node_removal, get_client_config_path, get_node_directory, holds_cluster,
-    init_cluster, init_cluster_with, record_removed_nodes, write_tuning,
+    ADMIN_TOKEN_NAME, Authority, CaRotation, Host, InitOptions, NodeProvisioner, OpenNodeDisk,
+    RotationStep, TlsNames, Tuning, clear_node_removal, get_client_config_path, get_node_directory,
+    has_bootstrap_record, holds_cluster, init_cluster, init_cluster_with, record_removed_nodes,
+    write_bootstrap_record, write_tuning,
 };
 pub use usage::measure_process;

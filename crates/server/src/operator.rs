@@ -11,7 +11,9 @@ use bursa_protocol::wire::RequestFrame;
 use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, Response};
 use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::bootstrap::BootstrapStage;
 use crate::peer::{Dialer, OPERATOR_PROCESS_ID, Purpose};
 use crate::setup::{Credentials, NodeDirectory, issue_operator_credentials, parse_endpoint};
 use crate::tls::Tls;
@@ -20,6 +22,7 @@ use crate::tls::Tls;
 pub const OPERATOR_NODE: NodeId = NodeId::MAX;
 
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(2);
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(10);
 const CONCURRENT_DISCOVERIES_MAX: usize = 256;
 
 pub struct OperatorKey {
@@ -57,8 +60,7 @@ impl OperatorKey {
 
     fn new(node: NodeId, credentials: &Credentials, nodes: Vec<NodeInfo>) -> anyhow::Result<Self> {
         ensure!(!nodes.is_empty(), "endpoints is empty");
-        let connector = Tls::new(node, credentials)?.peer_connector;
-        let dialer = Dialer::new(node, OPERATOR_PROCESS_ID, connector);
+        let dialer = Dialer::new(node, OPERATOR_PROCESS_ID, Tls::new(node, credentials)?);
         Ok(Self { connector: OperatorConnector { dialer }, nodes })
     }
 
@@ -69,12 +71,12 @@ impl OperatorKey {
 
     /// Asks every node for its map and takes the newest, since restored nodes have an old one.
     pub async fn discover_cluster(&self) -> Discovery {
-        let fetch_map = |(node, info)| async move {
-            let result = tokio::time::timeout(DISCOVERY_TIMEOUT, self.fetch_map(node, info)).await;
-            (result.unwrap_or_else(|elapsed| Err(elapsed.into())))
+        let fetch_map = |node| async move {
+            let info = &self.nodes[node as usize];
+            (self.fetch_node_map(node).await)
                 .map_err(|error| (node, format!("{}:{}: {error}", info.host, info.peer_port)))
         };
-        let fetches = stream::iter((0..).zip(&self.nodes)).map(fetch_map);
+        let fetches = stream::iter(0..self.nodes.len() as NodeId).map(fetch_map);
         let results: Vec<_> = fetches.buffer_unordered(CONCURRENT_DISCOVERIES_MAX).collect().await;
         let failures = results.iter().filter_map(|it| it.as_ref().err().cloned()).collect();
         let newest = results.into_iter().max_by_key(|it| it.as_ref().ok().map(|map| map.version));
@@ -83,6 +85,24 @@ impl OperatorKey {
             Err((_, message)) => Err(ClientError::ClusterUnreachable(message)),
         };
         Discovery { client, failures }
+    }
+
+    pub async fn fetch_node_map(&self, node: NodeId) -> io::Result<Arc<ClusterMap>> {
+        let map = self.fetch_map(node, &self.nodes[node as usize]);
+        tokio::time::timeout(DISCOVERY_TIMEOUT, map).await?
+    }
+
+    /// Moves `node` to `stage` if that is its next one, and returns the stage that it is in.
+    pub async fn advance_bootstrap(
+        &self,
+        node: NodeId,
+        stage: BootstrapStage,
+    ) -> io::Result<BootstrapStage> {
+        let (dialer, info) = (&self.connector.dialer, &self.nodes[node as usize]);
+        let mut stream = dialer.dial_peer(node, info, Purpose::Bootstrap).await?;
+        stream.write_u8(stage as u8).await?;
+        stream.flush().await?;
+        BootstrapStage::from_code(tokio::time::timeout(BOOTSTRAP_TIMEOUT, stream.read_u8()).await??)
     }
 
     async fn fetch_map(&self, node: NodeId, info: &NodeInfo) -> io::Result<Arc<ClusterMap>> {

@@ -16,6 +16,7 @@ use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 
+use crate::bootstrap::{Bootstrap, create_requested_state};
 use crate::clients::{
     ClientLimits, ClientThreads, HttpServer, Sessions, get_default_thread_count, start_gateway,
 };
@@ -27,7 +28,7 @@ use crate::logging::LogQueue;
 use crate::peer::{
     Dialer, Links, Network, OPERATOR_PROCESS_ID, Partition, check_peer_versions, serve_peers,
 };
-use crate::setup::{NodeDirectory, get_state_directory};
+use crate::setup::NodeDirectory;
 use crate::socket::bind_listener;
 use crate::supervisor::{self, SUPERVISED_VARIABLE};
 use crate::tls::{Tls, verify_cluster};
@@ -60,11 +61,17 @@ const EXIT_DELAY: Duration = Duration::from_millis(50);
 
 /// Runs the node of `node_directory` until SIGTERM, SIGINT or a fatal disk error.
 ///
+/// With a `state_directory`, it writes nothing to `node_directory`.
+///
 /// It takes over the process: it installs the logger and a panic hook, and its threads and its
 /// lock last until the process exits, which the caller must do next. Once the logger is installed,
 /// an error exits the process.
-pub fn run_node(node_directory: &Path, recover: bool) -> anyhow::Result<()> {
-    let directory = NodeDirectory::load(node_directory)?;
+pub fn run_node(
+    node_directory: &Path,
+    state_directory: Option<&Path>,
+    recover: bool,
+) -> anyhow::Result<()> {
+    let directory = NodeDirectory::load(node_directory)?.with_state_directory(state_directory)?;
     let tls = Tls::new(directory.settings.node, &directory.credentials)?;
     verify_cluster(&directory.credentials, directory.initial_map.cluster_id)?;
     std::mem::forget(directory.acquire_lock()?);
@@ -93,15 +100,17 @@ fn serve_node(
     let default_thread_count = get_default_thread_count(core_count, host_node_count);
     let thread_count = tuning.client_threads.map_or(default_thread_count, |count| count as usize);
     let core_runtime = start_runtime("core", peer_threads as usize)?.handle();
-    let dialer =
-        Dialer::new(directory.settings.node, OPERATOR_PROCESS_ID, tls.peer_connector.clone());
+    let dialer = Dialer::new(directory.settings.node, OPERATOR_PROCESS_ID, tls.clone());
     core_runtime.block_on(check_peer_versions(&dialer, &directory.initial_map))?;
     let peers = Port::open(core_runtime, &directory, info.peer_port)?;
     let client_threads = Arc::new(ClientThreads::start(thread_count)?);
     let client_runtime = client_threads.get_runtimes()[0].clone();
     let clients = Port::open(&client_runtime, &directory, info.client_port)?;
     ignore_hangups(&client_runtime)?;
-    let usage = Arc::new(UsageMonitor::new(get_state_directory(node_directory)));
+    let usage = Arc::new(UsageMonitor::new(directory.get_state_path(), tls.clone()));
+    let (watched, path) = (tls.clone(), node_directory.to_owned());
+    let (cluster_id, node) = (directory.initial_map.cluster_id, directory.settings.node);
+    spawn_thread("tls-reload", move || watched.run_reloads(&path, cluster_id, node))?;
     let process = Process { directory, tls, usage, client_threads, core_count, host_node_count };
     let node = process.start_node(peers, clients, recover)?;
     client_runtime.block_on(node.wait_for_shutdown())
@@ -169,10 +178,15 @@ impl Process {
         let working_bytes = estimate_working_bytes(&self.directory.initial_map, node, memory_bytes);
         prefault_heap(working_bytes, STARTUP_PREFAULT_BYTES, self.core_count)?;
         let clock = Clock::start();
-        let (core, worker_count) =
-            (self.open_core(clock, recover, memory_bytes)?, self.get_worker_count());
+        let (core, bootstrap) = self.open_core(clock, recover, memory_bytes)?;
+        let worker_count = self.get_worker_count();
+        if !core.is_map_confirmed() {
+            tracing::info!(
+                "there is no state: waiting for a peer that has any, or for `bursa cluster bootstrap`"
+            );
+        }
         let continuity = core.get_continuity();
-        let client_tls = self.directory.settings.client_tls.then(|| self.tls.client_port.clone());
+        let client_tls = self.directory.settings.client_tls.then(|| self.tls.clone());
         let (map_sender, map) = watch::channel(Arc::clone(core.get_map()));
         let inbox = Arc::new(Inbox::new());
         let bulk_runtime =
@@ -231,9 +245,11 @@ impl Process {
             sessions.clone(),
             ConnectionTable::new(limits.peer_handshake_count),
             Arc::clone(&self.client_threads),
+            Arc::clone(&bootstrap),
         ));
         // A node that lost its state has only its first map, whose tokens may have been revoked.
         let _ = map_confirmation.blocking_recv();
+        bootstrap.record_live_cluster();
         let _context = clients.runtime.enter();
         let gateway =
             start_gateway(node, &network, &sessions, map, self.client_threads.get_pacers());
@@ -261,21 +277,38 @@ impl Process {
         self.directory.settings.tuning.worker_threads.map_or(default_count, |count| count as usize)
     }
 
-    fn open_core(&self, clock: Clock, recover: bool, memory_bytes: u64) -> anyhow::Result<Node> {
+    fn open_core(
+        &self,
+        clock: Clock,
+        recover: bool,
+        memory_bytes: u64,
+    ) -> anyhow::Result<(Node, Arc<Bootstrap>)> {
+        let (node, runtime_store) =
+            (self.directory.settings.node, self.directory.open_runtime_store()?);
+        let disk = self.directory.open_disk()?;
+        let is_first_state = create_requested_state(
+            &disk,
+            runtime_store.as_deref(),
+            node,
+            &self.directory.initial_map,
+        )
+        .context("cannot create the first state")?;
         let config = NodeConfig {
-            node: self.directory.settings.node,
+            node,
             initial_map: Arc::clone(&self.directory.initial_map),
-            recover,
+            recover: recover && !is_first_state,
             seed: rand::random(),
             options: NodeOptions {
                 large_step_bytes: (self.get_worker_count() > 0).then_some(LARGE_STEP_BYTES),
-                runtime_store: self.directory.open_runtime_store()?,
+                runtime_store,
                 trusts_rebooted_disks: self.directory.settings.trust_rebooted_disks,
                 ..self.directory.settings.tuning.get_node_options(memory_bytes)
             },
         };
-        Node::open(config, self.directory.open_disk()?, clock.get_time())
-            .context("cannot open the state directory")
+        let core = Node::open(config, Arc::clone(&disk), clock.get_time())
+            .context("cannot open the state directory")?;
+        let bootstrap = Bootstrap::open(disk, !core.is_map_confirmed())?;
+        Ok((core, Arc::new(bootstrap)))
     }
 }
 

@@ -1,31 +1,40 @@
 //! TLS configurations, built from a node's credentials.
 
+mod reload;
+
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use bursa_client::create_crypto_provider;
 pub use bursa_client::identity::{get_server_name, verify_identity};
-use bursa_protocol::NodeId;
+use bursa_protocol::{CertificateStatus, NodeId};
+use parking_lot::RwLock;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ClientHello, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use uuid::Uuid;
 
-use crate::setup::{Credentials, get_authority_name};
+use crate::setup::{Certificate, Credentials, get_authority_name, parse_certificates};
 
 /// Ciphertext that a connection buffers, and so the size of its largest write system call.
 pub const TLS_BUFFER_BYTES_MAX: usize = 1 << 20;
 
+/// Clones share their configurations, which a reload replaces for later handshakes.
 #[derive(Clone)]
-pub struct Tls {
-    pub client_port: ClientPortTls,
-    /// Requires a certificate from the cluster's CA.
-    pub peer_acceptor: TlsAcceptor,
-    pub peer_connector: TlsConnector,
+pub struct Tls(Arc<RwLock<Configs>>);
+
+#[derive(Clone)]
+struct Configs {
+    preferred_config: Arc<ServerConfig>,
+    fallback_config: Arc<ServerConfig>,
+    peer_acceptor: TlsAcceptor,
+    peer_connector: TlsConnector,
+    status: CertificateStatus,
 }
 
 /// The ALPN names, most preferred first.
@@ -33,23 +42,6 @@ const HTTP_PROTOCOLS: &[&[u8]] = &[b"h2", b"http/1.1", b"http/1.0"];
 
 /// The library ranks these equally, so the client's order decides between them.
 const PREFERRED_GROUPS: [NamedGroup; 2] = [NamedGroup::X25519, NamedGroup::secp256r1];
-
-/// Uses P-384 only with clients that support no other group. The library would select it whatever the order
-/// of either side's groups. That costs most clients a second `ClientHello`, and so moves the key
-/// exchange out of their turn in the `HandshakeQueue`.
-#[derive(Clone)]
-pub struct ClientPortTls {
-    preferred_config: Arc<ServerConfig>,
-    fallback_config: Arc<ServerConfig>,
-}
-
-impl ClientPortTls {
-    pub fn select_config(&self, hello: &ClientHello) -> Arc<ServerConfig> {
-        let groups = hello.named_groups().unwrap_or_default();
-        let is_preferred = PREFERRED_GROUPS.iter().any(|group| groups.contains(group));
-        Arc::clone(if is_preferred { &self.preferred_config } else { &self.fallback_config })
-    }
-}
 
 /// The library's own time provider panics on a time before 1970.
 #[derive(Debug)]
@@ -61,48 +53,110 @@ impl TimeProvider for WallClock {
     }
 }
 
-fn parse_roots(credentials: &Credentials) -> anyhow::Result<RootCertStore> {
-    let ca_certificate = CertificateDer::from_pem_slice(credentials.ca_certificate_pem.as_ref());
+fn create_root_store<'a>(
+    certificates: impl IntoIterator<Item = &'a Certificate>,
+) -> anyhow::Result<Arc<RootCertStore>> {
     let mut roots = RootCertStore::empty();
-    roots.add(ca_certificate.context("ca.pem is malformed")?).context("ca.pem is invalid")?;
-    Ok(roots)
+    for certificate in certificates {
+        roots.add(certificate.der.clone()).context("ca.pem is invalid")?;
+    }
+    Ok(Arc::new(roots))
+}
+
+/// Returns one, or two during a rotation.
+fn parse_authorities(credentials: &Credentials) -> anyhow::Result<Vec<Certificate>> {
+    let mut certificates = parse_certificates("ca.pem", &credentials.ca_certificate_pem)?;
+    certificates.retain(Certificate::is_cluster_authority);
+    ensure!(!certificates.is_empty(), "ca.pem is not the CA of cluster nodes");
+    Ok(certificates)
+}
+
+fn verify_chain(certificate_pem: &str, roots: Arc<RootCertStore>) -> anyhow::Result<()> {
+    let chain = parse_certificates("node.pem", certificate_pem)?;
+    let chain = Vec::from_iter(chain.into_iter().map(|certificate| certificate.der));
+    let provider = Arc::new(create_crypto_provider());
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider).build()?;
+    let now = WallClock(SystemTime::now).current_time().expect("the time is always known");
+    Ok(verifier.verify_client_cert(&chain[0], &chain[1..], now).map(drop)?)
 }
 
 /// Fails unless `ca.pem` is the CA of `cluster_id`, and has issued `node.pem`. The node could
 /// otherwise reach no peer, or reach the peers of another cluster.
 pub fn verify_cluster(credentials: &Credentials, cluster_id: Uuid) -> anyhow::Result<()> {
-    let roots = parse_roots(credentials)?;
-    let name = get_authority_name(cluster_id);
+    let (authorities, name) = (parse_authorities(credentials)?, get_authority_name(cluster_id));
     ensure!(
-        roots.roots[0].subject.ends_with(name.as_bytes()),
+        authorities.iter().all(|authority| authority.common_name == name),
         "ca.pem is not the CA of cluster {cluster_id}, which cluster.json names"
     );
-    let certificate = CertificateDer::from_pem_slice(credentials.certificate_pem.as_ref())
-        .context("node.pem is malformed")?;
-    let provider = Arc::new(create_crypto_provider());
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?;
+    verify_chain(&credentials.certificate_pem, create_root_store(&authorities)?)
+        .context("ca.pem did not issue node.pem")
+}
+
+/// Fails unless a client that trusts only `root` accepts the node's chain now.
+pub fn verify_for_clients(certificate_pem: &str, root: &Certificate) -> anyhow::Result<()> {
     let now = WallClock(SystemTime::now).current_time().expect("the time is always known");
-    verifier.verify_client_cert(&certificate, &[], now).context("ca.pem did not issue node.pem")?;
-    Ok(())
+    let is_valid = root.expiry_unix_seconds > now.as_secs().cast_signed();
+    ensure!(is_valid, "the certificate of {:?} has expired", root.common_name);
+    verify_chain(certificate_pem, create_root_store([root])?)
+}
+
+/// `node.key` has two keys during a rotation.
+fn find_key(
+    chain: &[CertificateDer<'static>],
+    key_pem: &str,
+) -> anyhow::Result<PrivateKeyDer<'static>> {
+    let keys: Result<Vec<_>, _> = PrivateKeyDer::pem_slice_iter(key_pem.as_bytes()).collect();
+    let keys = keys.ok().filter(|keys| !keys.is_empty()).context("node.key is malformed")?;
+    let provider = create_crypto_provider();
+    let is_match = |key: &PrivateKeyDer| {
+        CertifiedKey::from_der(chain.to_vec(), key.clone_key(), &provider).is_ok()
+    };
+    keys.into_iter().find(is_match).context("node.key does not match node.pem")
 }
 
 impl Tls {
     pub fn new(node: NodeId, credentials: &Credentials) -> anyhow::Result<Self> {
-        Self::with_clock(node, credentials, Arc::new(WallClock(SystemTime::now)))
+        let configs = Configs::new(node, credentials, Arc::new(WallClock(SystemTime::now)))?;
+        Ok(Self(Arc::new(RwLock::new(configs))))
     }
 
-    fn with_clock(
-        node: NodeId,
-        credentials: &Credentials,
-        clock: Arc<WallClock>,
-    ) -> anyhow::Result<Self> {
-        let roots = Arc::new(parse_roots(credentials)?);
-        let certificate = CertificateDer::from_pem_slice(credentials.certificate_pem.as_ref())
-            .context("node.pem is malformed")?;
-        verify_identity(&certificate, node)
+    /// Uses P-384 only with clients that support no other group. The library would select it whatever the order
+    /// of either side's groups. That costs most clients a second `ClientHello`, and so moves the key
+    /// exchange out of their turn in the `HandshakeQueue`.
+    pub fn select_client_port_config(&self, hello: &ClientHello) -> Arc<ServerConfig> {
+        let groups = hello.named_groups().unwrap_or_default();
+        let is_preferred = PREFERRED_GROUPS.iter().any(|group| groups.contains(group));
+        let configs = self.0.read();
+        Arc::clone(if is_preferred { &configs.preferred_config } else { &configs.fallback_config })
+    }
+
+    /// It requires a certificate from the cluster's CA.
+    pub fn get_peer_acceptor(&self) -> TlsAcceptor {
+        self.0.read().peer_acceptor.clone()
+    }
+
+    pub fn get_peer_connector(&self) -> TlsConnector {
+        self.0.read().peer_connector.clone()
+    }
+
+    pub fn get_status(&self) -> CertificateStatus {
+        self.0.read().status
+    }
+}
+
+impl Configs {
+    fn new(node: NodeId, credentials: &Credentials, clock: Arc<WallClock>) -> anyhow::Result<Self> {
+        let roots = create_root_store(&parse_authorities(credentials)?)?;
+        let certificates = parse_certificates("node.pem", &credentials.certificate_pem)?;
+        let expiries = certificates.iter().map(|certificate| certificate.expiry_unix_seconds);
+        let status = CertificateStatus {
+            files_digest: credentials.compute_digest(),
+            expiry_unix_seconds: expiries.fold(i64::MAX, i64::min),
+        };
+        let chain = Vec::from_iter(certificates.into_iter().map(|certificate| certificate.der));
+        verify_identity(&chain[0], node)
             .with_context(|| format!("node.pem is not the certificate of node {node}"))?;
-        let key = PrivateKeyDer::from_pem_slice(credentials.key_pem.as_ref())
-            .context("node.key is malformed")?;
+        let key = find_key(&chain, &credentials.key_pem)?;
 
         let provider = Arc::new(create_crypto_provider());
         let mut preferred_provider = create_crypto_provider();
@@ -111,8 +165,7 @@ impl Tls {
             let mut config = ServerConfig::builder_with_details(provider, clock.clone())
                 .with_safe_default_protocol_versions()?
                 .with_client_cert_verifier(verifier)
-                .with_single_cert(vec![certificate.clone()], key.clone_key())
-                .context("node.key does not match node.pem")?;
+                .with_single_cert(chain.clone(), key.clone_key())?;
             // Connections are long-lived, so resumption would only add a packet.
             config.send_tls13_tickets = 0;
             config.ignore_client_order = true;
@@ -122,22 +175,17 @@ impl Tls {
         let peer_verifier =
             WebPkiClientVerifier::builder_with_provider(Arc::clone(&roots), Arc::clone(&provider));
         let no_verifier = WebPkiClientVerifier::no_client_auth();
-        let client_port = ClientPortTls {
-            preferred_config: create_config(
-                preferred_provider.into(),
-                Arc::clone(&no_verifier),
-                HTTP_PROTOCOLS,
-            )?,
-            fallback_config: create_config(Arc::clone(&provider), no_verifier, HTTP_PROTOCOLS)?,
-        };
+        let preferred_config =
+            create_config(preferred_provider.into(), Arc::clone(&no_verifier), HTTP_PROTOCOLS)?;
+        let fallback_config = create_config(Arc::clone(&provider), no_verifier, HTTP_PROTOCOLS)?;
         let peer_acceptor =
             create_config(Arc::clone(&provider), peer_verifier.build()?, &[])?.into();
         let connector_config = ClientConfig::builder_with_details(provider, clock)
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots)
-            .with_client_auth_cert(vec![certificate], key)?;
+            .with_client_auth_cert(chain, key)?;
         let peer_connector = Arc::new(connector_config).into();
-        Ok(Self { client_port, peer_acceptor, peer_connector })
+        Ok(Self { preferred_config, fallback_config, peer_acceptor, peer_connector, status })
     }
 }
 
@@ -153,7 +201,7 @@ mod tests {
         let authority = Authority::generate(Uuid::nil(), Default::default()).unwrap();
         let credentials = authority.issue_credentials(0, "localhost").unwrap();
         let clock = Arc::new(WallClock(|| UNIX_EPOCH - Duration::from_secs(86_400)));
-        let tls = Tls::with_clock(0, &credentials, clock).unwrap();
+        let tls = Configs::new(0, &credentials, clock).unwrap();
         let providers =
             [&tls.peer_connector.config().time_provider, &tls.peer_acceptor.config().time_provider];
         assert_eq!(providers.map(|it| it.current_time().unwrap().as_secs()), [0, 0]);

@@ -6,8 +6,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use bursa_protocol::{CoreCount, ProcessUsage};
+use bursa_protocol::{CoreCount, NodeStatus, ProcessUsage};
 use sysinfo::{MemoryRefreshKind, Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+
+use crate::tls::Tls;
 
 /// Scanning the state directory takes a system call per file.
 const SCAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -18,10 +20,11 @@ pub struct UsageMonitor {
     state_directory: PathBuf,
     disk_bytes: AtomicU64,
     pub core_count: CoreCount,
+    tls: Tls,
 }
 
 impl UsageMonitor {
-    pub fn new(state_directory: PathBuf) -> Self {
+    pub fn new(state_directory: PathBuf, tls: Tls) -> Self {
         let core_count =
             CoreCount(std::thread::available_parallelism().map_or(1, |it| it.get() as u32));
         Self {
@@ -29,6 +32,7 @@ impl UsageMonitor {
             core_count,
             state_directory,
             disk_bytes: AtomicU64::new(0),
+            tls,
         }
     }
 
@@ -40,8 +44,10 @@ impl UsageMonitor {
         }
     }
 
-    pub fn get_usage(&self) -> ProcessUsage {
-        ProcessUsage {
+    /// Adds what the core cannot observe.
+    pub fn complete_status(&self, status: &mut NodeStatus) {
+        status.extensions.insert(&self.tls.get_status());
+        status.process = ProcessUsage {
             uptime_ms: self.started_at.elapsed().as_millis() as u64,
             disk_bytes: self.disk_bytes.load(Ordering::Relaxed),
             ..measure_process(std::process::id()).unwrap_or_default()

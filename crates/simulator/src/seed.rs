@@ -12,6 +12,7 @@ mod load;
 mod past_reads;
 mod restores;
 mod rollbacks;
+mod settings;
 mod state_loss;
 mod upgrade;
 mod wal_damage;
@@ -76,6 +77,7 @@ struct SeedRun {
     damage: DamageState,
     backups: Backups,
     has_upgrade: bool,
+    has_settings_changes: bool,
     rng: StdRng,
 }
 
@@ -138,6 +140,7 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         damage: DamageState::default(),
         backups: Backups::default(),
         has_upgrade,
+        has_settings_changes: overrides.focus.is_none() && settings::has_settings_changes(seed),
         rng,
     };
     // Production code asserts its invariants, so a panic is a finding like any other.
@@ -199,6 +202,10 @@ impl SeedRun {
             self.run_with_load(gap)?;
             if self.has_upgrade {
                 self.take_upgrade_step();
+                self.run_with_load(gap / 4)?;
+            }
+            if self.has_settings_changes {
+                self.change_settings();
                 self.run_with_load(gap / 4)?;
             }
             self.inject_fault()?;

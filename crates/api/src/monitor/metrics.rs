@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_protocol::{
-    AdmissionStatus, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS, LatencyHistogram, NodeFault,
-    NodeStatus, ReplicaStatus, Role, ShardSummary,
+    AdmissionStatus, CertificateStatus, ClusterMap, HealthVerdict, LATENCY_BOUNDS_MS,
+    LatencyHistogram, NodeFault, NodeStatus, ReplicaStatus, Role, ShardSummary,
 };
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, MetricEncoder, NoLabelSet};
@@ -40,6 +40,7 @@ const NODE_METRICS: &[Metric<NodeStatus>] = &[
     ("sync_delay_seconds", Gauge, "Time that WAL writes have kept taking for the last 1.6 s.", |node| node.health.sync_delay_us as f64 / 1e6),
     ("network_delay_seconds", Gauge, "The same for round trips to most peers, beyond their distance.", |node| node.health.network_delay_us as f64 / 1e6),
     ("scheduling_delay_seconds", Gauge, "The same for the core thread's waits for a CPU.", |node| node.health.scheduling_delay_us as f64 / 1e6),
+    ("certificate_expiry_timestamp_seconds", Gauge, "When the first certificate of the node's chain expires.", get_certificate_expiry),
     ("disk_free_bytes", Gauge, "Free space on the state directory's file system.", |node| node.disk_free_bytes as f64),
     ("disk_used_bytes", Gauge, "Size of the state directory.", |node| node.process.disk_bytes as f64),
     ("disk_full", Gauge, "Free space is below the reserve.", |node| node.disk_full.into()),
@@ -193,6 +194,11 @@ impl Collector for Scrape {
             .as_ref()
             .map_or(Ok(()), |report| encode_unlabelled(encoder, AUDIT_METRICS, report))
     }
+}
+
+fn get_certificate_expiry(node: &NodeStatus) -> f64 {
+    let status = node.extensions.get::<CertificateStatus>().ok().flatten();
+    status.map_or(f64::INFINITY, |status| status.expiry_unix_seconds as f64)
 }
 
 /// The time is from the clock of the machine that made the backup. If that is ahead, its error

@@ -1,6 +1,7 @@
 //! Membership changes, the archive and disaster recovery.
 
 mod archive;
+mod bootstrap;
 mod key;
 mod lost_nodes;
 mod membership;
@@ -9,12 +10,14 @@ mod placement;
 mod recovery;
 mod recovery_report;
 mod retained;
+mod rotate_ca;
+mod settings;
 mod tls_names;
 mod upgrade;
 
 use std::path::Path;
 
-use bursa_protocol::{NodeId, ReplicaCount, Scope};
+use bursa_protocol::{Amount, NodeId, ReplicaCount, Scope};
 use bursa_server::Host;
 
 pub use self::archive::create_archive_config;
@@ -32,6 +35,8 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Create the first state of a new cluster whose nodes all run on empty volumes
+    Bootstrap,
     /// Add a node to the cluster map, and write its directory next to the client configuration
     AddNode {
         /// The node's DNS name or IP address, with an optional zone
@@ -81,12 +86,21 @@ enum Action {
     },
     /// Activate the cluster version that every node's binary has. Older binaries cannot return then
     FinalizeUpgrade,
+    /// Change how many incoming receipts each shard credits per block
+    SetReceiptQuota { receipt_quota: u64 },
+    /// Change the most that a transfer can cost
+    SetFeeCeiling {
+        #[arg(value_name = "MINOR_UNITS")]
+        fee_ceiling: Amount,
+    },
     /// Reissue the nodes' certificates with these further names, such as a load balancer's
     SetTlsNames {
         /// DNS names or IP addresses, which replace the earlier ones. Pass none to remove all
         #[arg(value_name = "NAME", value_delimiter = ',')]
         names: Vec<String>,
     },
+    /// Replace the CA and every node's certificate and key, without a restart
+    RotateCa(rotate_ca::Arguments),
     /// Archive sealed history to a directory or an S3 bucket that all nodes share
     SetArchive(archive::SetArguments),
     /// Replace damaged or missing objects of the archive with those of a backup
@@ -119,6 +133,12 @@ struct Refusal(String);
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let Arguments { action, client } = arguments;
     let result = match action {
+        Action::Bootstrap => {
+            bootstrap::bootstrap_cluster(&client, get_data_directory(&client)).await
+        }
+        Action::RotateCa(arguments) => {
+            rotate_ca::rotate_ca(&client, get_data_directory(&client), arguments).await
+        }
         Action::RecoverShard(arguments) => recovery::recover_shards(&client, arguments).await,
         Action::ResumeShard(selection) => recovery::resume_shards(&client, selection).await,
         Action::Retained(arguments) => retained::run(&client, arguments).await,
@@ -134,9 +154,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     }
 }
 
+fn get_data_directory(options: &ClientOptions) -> &Path {
+    options.config.parent().filter(|path| *path != Path::new("")).unwrap_or(Path::new("."))
+}
+
 async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<Exit> {
-    let parent = arguments.client.config.parent().filter(|path| *path != Path::new(""));
-    let data_directory = parent.unwrap_or(Path::new("."));
+    let data_directory = get_data_directory(&arguments.client);
     let result = match arguments.action {
         Action::AddNode { host, port } => {
             membership::add_node(context, data_directory, &host, port).await
@@ -159,9 +182,17 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         Action::SetLeaderZone { zone, .. } => placement::set_leader_zone(context, zone).await,
         Action::SetCopysets { state } => placement::set_copysets(context, state == "on").await,
         Action::FinalizeUpgrade => return upgrade::finalize_upgrade(context).await,
+        Action::SetReceiptQuota { receipt_quota } => {
+            return settings::change_settings(context, |it| it.receipt_quota = receipt_quota).await;
+        }
+        Action::SetFeeCeiling { fee_ceiling } => {
+            return settings::change_settings(context, |it| it.fee_ceiling = fee_ceiling).await;
+        }
         Action::SetArchive(arguments) => archive::set_archive(context, arguments).await,
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,
-        Action::RecoverShard(_)
+        Action::Bootstrap
+        | Action::RotateCa(_)
+        | Action::RecoverShard(_)
         | Action::ResumeShard(_)
         | Action::Retained(_)
         | Action::CreateAdminToken { .. } => {

@@ -24,14 +24,14 @@ fn create_transfers(from: AccountId, to: AccountId, count: usize) -> Vec<Transfe
     (0..count).map(create).collect()
 }
 
-fn get_events(cluster: &TestCluster, shard: ShardId, kind: RecordKind) -> Vec<Event> {
+pub fn get_events(cluster: &TestCluster, shard: ShardId, kind: RecordKind) -> Vec<Event> {
     let events = cluster.block_on(cluster.client.get_events(shard, 0, 65_536)).unwrap();
     events.into_iter().filter(|event| event.record.kind == kind).collect()
 }
 
 /// Asserts that `destination` credits each of `debits` within its bound. A debit's timestamp
 /// precedes its commit, and all nodes share a clock. Returns the longest delay.
-fn assert_delay_bound(cluster: &TestCluster, destination: ShardId, debits: &[Event]) -> u64 {
+pub fn assert_delay_bound(cluster: &TestCluster, destination: ShardId, debits: &[Event]) -> u64 {
     let get_credits = || get_events(cluster, destination, RecordKind::Credit);
     wait_until("every debit is credited", || get_credits().len() >= debits.len());
     let (credits, client) = (get_credits(), &cluster.client);
@@ -88,7 +88,7 @@ fn the_bound_holds_while_the_leader_of_a_flooded_shard_is_killed_three_times_a_s
 }
 
 /// Ends the flood, also when the test panics.
-struct StopGuard<'a>(&'a AtomicBool);
+pub struct StopGuard<'a>(pub &'a AtomicBool);
 
 impl Drop for StopGuard<'_> {
     fn drop(&mut self) {

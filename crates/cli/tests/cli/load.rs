@@ -88,11 +88,15 @@ impl Load {
 
     /// Stops, and requires that every transfer succeeded and moved its money once.
     pub fn assert_no_failure(self, cluster: &TestCluster) {
+        self.stop_without_failure().assert_settled_once(cluster);
+    }
+
+    pub fn stop_without_failure(self) -> Outcomes {
         self.wait_for_progress();
         let outcomes = self.stop();
         let failures: Vec<_> = outcomes.0.iter().filter(|(_, result)| !is_saved(result)).collect();
         assert!(failures.is_empty(), "{} failed, such as {:?}", failures.len(), failures[0]);
-        outcomes.assert_settled_once(cluster);
+        outcomes
     }
 }
 
@@ -135,6 +139,10 @@ fn is_saved(result: &TransferResult) -> bool {
 }
 
 impl Outcomes {
+    pub fn append(&mut self, other: Self) {
+        self.0.extend(other.0);
+    }
+
     /// Resends every transfer until it is credited. One that was saved must be replayed with its
     /// first sequence, and the balances must show each transfer exactly once.
     pub fn assert_settled_once(&self, cluster: &TestCluster) {

@@ -16,6 +16,7 @@ mod history;
 mod http;
 mod id_index;
 mod isolation;
+mod live_changes;
 mod load;
 mod membership;
 mod node;

@@ -118,7 +118,8 @@ fn a_bad_node_directory_is_named_in_the_error() {
     let directory = TestDirectory::init_cluster(2, FLAGS);
     directory.run_command("node --data-dir missing").assert_code(2).assert_contains("node.toml");
     directory.run_command("node --data-dir bursa-data").assert_code(2).assert_contains("node-0");
-    let other_key = directory.read_file("bursa-data/node-1/node.key");
+    let [key, other_key] =
+        [0, 1].map(|node| directory.read_file(&format!("bursa-data/node-{node}/node.key")));
     for (file, old, new, message) in [
         ("node.toml", "format = 1", "format = 2", "format is 2"),
         ("node.toml", "[tuning]", "[tuning]\npolicy = \"none\"", "unknown field `policy`"),
@@ -128,7 +129,7 @@ fn a_bad_node_directory_is_named_in_the_error() {
         ("node.toml", "node = 0", "node = 1", "not the certificate of node 1"),
         ("cluster.json", "\"shard_count\":2", "\"shard_count\":3", "each of the 3 shards"),
         ("node.pem", "CERTIFICATE", "TEXT", "node.pem is malformed"),
-        ("node.key", "-----BEGIN", &format!("{other_key}-----BEGIN"), "does not match"),
+        ("node.key", &key, &other_key, "does not match"),
     ] {
         let path = format!("bursa-data/node-0/{file}");
         let original = directory.read_file(&path);

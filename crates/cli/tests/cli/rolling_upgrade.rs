@@ -145,6 +145,10 @@ impl Upgrade {
                 self.finish_step("kill");
             }
         }
+        for command in ["set-receipt-quota 9", "set-fee-ceiling 9", "rotate-ca"] {
+            let output = self.cluster.run_command(&format!("cluster {command}")).assert_code(1);
+            output.assert_contains("finalize-upgrade");
+        }
         self.assert_versions(OLD_VERSION);
         if binary == Binary::New {
             self.assert_wallet_requests_are_refused();

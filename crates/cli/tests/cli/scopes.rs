@@ -387,6 +387,7 @@ fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
     ];
     let mut operations = vec![
         (Operation::GetShardStatus, READ_OWN),
+        (Operation::GetSettings, READ_OWN),
         (Operation::GetClusterMap, ANY_TOKEN),
         (Operation::UpdateClusterMap(map), ADMIN),
         (Operation::ConfirmRevocation { digest: [0; 32] }, ADMIN),

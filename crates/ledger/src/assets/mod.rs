@@ -24,7 +24,7 @@ impl Ledger {
     /// Returns how the fees of `payer` convert to the prices of auctions.
     #[inline(always)]
     pub fn get_fee_scale(&self, payer: AccountId) -> FeeScale {
-        let price_ceiling = self.config.fee_ceiling;
+        let price_ceiling = self.settings.target.fee_ceiling;
         let fee_ceiling = match get_asset(payer) {
             FIRST_ASSET => price_ceiling,
             // An issuer, or an account that a recovery has recreated, can precede its asset.

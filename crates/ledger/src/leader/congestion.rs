@@ -45,11 +45,11 @@ impl Congestion {
     pub fn seal_block(
         &mut self,
         ledger: &Ledger,
+        limits: &Limits,
         backlog: u64,
         elapsed_blocks: u64,
         losing_bids: impl Iterator<Item = LosingBids>,
     ) {
-        let limits = &ledger.limits;
         let demand = self.excess_demand + std::mem::take(&mut self.offered_count);
         self.excess_demand =
             demand.saturating_sub(limits.quota * elapsed_blocks).min(get_excess_cap(limits));
@@ -63,7 +63,7 @@ impl Congestion {
             is_congested: self.excess_demand > limits.quota + NOISE_MARGIN,
             losing_bids: losing_bids.filter(|bids| bids.count > 0).collect(),
         });
-        self.base_fee = base_fee.map(|fee| fee.min(ledger.config.fee_ceiling));
+        self.base_fee = base_fee.map(|fee| fee.min(ledger.settings.target.fee_ceiling));
     }
 
     pub fn has_excess_demand(&self) -> bool {

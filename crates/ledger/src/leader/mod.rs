@@ -74,6 +74,8 @@ pub struct Leader {
     /// The next entry is a barrier if this is above the ledger's version.
     cluster_version: ClusterVersion,
     assets: AnnouncedAssets,
+    /// The next seal starts to apply them.
+    settings: Settings,
     next_seal: Duration,
     /// Until then, a block with unused quota stays open for the receipts that sources send again
     /// after the election. Otherwise a series of elections would use up their delay bound.
@@ -138,6 +140,7 @@ impl Leader {
             is_disk_full: false,
             cluster_version: ledger.get_cluster_version(),
             assets: AnnouncedAssets::default(),
+            settings: ledger.settings.target,
             next_seal: get_next_seal(&ledger.config, now),
             retransmission_deadline: now.monotonic + round_trip_limit,
             audit_epoch: 0,
@@ -332,6 +335,11 @@ impl Leader {
         self.assets.update(map);
     }
 
+    /// `settings` must be valid, and those of a map that the shard has committed.
+    pub fn set_settings(&mut self, settings: Settings) {
+        self.settings = settings;
+    }
+
     /// While unset, a recovered shard reconciles, but stays closed. It is set at first.
     pub fn set_reopening_allowed(&mut self, is_allowed: bool) {
         self.reconciler.set_reopening_allowed(is_allowed);
@@ -409,6 +417,9 @@ impl Leader {
             let next_seal = get_next_seal(&self.config, now);
             let elapsed_ms = (next_seal - self.next_seal).as_millis() as u64;
             let elapsed_blocks = elapsed_ms / u64::from(self.config.block_interval_ms);
+            if ledger.get_cluster_version() >= Settings::FIRST_VERSION {
+                header.settings = self.receiver.change_settings(ledger, self.settings);
+            }
             header.seal = Some(self.receiver.seal_block(ledger, elapsed_blocks));
             self.next_seal = next_seal;
             // An idle source hears of a halt in no other way.

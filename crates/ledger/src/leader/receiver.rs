@@ -1,8 +1,9 @@
 //! The destination side of all of a shard's pairs: credit order, window grants and feedback.
 
-use std::sync::Arc;
-
 mod links;
+mod quota;
+
+use std::sync::Arc;
 
 use bursa_protocol::ShardId;
 
@@ -35,6 +36,8 @@ pub struct Receiver {
     has_window: bool,
     entry_credits_max: u64,
     limits: Limits,
+    /// See [`bursa_protocol::ShardSettings::credit_quota`].
+    credit_quota: u64,
     serial: Serial,
     /// Indexed by source. Has every link with a backlog, with shared window or in `requesting`.
     links: SparseTable<ReceiveState>,
@@ -106,6 +109,7 @@ impl Receiver {
             has_window: options.policy.get_admission_mode() != AllocationMode::Windowless,
             entry_credits_max: options.entry_credits_max as u64,
             limits: ledger.limits,
+            credit_quota: ledger.settings.credit_quota,
             serial: Serial { nonce, number: 0 },
             links: SparseTable::default(),
             unloaded: ShardSet::default(),
@@ -115,7 +119,7 @@ impl Receiver {
             backlog,
             unlogged_count: 0,
             unsynchronized_count: ledger.config.shard_count - 1,
-            remaining_quota: ledger.limits.quota - ledger.progress.open_block.credited,
+            remaining_quota: ledger.settings.credit_quota - ledger.progress.open_block.credited,
             is_replay_waiting: false,
             shared_window: 0,
             credit_cursor: ledger.progress.credit_cursor,
@@ -203,6 +207,7 @@ impl Receiver {
         self.unsynchronized_count -= u32::from(link.is_unsynchronized);
         *link = ReceiveState::new(&ledger.incoming[peer as usize], None);
         self.update_shared_window(peer);
+        self.requesting.insert(peer);
     }
 
     pub fn receive_delivery(&mut self, ledger: &Ledger, peer: ShardId, delivery: &Delivery) {
@@ -326,9 +331,9 @@ impl Receiver {
         let was_congested = self.congestion.base_fee.is_some();
         let live_links = self.links.iter().filter(|(_, link)| is_demand_live(link, ledger));
         let losing_bids = live_links.map(|(_, link)| link.demand.losing_bids);
-        self.congestion.seal_block(ledger, self.backlog, elapsed_blocks, losing_bids);
+        self.congestion.seal_block(ledger, &self.limits, self.backlog, elapsed_blocks, losing_bids);
         self.update_fair_share(elapsed_blocks);
-        self.remaining_quota = self.limits.quota;
+        self.remaining_quota = self.credit_quota;
         self.next_height += 1;
         if was_congested || self.congestion.base_fee.is_some() {
             self.due.extend(ledger.get_peers());
@@ -381,7 +386,8 @@ impl Receiver {
         // Dividing more than the budget has room for would favor whoever is served first.
         let get_reserved = |&peer| self.get_unused_reservation(peer);
         let room = self.get_free_shared_window() + sources.iter().map(get_reserved).sum::<u64>();
-        divide_fairly(self.congestion.allowance.min(room), &mut grants, &mut self.grant_cursor);
+        let total = self.congestion.allowance.min(room).min(self.get_grant_limit(ledger));
+        divide_fairly(total, &mut grants, &mut self.grant_cursor);
         for (peer, share) in grants {
             let grant = share.min(self.get_headroom(peer));
             if grant > 0 {

@@ -176,7 +176,7 @@ impl SendState {
             shard_count: ledger.config.shard_count,
             height: ledger.get_height(),
             quota: ledger.limits.quota,
-            fee_ceiling: ledger.config.fee_ceiling,
+            fee_ceiling: ledger.settings.target.fee_ceiling,
             base_fee: self.get_current_fee(ledger.get_height()),
             backlog: self.backlog,
             unacknowledged_count: self.next_send - self.acknowledged,

@@ -239,7 +239,8 @@ impl Sender {
         Quote {
             // Before the first auction, only the bids that wait indicate its price.
             fee: link.get_current_fee(height).max(auction_blocks * link.queue.losing_bids.median),
-            expected_delay_blocks: auction_blocks + link.backlog.div_ceil(ledger.limits.quota),
+            expected_delay_blocks: auction_blocks
+                + link.backlog.div_ceil(ledger.settings.credit_quota),
             delay_bound_blocks: ledger.limits.delay_bound_blocks,
         }
     }

@@ -98,6 +98,7 @@ impl Ledger {
         }
         PayrollBatches::track_time(&mut self.payroll, stamp, self.config.block_interval_ms.into());
         self.advance_block(&header);
+        self.apply_settings(&header)?;
         if let Some(version) = header.cluster_version {
             let active = self.cluster_version;
             ensure!(

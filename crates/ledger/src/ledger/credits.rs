@@ -79,7 +79,7 @@ impl Ledger {
 
     fn charge_quota(&mut self, credit_count: usize) -> Result {
         let credited = self.progress.open_block.credited.saturating_add(credit_count as u64);
-        let quota = self.limits.quota;
+        let quota = self.settings.credit_quota;
         ensure!(credited <= quota, "{credited} credits in one block exceed the quota of {quota}");
         self.progress.open_block.credited = credited;
         Ok(())

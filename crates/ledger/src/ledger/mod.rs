@@ -7,6 +7,7 @@ mod credits;
 mod postings;
 mod recovery;
 mod results;
+mod settings;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -40,6 +41,8 @@ use crate::stream::Side;
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ledger {
     pub(crate) config: LedgerConfig,
+    pub(crate) settings: ShardSettings,
+    /// Those of the target quota.
     pub(crate) limits: Limits,
     pub(crate) shard: ShardId,
     pub(crate) accounts: Accounts,
@@ -103,6 +106,7 @@ impl Ledger {
         encode_value(&(config, shard), &mut identity);
         Self {
             config,
+            settings: Settings::from_config(&config).into(),
             limits,
             shard,
             accounts: Accounts::new(&config, shard),
@@ -161,7 +165,7 @@ impl Ledger {
             height: open_block.height,
             backlog: open_block.backlog,
             base_fee: open_block.base_fee,
-            receipt_quota: self.limits.quota,
+            receipt_quota: self.settings.credit_quota,
             delay_bound_blocks: self.limits.delay_bound_blocks,
             account_count: self.accounts.get_total_count(),
             fee_balance: self.accounts.fee_balance,

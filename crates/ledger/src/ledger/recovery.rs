@@ -439,12 +439,12 @@ impl Ledger {
         Ok(())
     }
 
-    /// A resumed pair starts with the window of a new one.
+    /// Once the quota can change, the two ends may differ on the base window. A resumed pair then
+    /// starts without any, and its destination grants it.
     fn get_window_after(&self, point: impl Into<StreamPoint>) -> Window {
-        Window {
-            send_limit: point.into().sequence.saturating_add(self.limits.base_window),
-            released: 0,
-        }
+        let is_quota_fixed = self.cluster_version < bursa_protocol::Settings::FIRST_VERSION;
+        let base_window = if is_quota_fixed { self.limits.base_window } else { 0 };
+        Window { send_limit: point.into().sequence.saturating_add(base_window), released: 0 }
     }
 
     /// Creates `account` of this shard without an external id, unless it exists.

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use bursa_protocol::wire::{DecodeError, encode_value, take_value};
-use bursa_protocol::{ClusterVersion, LedgerConfig, ShardId};
+use bursa_protocol::{ClusterVersion, LedgerConfig, Settings, ShardId};
 use serde::{Deserialize, Serialize};
 
 use super::recovery::RecoveryState;
@@ -34,6 +34,7 @@ enum SnapshotSection {
     HoldMemos,
     Assets,
     SpendingLimits,
+    Settings,
 }
 
 impl SnapshotSection {
@@ -50,6 +51,7 @@ impl SnapshotSection {
         Self::HoldMemos,
         Self::Assets,
         Self::SpendingLimits,
+        Self::Settings,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -64,6 +66,7 @@ impl SnapshotSection {
             | Self::Debts
             | Self::UncertainCredits => ClusterVersion::FIRST,
             Self::Assets | Self::SpendingLimits => ClusterVersion(8),
+            Self::Settings => Settings::FIRST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
         }
@@ -159,6 +162,7 @@ impl Ledger {
             }
             SnapshotSection::Heights => encode_value(&self.heights, output),
             SnapshotSection::UncertainCredits => encode_value(&self.uncertain_ends, output),
+            SnapshotSection::Settings => encode_value(&self.settings, output),
             SnapshotSection::Debts => encode_value(&self.debts, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
@@ -194,6 +198,7 @@ impl Ledger {
             }
             SnapshotSection::Heights => self.heights = take_value(input)?,
             SnapshotSection::UncertainCredits => self.uncertain_ends = take_value(input)?,
+            SnapshotSection::Settings => self.set_settings(take_value(input)?),
             SnapshotSection::Debts => self.debts = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,

@@ -114,6 +114,8 @@ impl Shard {
         let Some((_, entry)) = self.entries_in_flight.pop_front() else { return false };
         let History { records, details, settled } = &mut self.history;
         let first = records.len();
+        // The entry's seal may change it for the next block.
+        let quota = self.ledger.get_summary().receipt_quota;
         let is_open = self.ledger.get_recovery_phase() == RecoveryPhase::Open;
         let is_reconciling = !is_open || self.ledger.get_summary().halted_pair_count > 0;
         let mut append = |_, applied: &RecordBatch| {
@@ -126,7 +128,6 @@ impl Shard {
             let credits = records[first..].iter().filter(|it| it.kind == RecordKind::Credit);
             let credit_count = self.open_credit_counts.entry(height).or_default();
             *credit_count += credits.count() as u64;
-            let quota = self.ledger.get_summary().receipt_quota;
             assert!(*credit_count <= quota, "{credit_count} credits at height {height}");
         }
         let start = HistoryPoint { last_entry: self.ledger.get_stamp(), event_count: first as u64 };

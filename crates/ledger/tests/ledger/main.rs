@@ -20,6 +20,7 @@ mod random_rewinds;
 mod receipts;
 mod recording;
 mod rewinds;
+mod settings;
 mod sparse_links;
 mod steady_floods;
 mod transactions;

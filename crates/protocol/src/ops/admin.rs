@@ -71,6 +71,14 @@ define_operations! {
             },
         }
 
+        GetSettings = 106 {
+            since: 8,
+            is_write: false,
+            response: ShardSettings = Response::Settings(settings) => settings,
+            authorize: |token| token.require_scope(Scope::Read),
+            cost: RequestCost::for_item(),
+        }
+
         /// Answered once the shard's log revokes the token with `digest`, and no request of a
         /// revoked token is open.
         ConfirmRevocation { digest: [u8; 32] } = 37 {

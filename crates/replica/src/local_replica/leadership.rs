@@ -72,7 +72,7 @@ impl LocalReplica {
         self.consensus.tick_membership(self.get_id_index_state(), context, &mut self.output);
     }
 
-    /// Tells the leader whether it may save transfers and reopen a recovered shard, and its version.
+    /// Tells the leader whether it may save transfers and reopen a recovered shard, and its version and settings.
     fn update_leader_conditions(&mut self, context: &NodeContext) {
         let (is_disk_full, can_reopen) =
             (self.consensus.is_disk_full(context), self.can_reopen(context));
@@ -85,6 +85,7 @@ impl LocalReplica {
             leader.set_assets(
                 verified.filter(|it| it.version > committed.version).unwrap_or(committed),
             );
+            leader.set_settings(context.get_committed_map(machine).get_settings());
             leader.set_disk_full(is_disk_full);
             leader.set_reopening_allowed(can_reopen);
         }

@@ -7,7 +7,7 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, DIRECT_NODE_COUNT_MAX, NodeI
 use bursa_storage::StorageError;
 
 use super::Node;
-use super::open::write_map;
+use super::open::{check_genesis, write_map};
 use crate::JobClass;
 use crate::io::Outcome;
 use crate::message::Message;
@@ -34,6 +34,14 @@ impl MapGossip {
 
 impl Node {
     pub(super) fn receive_map(&mut self, peer: NodeId, map: Arc<ClusterMap>, is_verified: bool) {
+        let own = self.services.context.node_map.get_own();
+        if let Err(error) = check_genesis(own, &map) {
+            // An empty node has only its cluster.json, and any other has checked that against its state.
+            if !self.is_map_confirmed() && is_verified && map.cluster_id == own.cluster_id {
+                self.fatal_error = Some(error.into());
+            }
+            return;
+        }
         let source = if is_verified { MapSource::Verified } else { MapSource::UnverifiedPeer };
         self.services.adopt_map(&map, source);
         // The sender may share no shard with this node, and would wait for a random exchange.

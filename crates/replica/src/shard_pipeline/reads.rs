@@ -15,6 +15,7 @@ pub enum Read {
     /// The entry commits the acknowledgements of the credits that were reported early.
     ShardStatus,
     ClusterMap,
+    Settings,
     /// Waits like a read, so that its version is compared with the latest map.
     MapUpdate(Arc<ClusterMap>),
 }
@@ -33,6 +34,10 @@ impl ShardPipeline {
             Read::ClusterMap => {
                 let map = context.get_map().clone();
                 return context.output.respond(id, Response::ClusterMap(map));
+            }
+            Read::Settings => {
+                let settings = context.machine.ledger.get_settings();
+                return context.output.respond(id, Response::Settings(settings));
             }
             Read::ShardStatus => {
                 let StateMachine { ledger, history, .. } = &*context.machine;

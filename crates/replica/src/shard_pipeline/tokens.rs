@@ -112,7 +112,7 @@ impl ShardPipeline {
         self.answer_confirmations(context);
     }
 
-    /// Commits the node's verified map if its tokens differ from the committed ones.
+    /// Commits the node's verified map if its tokens or settings differ from the committed ones.
     fn propose_tokens(&mut self, context: &mut PipelineContext) {
         let machine = &*context.machine;
         let (tokens, Some(map)) = (&mut self.tokens, context.node.node_map.get_verified()) else {
@@ -124,7 +124,9 @@ impl ShardPipeline {
             return;
         }
         let has_changed = tokens.compared_version < map.version
-            && machine.map.as_ref().is_none_or(|committed| committed.tokens != map.tokens);
+            && machine.map.as_ref().is_none_or(|committed| {
+                committed.tokens != map.tokens || committed.get_settings() != map.get_settings()
+            });
         if has_changed {
             // The node's map can come from a recovery that lost a revocation of this log.
             let merged = machine.map.as_ref().and_then(|it| map.merge_permanent_changes(it));

@@ -26,7 +26,7 @@ use super::socket::ClientSocket;
 use super::{Principal, Sessions};
 use crate::connection_table::{Connection, ConnectionTable};
 use crate::socket::{accept_connection, adopt_stream, configure_client_stream};
-use crate::tls::ClientPortTls;
+use crate::tls::Tls;
 
 /// Of one connection. No budget covers it.
 const TLS_WRITE_BUFFER_BYTES: usize = 64 << 10;
@@ -62,7 +62,7 @@ impl HttpServer {
     /// Must be called within a client runtime. `threads` has each thread's runtime and gateway client.
     pub fn start(
         listener: TcpListener,
-        tls: Option<ClientPortTls>,
+        tls: Option<Tls>,
         api: ApiState,
         threads: Vec<(Handle, Client)>,
         sessions: Arc<Sessions>,
@@ -98,7 +98,7 @@ impl HttpServer {
 
 async fn accept_connections(
     listener: TcpListener,
-    tls: Option<ClientPortTls>,
+    tls: Option<Tls>,
     threads: Vec<(Handle, Api)>,
     limits: ClientLimits,
     shutdown: watch::Receiver<()>,
@@ -131,7 +131,7 @@ async fn accept_connections(
 async fn serve_socket(
     socket: ClientSocket,
     connection: &Arc<Connection>,
-    tls: Option<(ClientPortTls, HandshakeQueue)>,
+    tls: Option<(Tls, HandshakeQueue)>,
     api: Api,
     shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
@@ -142,7 +142,7 @@ async fn serve_socket(
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
         // The `ClientHello` stays readable after its client has timed out.
         start.io.check_open()?;
-        let config = tls.select_config(&start.client_hello());
+        let config = tls.select_client_port_config(&start.client_hello());
         start.into_stream(config).await
     });
     let mut stream = Box::pin(timeout(TLS_HANDSHAKE_TIMEOUT, handshake)).await??;

@@ -203,7 +203,7 @@ impl Sessions {
         if let Response::NodeStatus(status) = &mut frame.response
             && status.process == ProcessUsage::default()
         {
-            status.process = self.usage.get_usage();
+            self.usage.complete_status(status);
             status.extensions.insert(&self.usage.core_count);
             self.shard_queues.complete_status(status);
             if let Some(gateway) = self.gateway.get() {

@@ -18,12 +18,13 @@ use bursa_replica::{Lane, PEER_PROTOCOL_VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
-use tokio_rustls::{TlsConnector, client, server};
+use tokio_rustls::{client, server};
 
 use super::partition::{Partition, PeerSocket};
 use super::{Network, is_removed};
+use crate::operator::OPERATOR_NODE;
 use crate::socket::{READ_BUFFER_BYTES, configure_stream};
-use crate::tls::{TLS_BUFFER_BYTES_MAX, get_server_name, verify_identity};
+use crate::tls::{TLS_BUFFER_BYTES_MAX, Tls, get_server_name, verify_identity};
 
 /// A new attempt sends its SYN sooner than the kernel would repeat the old one.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -58,11 +59,13 @@ pub enum Purpose {
     IdentityCheck,
     /// Only compares the cluster versions, and ends with the verdict.
     VersionCheck,
+    /// An operator's request to an empty node, and its answer.
+    Bootstrap,
 }
 
 impl Purpose {
     /// Indexed by wire code.
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 10] = [
         Self::Packets(Lane::Control),
         Self::Packets(Lane::Data),
         Self::Gateway,
@@ -72,6 +75,7 @@ impl Purpose {
         Self::Tunnel,
         Self::IdentityCheck,
         Self::VersionCheck,
+        Self::Bootstrap,
     ];
 
     fn get_code(self) -> u32 {
@@ -83,13 +87,13 @@ impl Purpose {
     }
 }
 
-/// Opens connections as `node`, whose certificate `connector` presents.
+/// Opens connections as `node`, whose certificate `tls` has.
 #[derive(Clone)]
 pub struct Dialer {
     pub node: NodeId,
     /// Random for each start of a node. Zero for an operator, who sends no packets.
     pub process_id: u64,
-    pub connector: TlsConnector,
+    pub tls: Tls,
     pub partition: Arc<Partition>,
     /// Set once a peer has refused `node` as removed. Its own map may never say so.
     pub is_removed: Arc<AtomicBool>,
@@ -97,10 +101,10 @@ pub struct Dialer {
 }
 
 impl Dialer {
-    pub fn new(node: NodeId, process_id: u64, connector: TlsConnector) -> Self {
+    pub fn new(node: NodeId, process_id: u64, tls: Tls) -> Self {
         let (partition, is_removed) = Default::default();
         let fence = Arc::new(AtomicU8::new(ClusterVersion::FIRST.0));
-        Self { node, process_id, connector, partition, is_removed, fence }
+        Self { node, process_id, tls, partition, is_removed, fence }
     }
 
     /// Later handshakes refuse the binaries that lack `version`.
@@ -135,7 +139,8 @@ impl Dialer {
         configure_stream(&socket, purpose.get_silence_timeout())?;
         timeout(HANDSHAKE_TIMEOUT, async {
             let socket = wrap_socket(socket, &self.partition);
-            let mut stream = self.connector.connect(get_server_name(peer), socket).await?;
+            let mut stream =
+                self.tls.get_peer_connector().connect(get_server_name(peer), socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
             let handshake_request = [PEER_PROTOCOL_VERSION, self.node, purpose.get_code()];
             let mut bytes = handshake_request.map(u32::to_le_bytes).concat();
@@ -170,8 +175,12 @@ impl Network {
         configure_stream(&socket, GATEWAY_SILENCE_TIMEOUT)?;
         let address = socket.peer_addr()?;
         timeout(HANDSHAKE_TIMEOUT, async {
-            let mut stream =
-                self.acceptor.accept(wrap_socket(socket, &self.dialer.partition)).await?;
+            let mut stream = self
+                .dialer
+                .tls
+                .get_peer_acceptor()
+                .accept(wrap_socket(socket, &self.dialer.partition))
+                .await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
             let version = stream.read_u32_le().await?;
             let peer = stream.read_u32_le().await?;
@@ -194,6 +203,8 @@ impl Network {
             } else {
                 match purpose.expect("it is supported") {
                     Purpose::VersionCheck => ACCEPTED,
+                    Purpose::Bootstrap if peer == OPERATOR_NODE => ACCEPTED,
+                    Purpose::Bootstrap => WRONG_IDENTITY,
                     Purpose::IdentityCheck if process_id == self.dialer.process_id => ACCEPTED,
                     Purpose::IdentityCheck => PROCESS_REPLACED,
                     purpose => self.admit_process((peer, process_id), purpose, address).await,

@@ -10,6 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use super::handshake::IncomingStream;
 use super::{Network, Purpose, is_removed};
+use crate::bootstrap::Bootstrap;
 use crate::clients::{ClientThreads, Principal, Sessions};
 use crate::connection_table::{ConnectionSlot, ConnectionTable};
 use crate::driver::Event;
@@ -30,8 +31,9 @@ pub async fn serve_peers(
     sessions: Arc<Sessions>,
     handshakes: Arc<ConnectionTable>,
     client_threads: Arc<ClientThreads>,
+    bootstrap: Arc<Bootstrap>,
 ) {
-    let acceptor = Arc::new(Acceptor { network, sessions, client_threads });
+    let acceptor = Arc::new(Acceptor { network, sessions, client_threads, bootstrap });
     loop {
         let (socket, address) = accept_connection(&listener).await;
         let slot =
@@ -53,6 +55,7 @@ struct Acceptor {
     network: Arc<Network>,
     sessions: Arc<Sessions>,
     client_threads: Arc<ClientThreads>,
+    bootstrap: Arc<Bootstrap>,
 }
 
 impl Acceptor {
@@ -68,19 +71,25 @@ impl Acceptor {
         let memory = handshake_slot.connection.get_memory();
         drop(handshake_slot);
         // A node checks the versions before it listens.
-        if purpose != Purpose::VersionCheck {
+        if !matches!(purpose, Purpose::VersionCheck | Purpose::Bootstrap) {
             self.network.get_arrival_signal(peer).notify_waiters();
         }
         match purpose {
             Purpose::Packets(lane) => {
-                let receiver =
-                    Arc::clone(&self.network).receive_packets(peer, process_id, lane, stream);
+                let receiver = Arc::clone(&self.network).receive_packets(
+                    peer,
+                    process_id,
+                    lane,
+                    stream,
+                    Arc::clone(&self.bootstrap),
+                );
                 match self.network.get_lane_runtime(lane) {
                     Some(runtime) => runtime.spawn(receiver).await?,
                     None => receiver.await,
                 }
             }
             Purpose::IdentityCheck | Purpose::VersionCheck => Ok(()),
+            Purpose::Bootstrap => Arc::clone(&self.bootstrap).serve_request(stream).await,
             Purpose::Tunnel => {
                 let network = Arc::clone(&self.network);
                 let tunnel = async move {
@@ -109,6 +118,7 @@ impl Network {
         process_id: u64,
         lane: Lane,
         stream: IncomingStream,
+        bootstrap: Arc<Bootstrap>,
     ) -> io::Result<()> {
         let (budget, budget_bytes) = self.get_receive_budget(lane);
         let mut reader = FrameReader::new(stream, PACKET_BYTES_MAX);
@@ -127,6 +137,9 @@ impl Network {
                 || !self.can_receive_from(peer, &processes, process_id)
             {
                 return Ok(());
+            }
+            if bootstrap.is_prepared() {
+                continue;
             }
             let bytes = budget_bytes.min(length + PACKET_OVERHEAD_BYTES) as u32;
             let permit = Arc::clone(budget).acquire_many_owned(bytes).await;

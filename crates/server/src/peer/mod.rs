@@ -19,10 +19,9 @@ use bursa_api::TokenLease;
 use bursa_protocol::{ClusterMap, NodeId};
 use bursa_replica::Lane;
 use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio_rustls::TlsAcceptor;
 
 pub use self::handshake::{Dialer, Purpose};
 pub use self::incoming::serve_peers;
@@ -44,7 +43,8 @@ pub struct Network {
     pub dialer: Dialer,
     /// Current while the node is in contact with a shard.
     pub token_lease: Arc<TokenLease>,
-    acceptor: TlsAcceptor,
+    /// The core's latest verdict, for the gateway.
+    pub unhealthy_peers: RwLock<Vec<NodeId>>,
     map: watch::Receiver<Arc<ClusterMap>>,
     inbox: Arc<Inbox>,
     control_budget: Arc<Semaphore>,
@@ -68,10 +68,10 @@ impl Network {
         Self {
             dialer: Dialer {
                 partition,
-                ..Dialer::new(node, rand::random_range(1..=u64::MAX), tls.peer_connector)
+                ..Dialer::new(node, rand::random_range(1..=u64::MAX), tls)
             },
             token_lease: Arc::default(),
-            acceptor: tls.peer_acceptor,
+            unhealthy_peers: RwLock::default(),
             map,
             inbox,
             control_budget: Arc::new(Semaphore::new(RECEIVED_CONTROL_BYTES_MAX)),

@@ -1,47 +1,112 @@
 //! The cluster's certificate authority.
 
-use anyhow::Context;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use bursa_client::get_token_digest;
 use bursa_client::identity::get_peer_name;
 use bursa_protocol::NodeId;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-use super::TlsNames;
 use super::host::is_loopback;
+use super::node_directory::{CERTIFICATE_FILE, KEY_FILE};
+use super::pem_chain::{Certificate, format_certificates, get_authority_name, parse_certificates};
+use super::{CA_CERTIFICATE_FILE, TlsNames, read_text};
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
+    /// What `ca.pem` holds: `chain`, and during a rotation that of another CA.
     pub certificate_pem: String,
+    /// Its own certificate, and then those of the company's CAs above it.
+    chain: Vec<Certificate>,
     /// Every certificate that it issues is valid for these too.
     pub tls_names: TlsNames,
 }
 
 /// What a node needs for TLS.
+#[derive(Serialize, Deserialize)]
 pub struct Credentials {
     pub ca_certificate_pem: String,
     pub certificate_pem: String,
     pub key_pem: String,
 }
 
-impl Authority {
-    pub fn generate(cluster_id: Uuid, tls_names: TlsNames) -> anyhow::Result<Self> {
-        let (parameters, key) = (create_ca_parameters(cluster_id)?, generate_key()?);
-        let certificate_pem = parameters.self_signed(&key)?.pem();
-        Ok(Self { issuer: Issuer::new(parameters, key), certificate_pem, tls_names })
+impl Credentials {
+    pub fn load(node_directory: &Path) -> anyhow::Result<Self> {
+        Ok(Self {
+            ca_certificate_pem: read_text(&node_directory.join(CA_CERTIFICATE_FILE))?,
+            certificate_pem: read_text(&node_directory.join(CERTIFICATE_FILE))?,
+            key_pem: read_text(&node_directory.join(KEY_FILE))?,
+        })
     }
 
+    /// Ignores white space, which deployment tools change.
+    pub fn compute_digest(&self) -> [u8; 32] {
+        let texts = [&self.ca_certificate_pem, &self.certificate_pem, &self.key_pem];
+        get_token_digest(&String::from_iter(texts.iter().flat_map(|text| text.split_whitespace())))
+    }
+}
+
+impl Authority {
+    pub fn generate(cluster_id: Uuid, tls_names: TlsNames) -> anyhow::Result<Self> {
+        let key = generate_key()?;
+        let certificate_pem = create_ca_parameters(cluster_id)?.self_signed(&key)?.pem();
+        Self::from_pem(certificate_pem, &key.serialize_pem(), tls_names)
+    }
+
+    /// Takes the certificate that belongs to the key.
     pub fn from_pem(
         certificate_pem: String,
         key_pem: &str,
         tls_names: TlsNames,
     ) -> anyhow::Result<Self> {
-        let key = KeyPair::from_pem(key_pem).context("the CA key is malformed")?;
-        let issuer =
-            Issuer::from_ca_cert_pem(&certificate_pem, key).context("ca.pem is malformed")?;
-        Ok(Self { issuer, certificate_pem, tls_names })
+        let key = KeyPair::from_pem(key_pem).context("the CA key is malformed, or not PKCS#8")?;
+        let certificates = parse_certificates("ca.pem", &certificate_pem)?.into_iter();
+        let public_key = key.public_key_raw().to_vec();
+        let mut certificates = certificates.skip_while(|it| it.public_key != public_key);
+        let own =
+            certificates.next().context("the CA key belongs to none of the CA's certificates")?;
+        let issuer = Issuer::from_ca_cert_der(&own.der, key).context("ca.pem is malformed")?;
+        let parents = certificates.take_while(|certificate| !certificate.is_cluster_authority());
+        let chain = std::iter::once(own).chain(parents).collect();
+        Ok(Self { issuer, certificate_pem, chain, tls_names })
+    }
+
+    /// Peers accept whatever their CA has signed, so a cluster shares it with nothing else. A company's
+    /// CA is therefore either named for this cluster, or signs a new one that is.
+    pub fn from_company(
+        cluster_id: Uuid,
+        chain_pem: &str,
+        key_pem: &str,
+        tls_names: TlsNames,
+    ) -> anyhow::Result<Self> {
+        parse_certificates("--ca-certificate", chain_pem)?;
+        let company = Self::from_pem(chain_pem.into(), key_pem, tls_names.clone())?;
+        let (own, name) = (&company.chain[0], get_authority_name(cluster_id));
+        let path_length_max = own.path_length_max.context("--ca-certificate is not a CA's")?;
+        // The text may have held the key too, which must not reach ca.pem.
+        let chain_pem = format_certificates(&company.chain);
+        if own.common_name == name {
+            return Self::from_pem(chain_pem, key_pem, tls_names);
+        }
+        ensure!(
+            path_length_max > 0 && !own.is_cluster_authority(),
+            "the CA {:?} may not sign another CA. Pass one that may, or one with the common name {name:?}",
+            own.common_name
+        );
+        let (mut parameters, key) = (create_ca_parameters(cluster_id)?, generate_key()?);
+        parameters.use_authority_key_identifier_extension = true;
+        let certificate_pem = parameters.signed_by(&key, &company.issuer)?.pem();
+        Self::from_pem(certificate_pem + &chain_pem, &key.serialize_pem(), tls_names)
+    }
+
+    pub(super) fn get_root(&self) -> &Certificate {
+        self.chain.last().expect("the chain has the CA's own certificate")
     }
 
     pub fn get_key_pem(&self) -> String {
@@ -58,7 +123,7 @@ impl Authority {
         })
     }
 
-    /// Returns the certificate in PEM format.
+    /// Returns the certificate in PEM format, with the chain to a company's root.
     pub fn issue_certificate(
         &self,
         node: NodeId,
@@ -76,17 +141,14 @@ impl Authority {
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        Ok(parameters.signed_by(key, &self.issuer)?.pem())
+        let chain = if self.chain[0].is_self_issued { &[] } else { &self.chain[..] };
+        Ok(parameters.signed_by(key, &self.issuer)?.pem() + &format_certificates(chain))
     }
 }
 
 /// The library's default is P-384, which dominated the CPU time of handshakes.
 fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
-}
-
-pub fn get_authority_name(cluster_id: Uuid) -> String {
-    format!("Bursa cluster {cluster_id}")
 }
 
 fn create_ca_parameters(cluster_id: Uuid) -> anyhow::Result<CertificateParams> {

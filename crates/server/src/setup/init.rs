@@ -7,8 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use bursa_client::{ClientConfig, generate_token, get_token_digest};
 use bursa_protocol::{
-    ArchiveConfig, AssetList, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, ReplicaCount,
-    Scope, TokenInfo, validate_asset_code,
+    ArchiveConfig, AssetList, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, ReplicaCount, Scope, TokenInfo, validate_asset_code, Settings,
 };
 use bursa_storage::{Archive, Disk};
 use rayon::prelude::*;
@@ -66,20 +65,25 @@ pub fn holds_cluster(data_directory: &Path) -> bool {
 
 /// Writes the CA, the client configuration and one directory per node, or else nothing.
 pub fn init_cluster(options: &InitOptions) -> anyhow::Result<()> {
-    init_cluster_with(options, &[], |_, _| Ok(()))
+    init_cluster_with(options, &[], None, |_, _| Ok(()))
 }
 
-/// Like [`init_cluster`], with further `tokens`, and with the shards that `write_shards` writes in
+/// Like [`init_cluster`], with further `tokens`, changed `settings`, and the shards that `write_shards` writes in
 /// place of empty ones. Until that has returned, no node can vote.
 pub fn init_cluster_with<T>(
     options: &InitOptions,
     tokens: &[TokenInfo],
+    settings: Option<Settings>,
     write_shards: impl FnOnce(&ClusterMap, OpenNodeDisk) -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
     let directory = &options.data_directory;
     let token = generate_token();
     let mut map = create_map(options, &token)?;
     map.tokens.extend(tokens.iter().filter(|token| token.name != ADMIN_TOKEN_NAME).cloned());
+    if let Some(settings) = settings {
+        settings.validate(map.ledger)?;
+        map.extensions.insert(&settings);
+    }
     let map = Arc::new(map);
     fs::create_dir_all(directory)
         .with_context(|| format!("cannot create {}", directory.display()))?;
@@ -203,6 +207,11 @@ fn write_cluster<T>(
         writers.install(|| nodes().map(create_directory).collect::<anyhow::Result<Vec<_>>>())?;
     let open_disk = |node: NodeId| directories[node as usize].open_disk();
     let result = write_shards(map, &open_disk)?;
+    // A bootstrap would replace a restored ledger with an empty one.
+    let has_files = |node| open_disk(node).and_then(|disk| Ok(!disk.list_files()?.is_empty()));
+    if has_files(map.placement[0][0])? {
+        write_bootstrap_record(directory)?;
+    }
     let create_state = |node| {
         bursa_replica::create_state(open_disk(node)?, node, map)
             .with_context(|| format!("cannot create the state of node {node}"))

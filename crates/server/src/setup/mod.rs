@@ -4,7 +4,9 @@ mod certificates;
 mod host;
 mod init;
 mod node_directory;
+mod pem_chain;
 mod provisioner;
+mod rotation;
 mod runtime_file;
 mod settings;
 mod tls_names;
@@ -17,16 +19,17 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail};
 use bursa_protocol::NodeId;
 
-pub(crate) use certificates::get_authority_name;
 pub use certificates::{Authority, Credentials};
 pub use host::{Host, parse_endpoint};
 pub use init::{
     ADMIN_TOKEN_NAME, InitOptions, OpenNodeDisk, holds_cluster, init_cluster, init_cluster_with,
 };
 pub use node_directory::{NodeDirectory, get_state_directory};
+pub(crate) use pem_chain::{Certificate, get_authority_name, parse_certificates};
 pub use provisioner::{
     NodeProvisioner, clear_node_removal, issue_operator_credentials, record_removed_nodes,
 };
+pub use rotation::{CaRotation, RotationStep};
 pub use runtime_file::RUNTIME_DIRECTORY_VARIABLE;
 pub use settings::{LogFormat, Tuning, write_tuning};
 pub use tls_names::TlsNames;
@@ -37,6 +40,9 @@ const FORMAT: u32 = 1;
 const CA_CERTIFICATE_FILE: &str = "ca.pem";
 const CA_KEY_FILE: &str = "ca.key";
 
+/// Beside the CA key. It refuses a second bootstrap, which would give a used cluster an empty ledger.
+const BOOTSTRAP_RECORD_FILE: &str = "bootstrapped";
+
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
 
@@ -46,6 +52,15 @@ pub fn get_client_config_path(data_directory: &Path) -> PathBuf {
 
 pub fn get_node_directory(data_directory: &Path, node: NodeId) -> PathBuf {
     data_directory.join(format!("node-{node}"))
+}
+
+pub fn has_bootstrap_record(data_directory: &Path) -> bool {
+    data_directory.join(BOOTSTRAP_RECORD_FILE).exists()
+}
+
+pub fn write_bootstrap_record(data_directory: &Path) -> anyhow::Result<()> {
+    replace_file(&data_directory.join(BOOTSTRAP_RECORD_FILE), "", PUBLIC_MODE)?;
+    sync_directory(data_directory)
 }
 
 fn read_text(path: &Path) -> anyhow::Result<String> {

@@ -29,6 +29,8 @@ pub struct NodeDirectory {
     pub initial_map: Arc<ClusterMap>,
     pub credentials: Credentials,
     path: PathBuf,
+    /// Replaces `state` in `path`, which may then be read-only.
+    state_directory: Option<PathBuf>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,7 +76,7 @@ impl NodeDirectory {
             create_file(&path.join(name), text, mode)?;
         }
         sync_directory(&path)?;
-        Ok(Self { settings, initial_map: map_file.map, credentials, path })
+        Ok(Self { settings, initial_map: map_file.map, credentials, path, state_directory: None })
     }
 
     pub fn load(path: &Path) -> anyhow::Result<Self> {
@@ -88,12 +90,23 @@ impl NodeDirectory {
         let map_path = path.join(MAP_FILE);
         let initial_map = parse_map(&read_text(&map_path)?, settings.node)
             .with_context(|| format!("{} is invalid", map_path.display()))?;
-        let credentials = Credentials {
-            ca_certificate_pem: read_text(&path.join(CA_CERTIFICATE_FILE))?,
-            certificate_pem: read_text(&path.join(CERTIFICATE_FILE))?,
-            key_pem: read_text(&path.join(KEY_FILE))?,
-        };
-        Ok(Self { settings, initial_map, credentials, path: path.into() })
+        let credentials = Credentials::load(path)?;
+        Ok(Self { settings, initial_map, credentials, path: path.into(), state_directory: None })
+    }
+
+    /// Creates `state_directory` if only its parent exists.
+    pub fn with_state_directory(self, state_directory: Option<&Path>) -> anyhow::Result<Self> {
+        state_directory.filter(|path| !path.exists()).map(create_directory).transpose()?;
+        Ok(Self { state_directory: state_directory.map(Into::into), ..self })
+    }
+
+    pub fn get_state_path(&self) -> PathBuf {
+        self.state_directory.clone().unwrap_or_else(|| get_state_directory(&self.path))
+    }
+
+    /// Returns the directory that identifies the node on its machine.
+    fn get_writable_path(&self) -> &Path {
+        self.state_directory.as_ref().unwrap_or(&self.path)
     }
 
     pub fn get_node_info(&self) -> &NodeInfo {
@@ -103,7 +116,7 @@ impl NodeDirectory {
     /// Excludes other processes until the returned handle is closed. The lock is on the directory,
     /// because an operator may replace any file in it.
     pub fn acquire_lock(&self) -> anyhow::Result<File> {
-        lock_directory(&self.path)
+        lock_directory(self.get_writable_path())
     }
 
     /// Returns `None` if this process can keep no runtime record.
@@ -115,7 +128,7 @@ impl NodeDirectory {
             directory.as_deref(),
             owner,
             self.initial_map.ledger.shard_count,
-            &self.path,
+            self.get_writable_path(),
         )?;
         Ok(file.map(|file| Arc::new(file) as _))
     }
@@ -123,12 +136,15 @@ impl NodeDirectory {
     /// Opens the state directory, and creates it if it is missing. The node's directory may have
     /// been copied here just now, so it is made durable first.
     pub fn open_disk(&self) -> anyhow::Result<Arc<dyn Disk>> {
-        let path = get_state_directory(&self.path);
+        let path = self.get_state_path();
         if !path.exists() {
             create_directory(&path)?;
         }
-        sync_setup_files(&self.path)
-            .with_context(|| format!("cannot sync {}", self.path.display()))?;
+        let result = match &self.state_directory {
+            Some(path) => sync_ancestors(path),
+            None => sync_setup_files(&self.path),
+        };
+        result.with_context(|| format!("cannot sync {}", self.get_writable_path().display()))?;
         let disk =
             OsDisk::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Arc::new(disk))
@@ -140,8 +156,12 @@ fn sync_setup_files(node_directory: &Path) -> io::Result<()> {
     for name in [SETTINGS_FILE, MAP_FILE, CA_CERTIFICATE_FILE, CERTIFICATE_FILE, KEY_FILE] {
         File::open(node_directory.join(name))?.sync_all()?;
     }
-    let device = fs::metadata(node_directory)?.dev();
-    for path in fs::canonicalize(node_directory)?.ancestors() {
+    sync_ancestors(node_directory)
+}
+
+fn sync_ancestors(directory: &Path) -> io::Result<()> {
+    let device = fs::metadata(directory)?.dev();
+    for path in fs::canonicalize(directory)?.ancestors() {
         match File::open(path) {
             Ok(directory) if directory.metadata()?.dev() == device => directory.sync_all()?,
             Err(error) if error.kind() != io::ErrorKind::PermissionDenied => return Err(error),

@@ -28,8 +28,10 @@ pub struct NodeProvisioner {
 impl NodeProvisioner {
     /// Waits for other commands that change the directory, and excludes them until it is dropped.
     pub fn open(data_directory: &Path) -> anyhow::Result<Self> {
+        let _lock = lock_config_directory(&get_client_config_path(data_directory))?;
+        rotation::require_no_rotation(data_directory)?;
         Ok(Self {
-            _lock: lock_config_directory(&get_client_config_path(data_directory))?,
+            _lock,
             data_directory: data_directory.into(),
             authority: load_authority(data_directory)?,
             // `ClientConfig::load` would resolve `ca_file`, which must be written back unchanged.
@@ -155,7 +157,7 @@ pub fn issue_operator_credentials(
     load_authority(data_directory)?.issue_credentials(node, "operator.bursa.invalid")
 }
 
-fn load_authority(data_directory: &Path) -> anyhow::Result<Authority> {
+pub(super) fn load_authority(data_directory: &Path) -> anyhow::Result<Authority> {
     let key_pem = read_text(&data_directory.join(CA_KEY_FILE))?;
     Authority::from_pem(
         read_text(&data_directory.join(CA_CERTIFICATE_FILE))?,
@@ -189,7 +191,7 @@ pub fn clear_node_removal(config_path: &Path, node: NodeId) -> anyhow::Result<bo
 }
 
 /// The lock is on the directory, because every change replaces the file.
-fn lock_config_directory(config_path: &Path) -> anyhow::Result<File> {
+pub(super) fn lock_config_directory(config_path: &Path) -> anyhow::Result<File> {
     let directory = std::path::absolute(config_path)?.with_file_name("");
     let handle = File::open(&directory).and_then(|handle| handle.lock().map(|()| handle));
     handle.with_context(|| format!("cannot lock {}", directory.display()))

@@ -2,6 +2,7 @@
 
 mod details;
 mod holds;
+mod settings;
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use bursa_protocol::{
 pub use self::details::select_legs;
 use self::holds::HoldEvents;
 pub use self::holds::get_captured_funds;
+use self::settings::SettingsTrace;
 use super::timeline::{Payment, get_payment};
 use crate::violation::{Verdict, require, violate};
 
@@ -31,6 +33,7 @@ pub struct Model {
     pub config: LedgerConfig,
     /// By payer and batch, the most that a payroll run may reserve. No event shows a reservation.
     pub reservation_bounds: BTreeMap<(AccountId, u32), Amount>,
+    pub settings: SettingsTrace,
     shards: Vec<ShardModel>,
     /// The index of the event that settled each key, on the payer's shard.
     settled: BTreeMap<TransferKey, usize>,
@@ -108,6 +111,7 @@ impl Model {
         Self {
             config,
             reservation_bounds: BTreeMap::new(),
+            settings: SettingsTrace::new(&config),
             shards,
             settled,
             restored_payments,
@@ -236,7 +240,9 @@ impl Model {
         self.track_hold(shard, event)?;
         match record.kind {
             RecordKind::Hold(_) => {}
-            RecordKind::Local | RecordKind::Debit => self.apply_debit(shard, &record)?,
+            RecordKind::Local | RecordKind::Debit => {
+                self.apply_debit(shard, &record, event.stamp.height)?
+            }
             RecordKind::Credit => self.apply_credit(shard, &record)?,
             RecordKind::Rejected(_) if is_judged => {}
             RecordKind::Rejected(reason) => match self.judge_detailed_rejection(&event, reason) {
@@ -334,12 +340,12 @@ impl Model {
             state.block_credit_count = 0;
         }
         state.block_credit_count += u64::from(event.record.kind == RecordKind::Credit);
-        let quota = self.config.receipt_quota;
+        let quota = self.settings.get_quota_max(shard, event.stamp.height);
         require!(state.block_credit_count <= quota, "quota", "{event:?} exceeds quota {quota}");
         Ok(())
     }
 
-    fn apply_debit(&mut self, shard: ShardId, record: &Record) -> Verdict {
+    fn apply_debit(&mut self, shard: ShardId, record: &Record, height: u64) -> Verdict {
         let destination = self.get_shard(record.to);
         let is_local = destination == shard;
         let is_valid = record.from != record.to
@@ -347,7 +353,7 @@ impl Model {
             && is_local == (record.kind == RecordKind::Local)
             && self.get_account(record.to).is_some();
         require!(is_valid, "P1", "{record:?} is not a valid transfer");
-        let fee_limit = if is_local { 0 } else { self.config.fee_ceiling };
+        let fee_limit = if is_local { 0 } else { self.settings.get_fee_max(shard, height) };
         require!(record.fee <= fee_limit, "P5", "the fee of {record:?} exceeds {fee_limit}");
 
         let (payer, cost) = (self.get_account(record.from), record.amount + record.fee);
@@ -376,7 +382,8 @@ impl Model {
         // With more in flight, the destination could not credit them all within its bound.
         let in_flight_count = &mut self.shards[destination as usize].in_flight_count;
         *in_flight_count += 1;
-        let budget = Limits::new(&self.config).window_budget;
+        let receipt_quota = self.settings.get_latest_quota(destination);
+        let budget = Limits::new(&LedgerConfig { receipt_quota, ..self.config }).window_budget;
         require!(*in_flight_count <= budget, "P4", "{record:?} exceeds the window budget {budget}");
         Ok(())
     }

@@ -130,7 +130,7 @@ impl Checker {
                 self.is_closure_during(account, closure.as_deref(), versions)
             }
             (LedgerOperation::GetQuote { .. }, Response::Quote(quote)) => {
-                quote.fee <= self.model.config.fee_ceiling
+                quote.fee <= self.model.settings.get_highest_fee_ceiling()
             }
             (LedgerOperation::ResumePair { .. }, Response::PairResumed(pair)) => !pair.halted,
             _ => false,
@@ -144,8 +144,9 @@ impl Checker {
             events[first_index..].iter().take_while(|event| event.stamp.height == block.height);
         let credit_count =
             events.filter(|event| event.record.kind == RecordKind::Credit).count() as u64;
-        let (bound, quota) =
-            (self.traces[shard as usize].delay_bound_blocks, self.model.config.receipt_quota);
+        let bound = self.traces[shard as usize].delay_bound_blocks;
+        let is_quota_used =
+            self.model.settings.list_quotas(shard, block.height).any(|it| it == credit_count);
         require!(
             block.credited == credit_count,
             "P4",
@@ -153,11 +154,7 @@ impl Checker {
         );
         // One block of the bound is for the transit.
         require!(block.max_delay_blocks < bound, "P4", "{block:?} exceeds the bound {bound}");
-        require!(
-            block.backlog == 0 || credit_count == quota,
-            "P4",
-            "{block:?} leaves quota unused"
-        );
+        require!(block.backlog == 0 || is_quota_used, "P4", "{block:?} leaves quota unused");
         self.counters.add("paths/blocks with a backlog", u64::from(block.backlog > 0));
         Ok(())
     }

@@ -236,6 +236,7 @@ impl Checker {
     pub fn finish_recovery(&mut self, cluster: &Cluster, leaders: &[NodeId]) -> Verdict {
         let recovery = self.recovery.take().expect("a loss is expected");
         let mut model = Model::new(self.model.config);
+        model.settings = self.model.settings.copy_without_blocks();
         let mut half_counts: BTreeMap<Payment, u32> = BTreeMap::new();
         self.external_ids.clear();
         for (shard, &node) in (0..).zip(leaders) {

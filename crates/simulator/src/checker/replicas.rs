@@ -103,6 +103,7 @@ impl Checker {
                 *cursor = ReplicaCursor::default();
                 continue;
             }
+            self.model.settings.observe_ledger(shard, ledger)?;
             let event_count = replica.event_count as usize;
             cursor.event_count = event_count;
             let audit_position = (ledger.get_audit_epoch(), event_count);

@@ -18,8 +18,8 @@ pub async fn set_tls_names(
     let json = json!({"tls_names": names.get_names(), "certificates": paths});
     Ok(context.print_result(&json, || {
         format!(
-            "wrote {} certificates, such as {}. Copy each to its node's directory, and restart the \
-             nodes in turn.",
+            "wrote {} certificates, such as {}. Copy each to its node's directory, where the \
+             running node loads it.",
             paths.len(),
             paths[0].display()
         )

@@ -119,7 +119,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         persist_export().map(|()| None)
     } else {
         // The export precedes the directories, since a repetition only completes their renames.
-        init_cluster_with(&options, &kept_tokens, |map, open_disk| {
+        init_cluster_with(&options, &kept_tokens, manifest.settings, |map, open_disk| {
             let audit = restore_shards(&store, &manifest, map, open_disk)?;
             persist_export().map(|()| Some(audit))
         })

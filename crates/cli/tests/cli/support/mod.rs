@@ -54,14 +54,20 @@ impl TestCluster {
     }
 
     pub fn launch_executable(directory: TestDirectory, executable: &Path) -> Self {
+        Self::launch_with(directory, |it| LocalCluster::start(executable, &it.get_data_directory()))
+    }
+
+    pub fn launch_with(
+        directory: TestDirectory,
+        start_nodes: impl FnOnce(&TestDirectory) -> anyhow::Result<LocalCluster>,
+    ) -> Self {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(2)
             .enable_all()
             .build()
             .unwrap();
         let (nodes, client) = runtime.block_on(async {
-            let data_directory = directory.get_data_directory();
-            let mut nodes = LocalCluster::start(executable, &data_directory).unwrap();
+            let mut nodes = start_nodes(&directory).unwrap();
             let client = nodes.wait_until_ready(TIMEOUT).await.unwrap();
             (nodes, client.with_timeout(TIMEOUT))
         });
@@ -70,6 +76,12 @@ impl TestCluster {
 
     pub fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
         self.runtime.block_on(future)
+    }
+
+    /// Loads `ca.pem` again.
+    pub fn reconnect_client(&mut self) {
+        let client = self.block_on(Client::connect(self.nodes.get_client_config())).unwrap();
+        self.client = client.with_timeout(TIMEOUT);
     }
 
     pub fn wait_until_ready(&mut self) {

@@ -159,7 +159,7 @@ impl Sender {
         };
         let due = Vec::from_iter(waiting.extract_if(.., is_due));
         self.transactions = waiting;
-        let due = sort_by_priority(due, builder.ledger.config.fee_ceiling);
+        let due = sort_by_priority(due, builder.ledger.settings.target.fee_ceiling);
         for transaction in &due {
             for (peer, count) in transaction.leg_counts.iter() {
                 self.links[peer as usize].waiting_leg_count -= count;
@@ -385,7 +385,7 @@ impl Sender {
             self.links[peer as usize].get_current_fee(ledger.get_height()).saturating_mul(count)
         };
         let total_fee = transaction.leg_counts.iter().map(get_fee).fold(0, Amount::saturating_add);
-        total_fee.min(ledger.config.fee_ceiling)
+        total_fee.min(ledger.settings.target.fee_ceiling)
     }
 
     /// Returns the current fee of `peer`, plus each cross-shard leg's share of the rest of `price_max`.
@@ -397,7 +397,7 @@ impl Sender {
         price_max: Amount,
         peer: ShardId,
     ) -> Amount {
-        if price_max >= ledger.config.fee_ceiling {
+        if price_max >= ledger.settings.target.fee_ceiling {
             return price_max;
         }
         let surplus = price_max - self.get_transaction_price(ledger, transaction);

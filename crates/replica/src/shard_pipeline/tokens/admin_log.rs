@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    CloseRequest, ClusterMap, DebitLimits, LedgerOperation, Operation, PayrollAction, Transfer,
-    expand_legs, format_account, is_system_account,
+    CloseRequest, ClusterMap, DebitLimits, LedgerOperation, Operation, PayrollAction, Settings,
+    Transfer, expand_legs, format_account, is_system_account,
 };
 
 pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) -> Option<String> {
@@ -91,6 +91,11 @@ fn describe_map_update(current: &ClusterMap, update: &ClusterMap) -> String {
     }
     let new_assets = update.get_assets().into_iter().skip(current.get_assets().len());
     actions.extend(new_assets.map(|asset| format!("create asset {:?}", asset.code)));
+    if update.get_settings() != current.get_settings() {
+        let Settings { receipt_quota, fee_ceiling } = update.get_settings();
+        actions
+            .push(format!("set receipt_quota to {receipt_quota} and fee_ceiling to {fee_ceiling}"));
+    }
     if update.last_backup_unix_ms != current.last_backup_unix_ms {
         actions.push("record a backup".into());
     }

@@ -1,0 +1,30 @@
+# The first state on empty volumes
+
+## Problem
+
+`init` writes each node's first state, which must be copied to its machine exactly once. Container platforms offer read-only configuration and empty volumes instead.
+A node must never create that state by itself: one that has lost its disk would vote with an empty log, and three would start an empty ledger.
+
+## Design
+
+The options that were not chosen were judged from their design, and not measured.
+
+| Option | Verdict |
+|---|---|
+| An init container that copies the state if the volume is empty | It does so after every lost volume |
+| Empty nodes elect by themselves if all are empty | That is also the state after a total loss, which needs a restore |
+| One request per node that creates its state | The first node asks the others to verify it. An answer from an empty node fences that replica for good, so its first state would be useless |
+| Empty nodes wait before they open their core | An empty node must answer verifications, so that a rebooted peer can serve |
+| **Two rounds of requests to running, empty nodes** | Chosen |
+
+In the first round each node stores a mark, and ignores its peers from then on. The command then writes `bootstrapped` beside `ca.key`. In the second round each node
+stores another mark and executes its binary again. At that start it replaces its files with a first state, and removes the mark last. A repeat after any interruption
+sends the second request only to nodes that still have the first mark, so a volume that was lost in between rejoins like any other.
+
+| It refuses if | Since |
+|---|---|
+| Any node does not answer, has state, or has heard from one that has | That may be the ledger |
+| `bootstrapped` exists, and no node has the first mark | All volumes were lost. `restore` writes the file too, since its state must be copied |
+| The nodes' `cluster.json` differ, or nodes were added | The replicas would differ, or the cluster has run |
+
+A cluster that started from copied states has no such file. If it loses every disk, `bootstrap` gives it an empty ledger, as asked.
