@@ -30,6 +30,11 @@ const UNPACED_BYTES_MIN: usize = 4 << 10;
 pub trait Connector: Send + Sync {
     /// An error that wraps a `RequestError` is reported to the caller as that error.
     fn connect(&self, node: NodeId, info: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>>;
+
+    /// Returns the nodes that are known to be slow or silent. Reads prefer other replicas.
+    fn list_unhealthy_nodes(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
 }
 
 /// The connection is closed when either channel is.

@@ -146,6 +146,10 @@ impl Pool {
         self.find_session((node, 0))?.get_last_response_time()
     }
 
+    pub fn list_unhealthy_nodes(&self) -> Vec<NodeId> {
+        self.connector.list_unhealthy_nodes()
+    }
+
     fn find_session(&self, key: LinkKey) -> Option<Arc<Session>> {
         self.links.read().get(&key)?.peek()?.as_ref().ok().cloned()
     }

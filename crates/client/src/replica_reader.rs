@@ -78,6 +78,9 @@ impl ReplicaReader {
         let mut batcher = self.batcher.lock();
         if batcher.is_empty() {
             tokio::spawn(Arc::clone(self).flush_batches());
+            for node in self.router.pool.list_unhealthy_nodes() {
+                batcher.record_node_failure(node, self.pacer.get_time());
+            }
         }
         let map = self.router.pool.get_map();
         let node = batcher.select_node(shard, map.get_replica_nodes(shard), route);

@@ -26,8 +26,10 @@ use crate::pool::Pool;
 /// A request that is outstanding for this long has its leader verified.
 pub const STALL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// How long a stalled leader has to answer a probe before the other replicas are probed too.
+/// How long a stalled leader has to answer a probe before the other replicas are probed too. The
+/// time for which it has answered nothing at all counts toward that, down to the minimum.
 const FOLLOWER_PROBE_DELAY: Duration = Duration::from_millis(150);
+const FOLLOWER_PROBE_DELAY_MIN: Duration = Duration::from_millis(25);
 
 /// The delay between probes of one node is a tenth of the search's age, within these limits.
 const PROBE_DELAY_MIN: Duration = Duration::from_millis(5);
@@ -131,6 +133,10 @@ impl Router {
         let started_at = Instant::now();
         let route = &self.routes[shard as usize];
         let suspect = *route.leader.borrow();
+        let last_response = suspect.and_then(|node| self.pool.get_last_response_time(node));
+        let follower_delay = FOLLOWER_PROBE_DELAY
+            .saturating_sub(last_response.map_or(Duration::ZERO, |it| it.elapsed()))
+            .max(FOLLOWER_PROBE_DELAY_MIN);
         let mut candidates = Vec::new();
         let mut probes = FuturesUnordered::new();
         let mut hint = suspect;
@@ -143,7 +149,7 @@ impl Router {
                 if !candidates.contains(&node) {
                     candidates.push(node);
                     let is_deferred = suspect.is_some() && hint != Some(node);
-                    let delay = if is_deferred { FOLLOWER_PROBE_DELAY } else { Duration::ZERO };
+                    let delay = if is_deferred { follower_delay } else { Duration::ZERO };
                     probes.push(self.probe_candidate(shard, node, delay));
                 }
             }

@@ -211,7 +211,15 @@ impl NodeHealth {
         self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(now));
         let healthy_peers = live_peers.iter().filter(|&&node| !context.peers.get(node).has_fault);
         self.has_healthy_majority = self.is_majority(healthy_peers.count());
-        let fault = self.find_fault(measurements, poll_delay.sustained, &live_peers, now);
+        // Packet loss silences links for seconds, which must not pass for the end of the fault.
+        let is_recent = |&node: &NodeId| {
+            context.peers.get(node).last_received.is_some_and(|time| now < time + RECOVERY_DURATION)
+        };
+        let compared_peers = match self.get_fault() {
+            Some(NodeFault::SlowNetwork) => raft_peers.iter().copied().filter(is_recent).collect(),
+            _ => live_peers,
+        };
+        let fault = self.find_fault(measurements, poll_delay.sustained, &compared_peers, now);
         self.update_fault(fault, now);
     }
 
@@ -244,7 +252,7 @@ impl NodeHealth {
         &self,
         measurements: [Measurement; 4],
         poll_delay: Duration,
-        live_peers: &[NodeId],
+        peers: &[NodeId],
         now: Duration,
     ) -> Option<NodeFault> {
         use NodeFault::{SlowCpu, SlowDisk, SlowNetwork};
@@ -267,7 +275,7 @@ impl NodeHealth {
             };
             delay > DELAYS_MIN.to_array()[index]
                 && (fault != SlowNetwork || now >= self.busy_until)
-                && self.is_majority(live_peers.iter().filter(is_faster).count())
+                && self.is_majority(peers.iter().filter(is_faster).count())
         };
         let faults = [SlowCpu, SlowDisk, SlowNetwork, SlowNetwork];
         faults.into_iter().enumerate().find(is_outlier).map(|(_, fault)| fault)

@@ -96,6 +96,14 @@ impl Node {
         due_slots.map(prepare_tick).collect()
     }
 
+    /// Returns the nodes that share a shard with this one, and are down or have a fault.
+    pub fn list_unhealthy_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.list_raft_peers().filter(|&node| {
+            let peer = self.services.context.peers.get(node);
+            peer.is_down || peer.has_fault
+        })
+    }
+
     fn update_raft_peers(&mut self, summaries: &[ExecutorSummary]) {
         self.raft_peers.clear();
         self.raft_peers.extend(summaries.iter().flat_map(|summary| &summary.peer_nodes));

@@ -66,4 +66,8 @@ impl Connector for GatewayConnector {
             Ok(Connection::with_pacer(stream, pacer))
         })
     }
+
+    fn list_unhealthy_nodes(&self) -> Vec<NodeId> {
+        self.network.unhealthy_peers.read().clone()
+    }
 }

@@ -126,6 +126,7 @@ impl Driver {
             self.report_abandoned_reads(now);
             if let Some(report) = load.take_report() {
                 self.node.handle(report, now);
+                self.links.set_unhealthy_peers(self.node.list_unhealthy_peers().collect());
                 heartbeats.set_peers(self.node.list_raft_peers());
             }
         }

@@ -67,6 +67,10 @@ impl Links {
         &self.network.token_lease
     }
 
+    pub fn set_unhealthy_peers(&self, peers: Vec<NodeId>) {
+        *self.network.unhealthy_peers.write() = peers;
+    }
+
     pub fn raise_fence(&self, version: ClusterVersion) {
         self.network.dialer.raise_fence(version);
     }
