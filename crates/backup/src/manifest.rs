@@ -4,8 +4,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{
-    ArchiveConfig, Asset, AssetList, Audit, AuditCapture, ClusterMap, ClusterVersion, LedgerConfig, Settings,
-    ShardBackup, TokenInfo, VersionRange,
+    ArchiveConfig, Asset, AssetList, Audit, AuditCapture, ClusterMap, ClusterVersion, LedgerConfig,
+    Settings, ShardBackup, TokenInfo, VersionRange,
 };
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -110,7 +110,8 @@ impl Manifest {
 
     /// Returns the assets, indexed by id.
     pub fn get_assets(&self) -> Vec<Asset> {
-        self.assets.clone().into_assets(self.currency_decimals, self.ledger.fee_ceiling)
+        let settings = self.settings.unwrap_or(Settings::from_config(&self.ledger));
+        self.assets.clone().into_assets(self.currency_decimals, settings.fee_ceiling)
     }
 
     pub fn get_event_count(&self) -> u64 {

@@ -85,7 +85,7 @@ impl ClusterMap {
 
     /// Returns the assets, indexed by id.
     pub fn get_assets(&self) -> Vec<Asset> {
-        self.get_asset_list().into_assets(self.currency_decimals, self.ledger.fee_ceiling)
+        self.get_asset_list().into_assets(self.currency_decimals, self.get_settings().fee_ceiling)
     }
 
     /// An empty `list` leaves the map valid at cluster version 7.

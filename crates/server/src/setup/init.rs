@@ -7,7 +7,8 @@ use std::sync::Arc;
 use anyhow::{Context, bail, ensure};
 use bursa_client::{ClientConfig, generate_token, get_token_digest};
 use bursa_protocol::{
-    ArchiveConfig, AssetList, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, ReplicaCount, Scope, TokenInfo, validate_asset_code, Settings,
+    ArchiveConfig, AssetList, ClusterMap, LedgerConfig, NODE_COUNT_MAX, NodeInfo, ReplicaCount,
+    Scope, Settings, TokenInfo, validate_asset_code,
 };
 use bursa_storage::{Archive, Disk};
 use rayon::prelude::*;
