@@ -3,6 +3,7 @@
 mod archive_peers;
 mod archive_probe;
 mod file_writer;
+mod genesis;
 mod history;
 mod load;
 mod maintenance;
@@ -29,9 +30,10 @@ use bursa_protocol::{
 use bursa_storage::{HistoryView, StorageError};
 
 use self::file_writer::NodeFileWriter;
+pub use self::genesis::{check_stored_genesis, has_started_with_state};
 use self::history::HistoryState;
 use self::map_gossip::MapGossip;
-pub use self::open::{check_continuity, create_state, has_started_with_state};
+pub use self::open::{check_continuity, create_state};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;

@@ -286,6 +286,7 @@ impl Process {
         let (node, runtime_store) =
             (self.directory.settings.node, self.directory.open_runtime_store()?);
         let disk = self.directory.open_disk()?;
+        bursa_replica::check_stored_genesis(&*disk, &self.directory.initial_map)?;
         let is_first_state = create_requested_state(
             &disk,
             runtime_store.as_deref(),

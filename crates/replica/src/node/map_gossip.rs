@@ -7,7 +7,8 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, DIRECT_NODE_COUNT_MAX, NodeI
 use bursa_storage::StorageError;
 
 use super::Node;
-use super::open::{check_genesis, write_map};
+use super::genesis::check_genesis;
+use super::open::write_map;
 use crate::JobClass;
 use crate::io::Outcome;
 use crate::message::Message;

@@ -46,7 +46,7 @@ use crate::{Effect, NodeConfig, NodeOptions};
 const MAP_FILE: &str = "cluster-map";
 
 /// Writes the state of a first voter of each shard that `map` places on `node`: an empty shard,
-/// unless a restore has written its snapshot. Only `init`, `restore` and `bootstrap` may call this: a node that
+/// unless a restore has written its snapshot. Only `init` and `restore` may call this: a node that
 /// recreated lost state would vote with an empty log.
 pub fn create_state(
     disk: Arc<dyn Disk>,
@@ -68,12 +68,6 @@ pub fn create_state(
     append_records(&mut wal, &records)?;
     write_map(&*disk, Arc::new(map.clone()), None)?;
     NodeFile::for_first_state(map, node).write(&*disk, wal.get_position())
-}
-
-/// Whether a process has run on `disk`, and had the cluster's map. An erased node stores none.
-pub fn has_started_with_state(disk: &dyn Disk) -> Result<bool, StorageError> {
-    Ok(NodeFile::read(disk)?.is_some_and(|file| file.boot_generation > 0)
-        && disk.list_files()?.iter().any(|name| name == MAP_FILE))
 }
 
 /// The file also names the cluster, in case the node file is damaged.
@@ -118,7 +112,6 @@ impl Node {
         let map_file = read_map(&*disk, initial_map.cluster_id)?;
         file.iter().try_for_each(|file| options.versions.check_floor(file.fence))?;
         map_file.iter().try_for_each(|(map, _)| options.versions.check_map(map))?;
-        map_file.iter().try_for_each(|(map, _)| check_genesis(&initial_map, map))?;
         options.versions.check_floor(initial_map.target_cluster_version)?;
         remove_temporary_files(&*disk)?;
         let (mut wal, recovery) = open_wal(&disk, &options)?;
@@ -278,18 +271,6 @@ pub fn check_continuity(
         Continuity::Unproven if is_restored => Continuity::Stale,
         continuity => continuity,
     })
-}
-
-/// Replicas with different first values would have different digests, and stop each other.
-pub(super) fn check_genesis(initial_map: &ClusterMap, actual: &ClusterMap) -> io::Result<()> {
-    let (edited, expected) = (initial_map.ledger, actual.ledger);
-    if edited == expected {
-        return Ok(());
-    }
-    Err(io::Error::other(format!(
-        "cluster.json was edited: it has {edited:?}, but the cluster was created with {expected:?}. \
-         Undo the edit, and use `bursa cluster set-receipt-quota` or `set-fee-ceiling`"
-    )))
 }
 
 fn read_map(disk: &dyn Disk, cluster_id: Uuid) -> Result<Option<MapFile>, StorageError> {

@@ -1,0 +1,36 @@
+//! Checks of a node's disk against the cluster's first state.
+
+use std::io;
+
+use bursa_protocol::ClusterMap;
+use bursa_storage::{Disk, StorageError, read_file};
+
+use crate::node_file::NodeFile;
+use crate::stored_map::decode_map_file;
+
+const MAP_FILE: &str = "cluster-map";
+
+/// Whether a process has run on `disk`, and had the cluster's map. An erased node stores none.
+pub fn has_started_with_state(disk: &dyn Disk) -> Result<bool, StorageError> {
+    Ok(NodeFile::read(disk)?.is_some_and(|file| file.boot_generation > 0)
+        && disk.list_files()?.iter().any(|name| name == MAP_FILE))
+}
+
+/// Precedes [`super::Node::open`], which judges an unreadable map and that of another cluster.
+pub fn check_stored_genesis(disk: &dyn Disk, initial_map: &ClusterMap) -> io::Result<()> {
+    let stored = read_file(disk, MAP_FILE).ok().and_then(|payload| decode_map_file(&payload).ok());
+    let stored = stored.filter(|(map, _)| map.cluster_id == initial_map.cluster_id);
+    stored.map_or(Ok(()), |(map, _)| check_genesis(initial_map, &map))
+}
+
+/// Replicas with different first values would have different digests, and stop each other.
+pub(super) fn check_genesis(initial_map: &ClusterMap, actual: &ClusterMap) -> io::Result<()> {
+    let (edited, expected) = (initial_map.ledger, actual.ledger);
+    if edited == expected {
+        return Ok(());
+    }
+    Err(io::Error::other(format!(
+        "cluster.json was edited: it has {edited:?}, but the cluster was created with {expected:?}. \
+         Undo the edit, and use `bursa cluster set-receipt-quota` or `set-fee-ceiling`"
+    )))
+}
