@@ -1,5 +1,6 @@
 //! When a replica campaigns.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use rand::rngs::SmallRng;
 use super::ConsensusReplica;
 use crate::context::NodeContext;
 use crate::raft_group::{ELECTION_TICKS_MIN, RaftRole};
-use crate::raft_types::{ReplicaId, get_node};
+use crate::raft_types::{RaftMessage, RaftMessageKind, ReplicaId, get_node};
 
 /// Early campaigns are staggered by this much per rank, and by a round trip, to avoid split votes.
 const EARLY_CAMPAIGN_STAGGER: Duration = Duration::from_millis(20);
@@ -244,6 +245,35 @@ impl ConsensusReplica {
         }
     }
 
+    /// Avoids a split vote, which costs an election timeout. The stagger alone does not when appends take
+    /// longer than it, or when the voters differ on who is down. Must precede Raft's step of `message`.
+    pub fn yield_to_pre_candidate(&mut self, message: &RaftMessage, context: &NodeContext) {
+        if message.kind != RaftMessageKind::PreVote || message.term <= self.raft.get_term() {
+            return;
+        }
+        let placement = context.map.get_replica_nodes(self.shard);
+        let get_priority = |log, voter| {
+            let index = placement.iter().position(|&node| node == get_node(voter));
+            (log, Reverse((index.unwrap_or(placement.len()), voter)))
+        };
+        let own_log = self.raft.get_last_position();
+        let has_priority =
+            get_priority(own_log, self.raft.get_id()) > get_priority(message.log, message.from);
+        // Of two pre-votes that cross, each arrives before the answer to the other.
+        let is_pre_candidate = self.raft.get_role() == RaftRole::PreCandidate;
+        if is_pre_candidate && !has_priority {
+            self.raft.step_down();
+        }
+        // The sender's vote request follows the sync of its own vote, which may queue behind another.
+        let append_latency = context.wal.last_latency.min(FIRST_APPEND_LATENCY_MAX);
+        let vote_delay = self.get_campaign_stagger(context) + 2 * append_latency;
+        if let Some(EarlyCampaign { next_attempt, end }) = &mut self.election.early_campaign
+            && message.log >= own_log
+        {
+            *next_attempt = (context.get_time() + vote_delay).min(*end).max(*next_attempt);
+        }
+    }
+
     fn schedule_early_campaign(&mut self, id_index: IdIndexState, context: &NodeContext) {
         let delay = self.get_campaign_stagger(context) * self.get_rank(id_index, context) as u32;
         let next_attempt = context.get_time() + EARLY_CAMPAIGN_DELAY + delay;
@@ -270,12 +300,10 @@ impl ConsensusReplica {
         if context.get_time() >= campaign.next_attempt {
             let is_appending =
                 self.raft.is_persisting() && self.raft.get_role() == RaftRole::Follower;
-            // Every other rank has its turn before the next attempt.
-            let rank_count = self.raft.get_membership().voters.len().max(3) as u32;
             campaign.next_attempt = context.get_time()
                 + match is_appending {
                     true => EARLY_CAMPAIGN_DELAY,
-                    false => self.get_campaign_stagger(context) * rank_count,
+                    false => self.get_campaign_stagger(context) * 3,
                 };
             // A replica that has voted in this term leaves the candidate time to win.
             let is_election_open = self.raft.get_role() == RaftRole::Candidate

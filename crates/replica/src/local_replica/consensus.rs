@@ -37,6 +37,7 @@ impl LocalReplica {
         let sender = message.from;
         self.consensus.observe_response(&message);
         self.consensus.record_contact(sender, context.get_time());
+        self.consensus.yield_to_pre_candidate(&message, context);
         self.consensus.raft.step(message);
         self.finish_step(sender, context);
     }

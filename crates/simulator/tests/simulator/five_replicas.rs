@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bursa_memory_storage::DiskImage;
-use bursa_protocol::{NodeId, ReplicaCount};
+use bursa_protocol::{NodeId, ReplicaCount, Wait};
 use bursa_simulator::{DataLossScenario, Focus, Harness, SeedOverrides, Stop, run_seed_with};
 
 use crate::membership::update_map;
@@ -167,4 +167,34 @@ fn each_loss_of_a_majority_of_five_keeps_every_promise() {
     let failures =
         Vec::from_iter((0..40).zip(scenarios.into_iter().cycle()).filter_map(run_scenario));
     assert_eq!(failures, []);
+}
+
+/// Kills as many nodes as `count` allows, under load, and returns the time until every shard has a leader.
+fn measure_failover(count: ReplicaCount, seed: u64) -> Duration {
+    let mut options = create_options(32, 6);
+    (options.replica_count, options.seed, options.ledger.block_interval_ms) = (count, seed, 500);
+    options.wal_latency = Duration::from_millis(4)..=Duration::from_millis(40);
+    options.network_latency = Duration::from_millis(1)..=Duration::from_millis(13);
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(1));
+    for _ in 0..20 {
+        for payer in 0..32 {
+            let transfer = scenario.create_transfer(payer, payer + 1, 1);
+            scenario.send_transfers(&[transfer], Wait::Saved);
+        }
+        scenario.advance(Duration::from_millis(5));
+    }
+    (1..=count.get() as NodeId / 2).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.wait_until(|harness| (0..32).all(|shard| harness.cluster.find_leader(shard).is_some()))
+}
+
+/// An append outlasts the stagger of the campaigns here. Without the tie-break between pre-votes, half
+/// of the runs with three replicas and nearly all with five take longer.
+#[test]
+fn slow_appends_seldom_cause_a_split_vote() {
+    for count in [ReplicaCount::Three, ReplicaCount::Five] {
+        let durations = Vec::from_iter((0..10).map(|seed| measure_failover(count, seed)));
+        let slow_count = durations.iter().filter(|it| it.as_millis() > 400).count();
+        assert!(slow_count <= 3, "{count} replicas: {durations:?}");
+    }
 }
