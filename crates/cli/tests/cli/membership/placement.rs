@@ -105,3 +105,21 @@ fn a_new_cluster_has_copysets_until_they_are_turned_off() {
     cluster.run_json("cluster set-copysets off", 0);
     wait_until("copysets are off", || cluster.run_json("status", 0)["has_copysets"] == false);
 }
+
+#[test]
+fn a_backup_of_three_replicas_is_restored_onto_five() {
+    let original = TestCluster::start(&create_init_flags());
+    original.run_json("transfer --from 0 --to 1 --amount 1", 0);
+    let balance = original.get_balance(1);
+    let url = format!("file://{}", original.directory.get_path().join("store").display());
+    std::fs::create_dir(original.directory.get_path().join("store")).unwrap();
+    original.run_json(&format!("backup create {url}"), 0);
+
+    let (directory, port) = (TestDirectory::create(), find_free_base_port(5).unwrap());
+    let arguments = format!("restore {url} --replica-count 5 --base-port {port}");
+    directory.run_command(&arguments).assert_code(0);
+    let mut restored = TestCluster::launch(directory);
+    wait_for_health(&restored, 5);
+    (0..2).for_each(|node| restored.nodes.kill_node(node).unwrap());
+    assert_eq!(restored.get_balance(1), balance);
+}
