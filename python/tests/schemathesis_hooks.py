@@ -33,7 +33,7 @@ def filter_failure(
         return True
     detail: str = json.loads(response.content)["detail"]
     # `maxLength` counts characters, and the limit is in bytes.
-    length = re.match(r"external_id\S*: has (\d+) bytes", detail)
+    length = re.match(r"\S*(?:external_id|group)\S*: has (\d+) bytes", detail)
     return not (
         (length and int(length[1]) > EXTERNAL_ID_BYTES_MAX)
         or re.search(r"reference: .* but this one has \d+$", detail)
@@ -45,6 +45,9 @@ def filter_failure(
         or re.match(r"shards: (expected shard|shard \d+ is)|wait_ms: must be 0 with order", detail)
         # A payroll's reference follows the rules of a file, and its row needs one of two fields.
         or re.match(r"rows\[\d+\]\.(reference|account|external_id|amount): (?!invalid)", detail)
+        or re.match(r"\S*(shard: (cannot be given|\d+ is not below)|asset: no asset has)", detail)
+        or re.match(r"external_ids?: (expected either it or|is required without)", detail)
+        or re.match(r"fee_ceiling: is \d+, but|debit_limits.* has a limit already", detail)
         or re.match(r"batch: the byte length", detail)
         or re.fullmatch(r"sweep_to: .* account \d+ itself", detail)
         or re.fullmatch("name: .*a token named .* already exists", detail)

@@ -41,6 +41,12 @@ export function formatMoney(minorUnits, decimals) {
   return format.format(`${minorUnits}e-${decimals}`);
 }
 
+/** Takes an account's id, or the name of a system account. */
+export function getAssetId(account) {
+  if (!/^\d+$/.test(account)) return Number(account.split("@")[1] ?? 0);
+  return Math.max(0, Math.floor((Number(account) - 2 ** 52) / 2 ** 44));
+}
+
 export function formatTime(unixMs) {
   return timeFormat.format(unixMs);
 }

@@ -162,10 +162,12 @@ export function findProblems(cluster, status) {
 
 function findAuditProblems(cluster, { audit }) {
   if (audit?.ok !== false) return [];
-  const total = BigInt(audit.balances) + BigInt(audit.fees) + BigInt(audit.in_flight);
-  const excess = total - BigInt(audit.supply) - BigInt(audit.recovery_adjustment);
-  const [cause, amount] = excess === 0n ? ["Closed accounts hold", audit.closed_balances] : ["The money differs from the supply by", excess];
-  const text = `${cause} ${formatMoney(amount, cluster.currency_decimals)}. Stop accepting transfers, and confirm with bursa audit.`;
+  const totals = audit.assets?.find((asset) => !asset.ok) ?? { ...audit, decimals: cluster.currency_decimals };
+  const total = BigInt(totals.balances) + BigInt(totals.fees) + BigInt(totals.in_flight);
+  const excess = total - BigInt(totals.supply) - BigInt(totals.recovery_adjustment);
+  const [cause, amount] = excess === 0n ? ["Closed accounts hold", totals.closed_balances] : ["The money differs from the supply by", excess];
+  const unit = totals.code && audit.assets.length > 1 ? ` ${totals.code}` : "";
+  const text = `${cause} ${formatMoney(amount, totals.decimals)}${unit}. Stop accepting transfers, and confirm with bursa audit.`;
   return [{ label: "Audit mismatch", severity: "critical", text }];
 }
 

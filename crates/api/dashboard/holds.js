@@ -17,7 +17,7 @@ export function createHoldList(account, search) {
       formatTime(hold.expires_at_ms),
       "hold",
       search.createAccountLink(hold.to),
-      search.formatAmount(hold.amount),
+      search.formatAmount(hold.amount, account),
       search.createTransferLink(account, hold.id),
       createElement("bdi", null, hold.reference ?? ""),
     );

@@ -2,11 +2,11 @@
 
 import { fetchJson } from "./api.js";
 import { createButton, createElement } from "./dom.js";
-import { formatCount, formatInteger, formatMoney, formatTime } from "./format.js";
+import { formatCount, formatInteger, formatMoney, formatTime, getAssetId } from "./format.js";
 import { createHoldList } from "./holds.js";
 import { createStatement, findCredit } from "./statement.js";
 
-const ACCOUNT_PATTERN = /^(\d+|issuer|recovery|fees:\d+)$/;
+const ACCOUNT_PATTERN = /^(\d+|(issuer|recovery|fees:\d+)(@\d+)?)$/;
 const UUID_PATTERN = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
 /** One space separates the parts. Any other white space may belong to an external id. */
 const TRANSFER_PATTERNS = [`^(?<account>.+)\\s(?<id>${UUID_PATTERN})\\s*$`, `^\\s*(?<id>${UUID_PATTERN})\\s(?<account>.+)$`].map(
@@ -33,6 +33,7 @@ export class Search {
   #pendingRequestCount = 0;
   #controller = new AbortController();
   #shownKeys = new Set();
+  #assets = [];
   #getCluster;
   #followLink;
 
@@ -58,8 +59,15 @@ export class Search {
     }
   }
 
-  formatAmount(minorUnits) {
-    return formatMoney(minorUnits, this.#getCluster().currency_decimals);
+  /** `#loadAssets` must have had `account`, or another of its asset. */
+  formatAmount(minorUnits, account) {
+    const assetId = getAssetId(account);
+    return formatMoney(minorUnits, assetId === 0 ? this.#getCluster().currency_decimals : this.#assets[assetId].decimals);
+  }
+
+  async #loadAssets(accounts) {
+    if (accounts.every((account) => getAssetId(account) < Math.max(1, this.#assets.length))) return;
+    this.#assets = (await this.fetchJson("v1/assets")).assets;
   }
 
   createAccountLink(account) {
@@ -103,23 +111,26 @@ export class Search {
     const key = `${reference} ${transferId}`;
     if (this.#shownKeys.has(key)) return [];
     this.#shownKeys.add(key);
+    await this.#loadAssets([reference]);
     return [transferId ? await this.#createTransferSection(reference, transferId) : this.#createAccountSection(reference, account)];
   }
 
   #createAccountSection(reference, account) {
-    const balance = createElement("span", null, this.formatAmount(account.balance));
+    const balance = createElement("span", null, this.formatAmount(account.balance, reference));
     const fields = [["Balance", createElement("span", null, balance, account.frozen ? " (frozen)" : "")]];
-    if (Number(account.held) > 0) fields.push(["Held", this.formatAmount(account.held)]);
-    if (Number(account.debt) > 0) fields.push(["Debt", this.formatAmount(account.debt)]);
+    if (Number(account.held) > 0) fields.push(["Held", this.formatAmount(account.held, reference)]);
+    if (Number(account.debt) > 0) fields.push(["Debt", this.formatAmount(account.debt, reference)]);
+    if (account.asset && account.asset !== "default") fields.push(["Asset", account.asset]);
     if (account.status !== "open") fields.push(["Status", account.status]);
     if (account.external_id != null) fields.push(["External id", createElement("bdi", "verbatim", formatExternalId(account.external_id))]);
+    if (account.group != null && account.group !== account.external_id) fields.push(["Group", createElement("bdi", "verbatim", formatExternalId(account.group))]);
     // The statement is a later read than the account, so its balance replaces the account's.
     const showBalance = (minorUnits) => {
-      balance.textContent = this.formatAmount(minorUnits);
+      balance.textContent = this.formatAmount(minorUnits, reference);
       section.querySelector(".legend").replaceWith(createReadTime());
     };
     const statement =
-      reference === "recovery"
+      account.name?.startsWith("recovery")
         ? [createElement("p", "note", "It has no statement. `bursa cluster recovery-report` lists its payments.")]
         : createStatement(reference, this, showBalance);
     const holds = Number(account.held) > 0 ? createHoldList(reference, this) : [];
@@ -131,7 +142,10 @@ export class Search {
   async #createTransferSection(account, id) {
     const fetchTrace = (payer) => this.#fetchOptional(`v1/accounts/${payer}/transfers/${id}/trace`);
     const fetchHold = (payer) => this.#fetchOptional(`v1/accounts/${payer}/holds/${id}`);
-    const createOutcomeSection = (trace, hold) => createSection(`${hold ? "Hold" : "Transfer"} ${id}`, this.#listTraceFields(trace, hold));
+    const createOutcomeSection = async (trace, hold) => {
+      await this.#loadAssets([trace, ...(trace.legs ?? [])].map(getPayer));
+      return createSection(`${hold ? "Hold" : "Transfer"} ${id}`, this.#listTraceFields(trace, hold));
+    };
     let ownTrace = await fetchTrace(account);
     const hold = await fetchHold(account);
     if (hold?.state === "held") return createSection(`Hold ${id}`, this.#listHoldFields(hold));
@@ -158,7 +172,7 @@ export class Search {
     return [
       ["Payer", this.createAccountLink(hold.from)],
       ["Payee", this.createAccountLink(hold.to)],
-      ["Amount", this.formatAmount(hold.amount)],
+      ["Amount", this.formatAmount(hold.amount, hold.from)],
       ["Stage", "Held, and not yet captured"],
       ["Expires", formatTime(hold.expires_at_ms)],
     ];
@@ -170,21 +184,22 @@ export class Search {
     const fields = [["Payer", this.createAccountLink(trace.from_name ?? trace.from)]];
     // A cancelled id has no payee and no amount.
     if (trace.legs) {
-      fields.push(["Amount", this.formatAmount(trace.amount)]);
+      fields.push(["Amount", this.formatAmount(trace.amount, getPayer(trace))]);
       for (const leg of trace.legs) {
         const payee = this.createAccountLink(leg.to_name ?? leg.to);
-        fields.push([`Leg ${leg.leg_index}`, createElement("span", null, `${this.formatAmount(leg.amount)} to `, payee, `: ${STAGE_DESCRIPTIONS[leg.stage] ?? leg.stage}`)]);
+        fields.push([`Leg ${leg.leg_index}`, createElement("span", null, `${this.formatAmount(leg.amount, getPayer(leg))} to `, payee, `: ${STAGE_DESCRIPTIONS[leg.stage] ?? leg.stage}`)]);
       }
     } else if (result.reason !== "cancelled") {
-      fields.push(["Payee", this.createAccountLink(trace.to_name ?? trace.to)], ["Amount", this.formatAmount(trace.amount)]);
+      fields.push(["Payee", this.createAccountLink(trace.to_name ?? trace.to)], ["Amount", this.formatAmount(trace.amount, getPayer(trace))]);
     }
     if (hold?.state === "captured") {
       const releasedAmount = BigInt(hold.amount) - BigInt(hold.captured_amount);
-      fields.push(["Captured from", `a hold of ${this.formatAmount(hold.amount)}`], ["Released", this.formatAmount(`${releasedAmount}`)]);
+      fields.push(["Captured from", `a hold of ${this.formatAmount(hold.amount, hold.from)}`], ["Released", this.formatAmount(`${releasedAmount}`, hold.from)]);
     }
     if (trace.refund_of) fields.push(["Refund of", this.createTransferLink(trace.to_name ?? trace.to, trace.refund_of)]);
     if (trace.reference != null) fields.push(["Reference", createElement("bdi", null, trace.reference)]);
-    if (result.fee != null) fields.push(["Fee", this.formatAmount(result.fee)], ["Shards", `${trace.source_shard} → ${trace.destination_shard}`]);
+    const feePayer = getPayer(trace.legs?.find((leg) => leg.source_shard !== leg.destination_shard) ?? trace);
+    if (result.fee != null) fields.push(["Fee", this.formatAmount(result.fee, feePayer)], ["Shards", `${trace.source_shard} → ${trace.destination_shard}`]);
     fields.push(["Recorded", `${formatTime(trace.unix_ms)}, block ${formatInteger(trace.height)}`]);
     fields.push(["Stage", (STAGE_DESCRIPTIONS[stage] ?? stage) + (result.reason ? `: ${result.reason}` : "")]);
     if (trace.receipts_ahead != null) {
@@ -193,6 +208,10 @@ export class Search {
     }
     return fields;
   }
+}
+
+function getPayer(trace) {
+  return trace.from_name ?? trace.from;
 }
 
 /** Returns `{path, description, transferId}` items. Each `path` looks up an account. */

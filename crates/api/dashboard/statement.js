@@ -75,9 +75,9 @@ function createLineRow(line, search) {
     formatTime(line.unix_ms),
     line.refund_of ? `${line.kind} (refund)` : line.kind,
     search.createAccountLink(isDebit ? payee : payer),
-    search.formatAmount(isDebit ? `-${line.amount}` : line.amount),
-    isDebit ? search.formatAmount(line.fee) : "",
-    search.formatAmount(line.balance),
+    search.formatAmount(isDebit ? `-${line.amount}` : line.amount, payer),
+    isDebit ? search.formatAmount(line.fee, payer) : "",
+    search.formatAmount(line.balance, payer),
     search.createTransferLink(payer, line.id),
     createElement("bdi", null, line.reference ?? ""),
   );

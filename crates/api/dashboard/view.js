@@ -121,14 +121,16 @@ function renderAudit(cluster, status) {
       : ["Unknown", null, "last completed"];
   setContent("audit", createElement("span", severity, verdict));
   setContent("audit-note", `${verb} ${formatInteger(status.audit_age_ms / 1000)} s ago`);
-  const rows = [
-    ["Account balances", audit.balances],
-    ["In flight between shards", audit.in_flight],
-    ["Collected fees", audit.fees],
-    ["Less what recoveries created", -BigInt(audit.recovery_adjustment)],
-    ["Supply", audit.supply],
-  ];
-  setContent("money", ...rows.map(([name, amount]) => createRow(name, formatMoney(amount, cluster.currency_decimals))));
+  const assets = audit.assets?.length > 1 ? audit.assets : [{ ...audit, decimals: cluster.currency_decimals }];
+  const createRows = (totals) =>
+    [
+      ["Account balances", totals.balances],
+      ["In flight between shards", totals.in_flight],
+      ["Collected fees", totals.fees],
+      ["Less what recoveries created", -BigInt(totals.recovery_adjustment)],
+      ["Supply", totals.supply],
+    ].map(([name, amount]) => createRow(assets.length > 1 ? `${totals.code}: ${name}` : name, formatMoney(amount, totals.decimals)));
+  setContent("money", ...assets.flatMap(createRows));
 }
 
 function renderNodes(cluster, { nodes }) {

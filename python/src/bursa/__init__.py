@@ -1,5 +1,6 @@
 """Typed client for the Bursa payment ledger. Amounts are integers in minor units."""
 
+from bursa._calls.assets import Asset, Limit, Limits
 from bursa._calls.payrolls import (
     Payroll,
     PayrollOverride,
@@ -13,6 +14,7 @@ from bursa._models import (
     Account,
     AccountReference,
     AccountStatus,
+    AssetAudit,
     Audit,
     Capture,
     Closure,
@@ -50,6 +52,8 @@ __all__ = [
     "AccountReference",
     "AccountStatus",
     "ApiError",
+    "Asset",
+    "AssetAudit",
     "AsyncClient",
     "Audit",
     "BursaError",
@@ -65,6 +69,8 @@ __all__ = [
     "HoldState",
     "HoldStatus",
     "Leg",
+    "Limit",
+    "Limits",
     "Order",
     "Payroll",
     "PayrollOverride",

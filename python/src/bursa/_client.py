@@ -129,6 +129,13 @@ class Client(_BaseClient):
     close_account = make_blocking(Calls.close_account)
     get_closure = make_blocking(Calls.get_closure)
 
+    create_asset = make_blocking(Calls.create_asset)
+    list_assets = make_blocking(Calls.list_assets)
+    list_accounts = make_blocking(Calls.list_accounts)
+    get_limits = make_blocking(Calls.get_limits)
+    set_limits = make_blocking(Calls.set_limits)
+    seize_money = make_blocking(Calls.seize_money)
+
     get_balance_as_of = make_blocking(Calls.get_balance_as_of)
     get_statement = make_blocking(Calls.get_statement)
     iterate_statement = make_blocking_iterator(Calls.iterate_statement)

@@ -18,7 +18,8 @@ Wait = Literal["saved", "credited"]
 Status = Literal["saved", "credited", "rejected", "retry_later", "unknown", "held", "voided"]
 HoldState = Literal["held", "captured", "voided", "expired"]
 Scope = Literal["read", "transfer", "admin", "mint", "metrics"]
-# An id, or the name of a system account: "issuer", "recovery" or "fees:SHARD".
+# An id, or the name of a system account: "issuer", "recovery" or "fees:SHARD". For an asset
+# after the first, the name ends with "@" and its id.
 AccountReference = int | str
 
 _VERSION_AND_VARIANT_MASK = 0xF << 76 | 0x3 << 62
@@ -178,6 +179,8 @@ class _Details(Struct, frozen=True, gc=False, kw_only=True):
     first_payer: int | None = None
     # A later source has paid the rest of the posting.
     is_partial: bool = False
+    # An admin has taken the money.
+    is_seizure: bool = False
 
 
 class Trace(_Details, frozen=True, gc=False):
@@ -216,6 +219,10 @@ class Account(Struct, frozen=True, gc=False):
     freeze_version: int = 0
     # What the account owes the recovery account for shortfalls. Its next funds repay that.
     debt: int = 0
+    asset: str = "default"
+    # None for a house account, and for an account without an external id.
+    group: str | None = None
+    house: bool = False
 
     @property
     def available(self) -> int:
@@ -228,6 +235,10 @@ class CreatedAccount(Struct, frozen=True, gc=False):
     external_id: str
     replayed: bool
     status: AccountStatus | str = "open"
+    asset: str = "default"
+    # None for a house account, and for an account without an external id.
+    group: str | None = None
+    house: bool = False
 
 
 class Closure(Struct, frozen=True, gc=False):
@@ -287,6 +298,7 @@ class Event(_Movement, frozen=True, gc=False):
     reason: str | None = None
     payer_name: str | None = field(name="from_name", default=None)
     payee_name: str | None = field(name="to_name", default=None)
+    asset_id: int = 0
 
 
 class EventPage(Struct, frozen=True, gc=False):
@@ -327,7 +339,7 @@ class Shard(Struct, frozen=True, gc=False):
     fee_balance: int
 
 
-class Audit(Struct, frozen=True, gc=False):
+class _Totals(Struct, frozen=True, gc=False):
     supply: int
     balances: int
     fees: int
@@ -335,6 +347,17 @@ class Audit(Struct, frozen=True, gc=False):
     recovery_adjustment: int
     ok: bool
     closed_balances: int = 0
+
+
+class AssetAudit(_Totals, frozen=True, gc=False, kw_only=True):
+    code: str
+    decimals: int
+
+
+class Audit(_Totals, frozen=True, gc=False):
+    """The totals are of the first asset, but `ok` covers all."""
+
+    assets: tuple[AssetAudit, ...] = ()
 
 
 class Token(Struct, frozen=True, gc=False, omit_defaults=True):

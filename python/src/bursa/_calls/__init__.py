@@ -4,6 +4,7 @@ A call awaits only its transport and other calls, since `Client` runs it without
 """
 
 from bursa._calls.accounts import AccountCalls
+from bursa._calls.assets import AssetCalls
 from bursa._calls.feed import FeedCalls
 from bursa._calls.holds import HoldCalls
 from bursa._calls.payrolls import PayrollCalls
@@ -15,6 +16,7 @@ from bursa._calls.transfers import TransferCalls
 
 class Calls(
     AccountCalls,
+    AssetCalls,
     FeedCalls,
     HoldCalls,
     PayrollCalls,

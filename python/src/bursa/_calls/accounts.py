@@ -5,7 +5,7 @@ from typing import Literal, TypeVar
 
 from msgspec import Struct
 
-from bursa._calls.base import BaseCalls, get_account_path, split_batches
+from bursa._calls.base import BaseCalls, get_account_path, omit_none, split_batches
 from bursa._errors import ApiError
 from bursa._models import Account, AccountReference, Closure, CreatedAccount
 from bursa._transport import LOOKUP_PATH, Request, create_unknown_outcome
@@ -25,15 +25,33 @@ class _FoundAccounts(Struct):
 
 
 class AccountCalls(BaseCalls):
-    async def create_account(self, external_id: str) -> CreatedAccount:
-        """Create the account of `external_id`, or return the one that it has."""
+    async def create_account(
+        self,
+        external_id: str,
+        *,
+        group: str | None = None,
+        shard: int | None = None,
+        asset: str | None = None,
+    ) -> CreatedAccount:
+        """Create the account of this key, or return the one that it has.
+
+        `group` defaults to `external_id`. `shard` makes it a house account of that shard.
+        """
+        if fields := omit_none({"group": group, "shard": shard, "asset": asset}):
+            request = Request("POST", "/v1/accounts", {"external_id": external_id, **fields})
+            return await self._transport.send(request, CreatedAccount)
         return (await self.create_accounts([external_id]))[0]
 
     async def create_accounts(self, external_ids: Iterable[str]) -> list[CreatedAccount]:
         pages = self._send_external_ids("/v1/accounts/bulk", external_ids, _CreatedAccounts)
         return [account async for page in pages for account in page.accounts]
 
-    async def find_account(self, external_id: str) -> Account | None:
+    async def find_account(
+        self, external_id: str, *, group: str | None = None, shard: int | None = None
+    ) -> Account | None:
+        if fields := omit_none({"group": group, "shard": shard}):
+            request = Request("GET", "/v1/accounts", query={"external_id": external_id, **fields})
+            return await self._find(request, Account)
         return (await self.find_accounts([external_id]))[0]
 
     async def find_accounts(self, external_ids: Iterable[str]) -> list[Account | None]:

@@ -14,6 +14,8 @@ from bursa._transport import Request, Transport
 T = TypeVar("T")
 
 DEFAULT_PAGE_LENGTH = 1000
+FIRST_ASSET_ID_END = 1 << 52
+ASSET_ID_BITS = 44
 
 
 class BaseCalls:
@@ -54,7 +56,7 @@ class BaseCalls:
         try:
             return await self._transport.send(request, response_type)
         except ApiError as error:
-            if error.status == 404 and error.field in ("id", "uuid"):
+            if error.status == 404 and error.field in ("id", "uuid", "external_id"):
                 return None
             raise
 
@@ -63,16 +65,25 @@ def get_account_path(account: AccountReference) -> str:
     if not isinstance(account, str):
         return f"/v1/accounts/{account:d}"
     # An external id such as "123" would read another account.
-    if not re.fullmatch("issuer|recovery|fees:[0-9]+", account):
+    if not re.fullmatch("(issuer|recovery|fees:[0-9]+)(@[0-9]+)?", account):
         raise ValueError(
             f"account is {account!r}, but must be an int, 'issuer', 'recovery' or 'fees:SHARD'"
         )
     return f"/v1/accounts/{account}"
 
 
+def get_system_account(name: str, account: int) -> str:
+    """Return the system account `name` in the asset of `account`."""
+    asset_id = (account - FIRST_ASSET_ID_END) >> ASSET_ID_BITS
+    return f"{name}@{asset_id}" if asset_id > 0 else name
+
+
 def create_memo(reference: str | None, code: int | None) -> dict[str, str | int]:
+    return omit_none({"reference": reference, "code": code})
+
+
+def omit_none(fields: dict[str, str | int | None]) -> dict[str, str | int]:
     """Return the fields that are given, since an older server refuses them."""
-    fields = {"reference": reference, "code": code}
     return {name: value for name, value in fields.items() if value is not None}
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Mapping
 from uuid import UUID
 
-from bursa._calls.base import create_memo
+from bursa._calls.base import create_memo, get_system_account
 from bursa._calls.rows import RowCalls, is_unknown
 from bursa._models import AccountReference, Audit, TransferResult, Wait
 from bursa._resend import settle_transfers
@@ -24,7 +24,7 @@ class SupplyCalls(RowCalls):
     ) -> TransferResult:
         return await self._change_supply(
             "/v1/mint",
-            "issuer",
+            get_system_account("issuer", payee),
             id,
             {"to": payee},
             amount,
@@ -67,7 +67,7 @@ class SupplyCalls(RowCalls):
         code: int | None = None,
         wait: Wait = "saved",
     ) -> TransferResult:
-        payer, parties = f"fees:{shard}", {"shard": shard, "to": payee}
+        payer, parties = get_system_account(f"fees:{shard}", payee), {"shard": shard, "to": payee}
         return await self._change_supply(
             "/v1/fees/collect",
             payer,
