@@ -29,6 +29,22 @@ One token sends 3,000 writes/s and 9,000 reads/s. The table has the share of tho
 
 Not built: a limit on open reads per token, since reads that wait for a dead shard would fill it.
 
+## False alarms
+
+On the idle 32-core machine, the shedder refused half of the reads of a plain payday at `--scale 1` for the whole run, with five cores idle. A refused read misses both deadlines, and only 0.1% may miss the second.
+
+| Cause | Fix |
+|---|---|
+| The load began in one step, so all of it was an excess. A token over its limit never learns a usual rate, each delay over 10 ms halved the limit, and noise of 1 ms blocked most increases | A sole token has no excess, since refusing it favors nobody |
+| A token's writes counted as another flow, so its slow reads were refused to protect them. The replicas serve writes first anyway | Slow reads count only with a second reader |
+| A thread that waits for a core on a busy machine often has a delay of 10 ms, and a stall fills a whole interval with one sample | The usual reads yield only after two intervals over 40 ms |
+
+The higher threshold let a storm of writes build a queue of seconds in the model, and the other token's writes fell from 99% to 85% on time. An interval is at least as long as the delay, so steps of 20% fell behind.
+A long queue that grows now takes four steps per interval.
+
+A connection whose read was refused is not read for the next 40 ms, so that the refusals of HTTP/2 share their system calls, and those of HTTP/1.1 have a bounded rate. Delaying the refusal itself
+would have made clients time out and resend.
+
 ## Large batches
 
 `BatchGate` kept 16 batches of a token open, because abandoned batches may only be waiting for a dead shard. A node that could not answer 16 within the timeout never recovered.

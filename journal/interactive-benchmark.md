@@ -41,6 +41,8 @@ provably stale only if the machine is fast enough.
 
 ## The generator
 
+This section describes the first version. [The HTTP stack](http-stack.md) has its replacement by a plain event loop.
+
 Each thread has its own runtime, connections and logs, and takes whole streams of whole shards. HTTP/1.1 is written directly and parsed with `httparse`; HTTP/2 uses `h2`. A `timerfd` replaces tokio's timer,
 whose rounding to 1 ms is twice the floor of a read. Connections are used in turn. Reusing the last one would be cheaper at both ends, and would measure 100 connections instead of 16,384.
 
