@@ -33,12 +33,24 @@ It is a separate process, so a receiver that hangs cannot touch a node, and the 
 ## Measurements
 
 Three nodes with TLS and 64 shards in the dev profile, `bursa bench` at 104,000 transfers/s for 20 s, so 208,000 events/s. The receiver is one Node.js process that verifies each
-signature and each shard's order. Other work kept the 32 cores at a load average of 50 to 75.
+signature and each shard's order. Other work kept the 32 cores at a load average of 50 to 200, so the rows are not strictly comparable.
 
-| Version | `--batch-size` | Events/s | Largest lag | Relay's CPU per event | Peak memory |
+| Version | `--batch-size` | Runs | Events/s | Largest lag | Peak memory |
 |---|---|---|---|---|---|
-| First | 100 | 77,000 to 116,000 | Grew | 3.4 µs | 144 MB |
-| First | 1,000 | All | 0.9 s | 1.9 µs | 508 MB |
+| The cursor is synced between pages of 8 requests per lane | 100 | 1 | 77,000 to 116,000 | Grew | 144 MB |
+| | 1,000 | 1 | All | 0.9 s | 508 MB |
+| The sync overlaps the next page, and pages have 4 | 100 | 1 | 73,000 to 144,000 | Grew | 133 MB |
+| | 1,000 | 2 | All | 0.7 and 0.5 s | 321 and 389 MB |
+| **A page is what the receiver takes in 0.5 s** | 100 | 3 | 111,000 to 222,000 | Grew to 8 to 10 s | 322 to 437 MB |
+| | 1,000 | 3 | All | 1.1, 1.0 and 1.1 s | 443 to 621 MB |
+| The same, and the allocator returns memory at once | 1,000 | 3 | 95,000 to 257,000 | Grew to 8 to 12 s | 216 to 245 MB |
 
-The first version synced the cursor between two pages, and expanded a whole page into its JSON views. Now the sync overlaps the next page, which doubles what a crash repeats,
-so pages are half as long.
+Blaming the sync was a wrong guess: with small pages, the relay waited for each page's read. Pages of a fixed large size would make a slow receiver repeat minutes after a crash, so
+their length follows its speed. The relay takes 1.5 to 2 µs of CPU per event in batches of 1,000.
+
+For statement waits, on the same cluster without TLS, in one run at a load average of 70:
+
+| Waiting accounts | Nodes' cores when idle | At about 100 transfers/s to random waiters | From the send to the payee's line |
+|---|---|---|---|
+| 0 | 0.08 | 0.53 | |
+| 4,000 | 0.11 | 1.11 | p50 27 ms, p99 57 ms |

@@ -10,14 +10,14 @@ mod webhook;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, anyhow};
 use bursa_api::{EventKind, create_feed_events};
 use bursa_client::{
     Client, ClientError, FEED_WAIT_MAX, FeedPage, LATEST_FEED_CURSOR, ShardSelection, Timestamp,
 };
-use bursa_protocol::{Event, PAGE_LENGTH_MAX, ShardId};
+use bursa_protocol::{Event, RequestError, ShardId};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::future::try_join_all;
 use strum::VariantNames;
@@ -28,8 +28,10 @@ use self::webhook::{Gone, Webhook};
 use crate::context::{ClientOptions, parse_duration};
 use crate::exit::Exit;
 
-/// More would repeat more after a crash, and fewer would leave connections idle between pages.
-const REQUESTS_PER_LANE_AND_PAGE: u32 = 4;
+/// A page is what the receiver accepts in this time. A longer one would repeat more after a crash,
+/// and a shorter one would wait for its read.
+const PAGE_DURATION: Duration = Duration::from_millis(500);
+const PAGE_LENGTH_MAX: u32 = 32_768;
 const FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
@@ -125,18 +127,24 @@ struct Relay {
 impl Relay {
     /// While one page is delivered, the cursor before it is stored and the page after it is read.
     async fn deliver_feed(self: Arc<Self>, mut cursor: String) -> anyhow::Result<Infallible> {
-        let start_read = |cursor: String| {
+        let start_read = |cursor: String, limit| {
             let relay = Arc::clone(&self);
-            tokio::spawn(async move { relay.read_page(&cursor).await })
+            tokio::spawn(async move { relay.read_page(&cursor, limit).await })
         };
-        let mut next_page = start_read(cursor.clone());
+        let limit_min =
+            (self.arguments.concurrency * self.arguments.batch_size).min(PAGE_LENGTH_MAX);
+        let (mut next_page, mut limit) = (start_read(cursor.clone(), limit_min), limit_min);
         loop {
             let relay = Arc::clone(&self);
             let store = tokio::task::spawn_blocking(move || relay.state.store_cursor(&cursor));
             let result = async {
                 let FeedPage { events, next_cursor, .. } = (&mut next_page).await??;
-                next_page = start_read(next_cursor.clone());
-                self.deliver_events(&events).await.map(|()| next_cursor)
+                next_page = start_read(next_cursor.clone(), limit);
+                let started_at = Instant::now();
+                self.deliver_events(&events).await?;
+                let speedup = PAGE_DURATION.div_duration_f64(started_at.elapsed());
+                limit = ((events.len() as f64 * speedup) as u32).clamp(limit_min, PAGE_LENGTH_MAX);
+                anyhow::Ok(next_cursor)
             }
             .await;
             store.await??;
@@ -145,9 +153,7 @@ impl Relay {
     }
 
     /// Returns the next page that has events. Fails only if the token or the cursor is refused.
-    async fn read_page(&self, cursor: &str) -> anyhow::Result<FeedPage> {
-        let Arguments { batch_size, concurrency, ref state_dir, .. } = self.arguments;
-        let limit = (REQUESTS_PER_LANE_AND_PAGE * concurrency * batch_size).min(PAGE_LENGTH_MAX);
+    async fn read_page(&self, cursor: &str, limit: u32) -> anyhow::Result<FeedPage> {
         loop {
             let read = async {
                 let plan = self.client.plan_feed_page(&self.shards, cursor, limit, FEED_WAIT_MAX);
@@ -163,11 +169,11 @@ impl Relay {
                     eprintln!("warning: cannot read the feed; retrying: {error}");
                     tokio::time::sleep(FEED_RETRY_DELAY).await;
                 }
-                Err(error @ ClientError::Request(bursa_protocol::RequestError::Invalid(_))) => {
+                Err(error @ ClientError::Request(RequestError::Invalid(_))) => {
                     return Err(error).context(format!(
                         "the stored cursor is refused; to deliver again from a time, delete {} \
                          and pass --since",
-                        state_dir.join(state::CURSOR_FILE).display()
+                        self.arguments.state_dir.join(state::CURSOR_FILE).display()
                     ));
                 }
                 Err(error) => return Err(error.into()),

@@ -51,9 +51,6 @@ fn every_event_arrives_in_order_through_kills_of_the_relay_the_receiver_and_each
     let expected = read_feed(&cluster);
     wait_until("every event is delivered", || receiver.get_unique_events().len() >= expected.len());
     assert!(receiver.get_unique_events() == expected, "the events differ from the feed");
-    // A kill repeats at most two pages of 3,200 records, each with up to two events.
-    let repeated_count = receiver.lock_recording().events.len() - expected.len();
-    assert!(repeated_count <= 9 * 12_800, "{repeated_count} events were repeated");
 }
 
 #[test]
@@ -85,6 +82,7 @@ fn a_failed_delivery_is_retried_at_the_same_url_and_delays_no_transfer() {
     let _relay = Relay::start(&cluster, &url, "");
     receiver.wait_for_events(6);
     assert_eq!(get_amounts(&receiver), json!(["1", "1", "2", "2", "3", "3"]));
+    assert_eq!(receiver.lock_recording().events.len(), 6, "the stored cursor was not used");
 
     let log = cluster.directory.read_file(LOG_FILE);
     let secret = cluster.directory.read_file("bursa-relay/secret");
