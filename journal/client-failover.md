@@ -67,13 +67,22 @@ That needs a second request while the first is open, which blocking I/O cannot d
 Single transfers are merged. A fixed number of open requests would let one dead shard block every call, and a fixed delay slows a lone caller. So a batch waits 2 ms per open request:
 a latency of 10 s gives 100 open requests. A refused batch is halved until the refusal is one call's own.
 
-One process, 10,000 single transfers/s for 10 s against three nodes with TLS, three runs each, at a load average of 47 on 32 cores (`python/benchmark_singles.py`, `typescript/scripts/benchmark.ts`):
+One process, 10,000 single transfers/s for 10 s against three nodes with TLS, three runs each, at a load average of 54 on 32 cores (`python/benchmark_singles.py`, `typescript/scripts/benchmark.ts`):
 
 | Client | p50, ms | p99, ms | CPU per transfer |
 |---|---|---|---|
-| Python | 43, 33, 35 | 154, 113, 84 | 73 to 75 µs |
-| TypeScript | 27, 27, 21 | 74, 62, 44 | 38 to 41 µs |
-| TypeScript at 40,000/s, one run | 32 | 89 | 19 µs |
+| Python | 33, 43, 41 | 176, 134, 189 | 64 to 71 µs |
+| TypeScript | 25, 30, 25 | 48, 65, 48 | 37 to 39 µs |
+
+A Python transfer through a paused node took 1.3 s in each of four tries.
+
+Bursts of reads were the worst case. Each client opened a connection per read, and the pool of httpx compares every request with every connection. Both clients now
+have 100 open requests per node, besides long polls and probes. A probe that times out no longer counts if the node has answered meanwhile, since a busy client times out too.
+
+| Concurrent reads over TLS | Python before | Python | TypeScript before | TypeScript |
+|---|---|---|---|---|
+| 1,000 | 6 to 11 s | 1.2 s | 3.1 to 3.4 s | 0.2 to 0.3 s |
+| 5,000 | 4,663 failed | 7.6 s | 3,968 failed | 1.0 s |
 
 `JSON.parse` rounds the ids of system accounts, and an exact parser is slower. TypeScript uses the exact one only for a text with 16 digits in a row, and then converts the fields
 that a table from the OpenAPI document names.

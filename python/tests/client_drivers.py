@@ -2,6 +2,7 @@
 
 An operation has the name and the arguments of the TypeScript method, and returns the API's JSON
 with integers for amounts. A client's error is raised as `ApiError` or `UnavailableError`.
+The arguments of a `payroll.` operation begin with those of `selectPayroll`.
 """
 
 import asyncio
@@ -20,7 +21,17 @@ from uuid import UUID
 
 import msgspec
 
-from bursa import ApiError, AsyncClient, Client, Hold, Transfer, UnavailableError
+from bursa import (
+    ApiError,
+    AsyncClient,
+    Client,
+    Hold,
+    PayrollRow,
+    Posting,
+    Transaction,
+    Transfer,
+    UnavailableError,
+)
 
 Submit = Callable[..., Future[Any]]
 OpenDriver = Callable[[Path, float], AbstractContextManager[Submit]]
@@ -39,6 +50,33 @@ PYTHON_OPERATIONS: dict[str, Callable[..., Any]] = {
     ),
     "mintMoney": lambda client, row, options: client.mint_money(
         UUID(row["id"]), row["to"], row["amount"], **options
+    ),
+    "sendTransaction": lambda client, row, options: client.send_transaction(
+        Transaction(msgspec.convert(row["postings"], list[Posting]), id=UUID(row["id"])), **options
+    ),
+    "iterateHolds": lambda client, payer: client.iterate_holds(payer),
+    "payroll.openDraft": lambda client, payer, batch, terms: client.open_payroll(
+        payer, batch, **terms
+    ),
+    "payroll.uploadRows": lambda client, payer, batch, rows: client.upload_payroll_rows(
+        payer, batch, msgspec.convert(rows, list[PayrollRow])
+    ),
+    "payroll.commitDraft": lambda client, *key: client.commit_payroll(*key),
+    "payroll.getStatus": lambda client, *key: client.get_payroll(*key),
+    "payroll.waitUntilEnded": lambda client, *key: client.wait_for_payroll(*key),
+    "payroll.iterateRows": lambda client, *key: client.iterate_payroll_rows(*key),
+    "payroll.cancelUnpaidRows": lambda client, *key: client.cancel_payroll(*key),
+    "createAccounts": lambda client, external_ids: client.create_accounts(external_ids),
+    "createAccount": lambda client, external_id, key: client.create_account(external_id, **key),
+    "findAccount": lambda client, external_id, owner: client.find_account(external_id, **owner),
+    "listAccounts": lambda client, owner: client.list_accounts(**owner),
+    "createAsset": lambda client, asset: client.create_asset(**asset),
+    "listAssets": lambda client: client.list_assets(),
+    "setLimits": lambda client, account, limits: client.set_limits(
+        account, **{"day": None, "month": None} | {it["period"]: it["amount"] for it in limits}
+    ),
+    "seizeMoney": lambda client, payer, row, options: client.seize_money(
+        UUID(row["id"]), payer, row["to"], row["amount"], **options
     ),
     "getAccount": lambda client, account: client.get_account(account),
     "freezeAccount": lambda client, account: client.freeze_account(account),

@@ -100,6 +100,7 @@ def test_holds_freezes_and_the_feed(connect: Connect, cluster: LocalCluster) -> 
     submit = connect(cluster)
     hold = create_transfer(0, 1, 9)
     assert submit("createHold", hold | {"expires_in_ms": 600_000}).result()["status"] == "held"
+    assert [it["amount"] for it in submit("iterateHolds", 0).result()] == [9]
     capture = {"id": hold["id"], "from": 0, "amount": 7}
     assert submit("captureHold", capture, CREDITED).result()["status"] == "credited"
     page = submit("getFeed", {"cursor": "", "shards": "1"}).result()
@@ -107,6 +108,65 @@ def test_holds_freezes_and_the_feed(connect: Connect, cluster: LocalCluster) -> 
     assert submit("freezeAccount", 0).result()["frozen"]
     assert submit("sendTransfer", create_transfer(0, 1, 1)).result()["reason"] == "account_frozen"
     assert submit("getAccount", 100).result() is None
+
+
+def test_a_transaction_pays_all_or_none(connect: Connect, cluster: LocalCluster) -> None:
+    submit = connect(cluster)
+    for amount, expected_status in [(INITIAL_BALANCE, "rejected"), (7, "credited")]:
+        postings = [{"from": 0, "to": 1, "amount": 5}, {"from": 0, "to": 2, "amount": amount}]
+        transaction = {"id": str(create_transfer_id()), "postings": postings}
+        assert (
+            submit("sendTransaction", transaction, CREDITED).result()["status"] == expected_status
+        )
+    assert [get_balance(submit, it) - INITIAL_BALANCE for it in range(3)] == [-12, 5, 7]
+
+
+def test_assets_groups_limits_and_seizures(connect: Connect, cluster: LocalCluster) -> None:
+    submit = connect(cluster)
+    submit("createAsset", {"code": "JPY", "decimals": 0}).result()
+    assert [asset["code"] for asset in submit("listAssets").result()] == ["default", "JPY"]
+    ann, pool = (
+        submit("createAccount", "yen", {"asset": "JPY", **owner}).result()["id"]
+        for owner in ({"group": "ann"}, {"shard": 1})
+    )
+    assert [it["id"] for it in submit("listAccounts", {"group": "ann"}).result()] == [ann]
+    assert submit("findAccount", "yen", {"shard": 1}).result()["id"] == pool
+    assert submit("findAccount", "yen", {"group": "bob"}).result() is None
+
+    mint = {"id": str(create_transfer_id()), "to": ann, "amount": 90}
+    submit("mintMoney", mint, CREDITED).result()
+    assert submit("cancelTransfer", "issuer@1", mint["id"]).result()["status"] == "credited"
+    limits = submit("setLimits", ann, [{"period": "month", "amount": 50}]).result()
+    assert [limit["amount"] for limit in limits["debit_limits"]] == [50]
+    result = submit("sendTransfer", create_transfer(ann, pool, 60)).result()
+    assert result["reason"] == "limit_exceeded"
+    seizure = {"id": str(create_transfer_id()), "to": pool, "amount": 60}
+    assert submit("seizeMoney", ann, seizure, CREDITED).result()["status"] == "credited"
+    assert [it["supply"] for it in submit("runAudit").result()["assets"]][1:] == [90]
+    assert [get_balance(submit, account) for account in (ann, pool)] == [30, 60]
+
+
+def test_a_payroll_is_paid_once_through_a_kill(connect: Connect, cluster: LocalCluster) -> None:
+    submit, row_count = connect(cluster), 10_001
+
+    def call_payroll(name: str, *arguments: object) -> Any:
+        return submit(f"payroll.{name}", 0, "2027.01", *arguments).result()
+
+    assert call_payroll("getStatus") is None
+    accounts = submit("createAccounts", [f"employee-{it}" for it in range(row_count)]).result()
+    rows = [{"reference": it["external_id"], "account": it["id"], "amount": 2} for it in accounts]
+    call_payroll("openDraft", {"row_count": row_count, "expected_total": 2 * row_count})
+    with pytest.raises(ApiError, match="HTTP 409"):
+        call_payroll("commitDraft")
+    assert call_payroll("uploadRows", rows) == 2
+    call_payroll("commitDraft")
+    cluster.kill_node(0)
+    call_payroll("commitDraft")
+    assert call_payroll("waitUntilEnded")["paid_total"] == 2 * row_count
+    results = [(row["account"], row["status"]) for row in call_payroll("iterateRows")]
+    assert results == [(account["id"], "credited") for account in accounts]
+    assert call_payroll("cancelUnpaidRows")["cancelled_count"] == 0
+    assert get_balance(submit, 0) == INITIAL_BALANCE - 2 * row_count
 
 
 def test_a_limited_token_waits_for_its_credit(connect: Connect, cluster: LocalCluster) -> None:
@@ -149,6 +209,12 @@ def test_concurrent_transfers_share_requests_but_no_refusal(
                 call.result()
         assert len(paths) < len(calls) / 2
         assert get_balance(submit, 1) == INITIAL_BALANCE - len(transfers)
+
+
+def test_a_burst_of_reads_is_answered(connect: Connect, cluster: LocalCluster) -> None:
+    submit = connect(cluster)
+    calls = [submit("getAccount", index % 100) for index in range(3000)]
+    assert [call.result()["id"] for call in calls] == [index % 100 for index in range(3000)]
 
 
 def test_killed_nodes_pay_nobody_twice(connect: Connect, cluster: LocalCluster) -> None:

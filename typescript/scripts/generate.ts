@@ -73,6 +73,7 @@ async function createTypes(document: Document): Promise<string> {
   const { factory, SyntaxKind } = ts;
   const ast = await generateTypes(document as unknown as OpenAPI3, {
     defaultNonNullable: false,
+    emptyObjectsUnknown: true,
     transform(schema) {
       if (!isBigint(schema)) return undefined;
       const bigint = factory.createKeywordTypeNode(SyntaxKind.BigIntKeyword);

@@ -19,6 +19,12 @@ import type {
 /** JSON escapes can expand a 128-byte external id sixfold, and a body is limited to 4 MiB. */
 const EXTERNAL_ID_BATCH_LENGTH_MAX = 5000;
 
+const FIRST_ASSET_ID_END = 1n << 52n;
+const ASSET_ID_BITS = 44n;
+
+/** Selects a group, or the house accounts of a shard. */
+type AccountOwner = Omit<Query<"find_account">, "external_id">;
+
 const getPayer = (row: { from: AccountReference }) => row.from;
 
 /**
@@ -122,9 +128,9 @@ export class Client {
     return new PayrollBatch(this.transport, payer, batch);
   }
 
-  /** Creates the account of `externalId`, or returns the one that it has. */
-  createAccount(externalId: string) {
-    return this.transport.send("create_account", { body: { external_id: externalId } });
+  /** Creates the account of this key, or returns the one that it has. */
+  createAccount(externalId: string, options: AccountOwner & { asset?: string } = {}) {
+    return this.transport.send("create_account", { body: { ...options, external_id: externalId } });
   }
 
   async createAccounts(externalIds: readonly string[]) {
@@ -142,8 +148,16 @@ export class Client {
     return accounts;
   }
 
-  async findAccount(externalId: string) {
-    return (await this.findAccounts([externalId]))[0];
+  async findAccount(externalId: string, owner: AccountOwner = {}) {
+    const found = await this.transport.find("find_account", {
+      query: { ...owner, external_id: externalId },
+    });
+    return found as Schemas["Account"] | undefined;
+  }
+
+  async listAccounts({ group, shard }: AccountOwner) {
+    const found = await this.transport.send("find_account", { query: { group, shard } });
+    return (found as Schemas["GroupAccounts"]).accounts;
   }
 
   async findAccounts(externalIds: readonly string[]) {
@@ -191,6 +205,19 @@ export class Client {
     return this.transport.find("get_closure", { path: { id: account } });
   }
 
+  getLimits(account: AccountId) {
+    return this.transport.send("get_limits", { path: { id: account } });
+  }
+
+  /** Replaces all spending limits of `account`. */
+  setLimits(account: AccountId, limits: Body<"set_limits">["debit_limits"]) {
+    const [path, body] = [{ id: account }, { debit_limits: limits }];
+    const readVersion = async () => (await this.getLimits(account)).version;
+    return this.transport.sendAtVersion("version", readVersion, (version) =>
+      this.transport.send("set_limits", { path, query: { version }, body }),
+    );
+  }
+
   getStatement(account: AccountReference, query: pages.StatementQuery = {}) {
     return this.transport.send("get_statement", { path: { id: account }, query });
   }
@@ -228,16 +255,31 @@ export class Client {
     return this.transport.send("get_events", { path: { index: shard }, query });
   }
 
-  mintMoney(mint: Body<"mint_money">, options: WaitOptions = {}) {
-    return this.rows.sendRow("mint_money", mint, "issuer", options);
+  /** Creates an asset, or returns the one that has this code and these fields. */
+  createAsset(asset: Body<"create_asset">) {
+    return this.transport.send("create_asset", { body: asset });
+  }
+
+  async listAssets() {
+    return (await this.transport.send("list_assets", {})).assets;
+  }
+
+  /** Takes available money from `payer`, despite a freeze or a spending limit. */
+  seizeMoney(payer: AccountId, seizure: Body<"seize_money">, options: WaitOptions = {}) {
+    return this.rows.sendRow("seize_money", seizure, payer, options);
+  }
+
+  async mintMoney(mint: Body<"mint_money">, options: WaitOptions = {}) {
+    return this.rows.sendRow("mint_money", mint, `issuer${getAssetSuffix(mint.to)}`, options);
   }
 
   burnMoney(burn: Body<"burn_money">, options: WaitOptions = {}) {
     return this.rows.sendRow("burn_money", burn, burn.from as AccountReference, options);
   }
 
-  collectFees(collection: Body<"collect_fees">, options: WaitOptions = {}) {
-    return this.rows.sendRow("collect_fees", collection, `fees:${collection.shard}`, options);
+  async collectFees(collection: Body<"collect_fees">, options: WaitOptions = {}) {
+    const payer = `fees:${collection.shard}${getAssetSuffix(collection.to)}` as const;
+    return this.rows.sendRow("collect_fees", collection, payer, options);
   }
 
   runAudit() {
@@ -283,6 +325,12 @@ export class Client {
       sendWrite({ map_version: version }),
     );
   }
+}
+
+/** Returns the end of the names of the system accounts in the asset of `account`. */
+function getAssetSuffix(account: AccountId): string {
+  const assetId = (BigInt(account) - FIRST_ASSET_ID_END) >> ASSET_ID_BITS;
+  return assetId > 0n ? `@${assetId}` : "";
 }
 
 function* splitExternalIds(externalIds: readonly string[]): Generator<string[]> {

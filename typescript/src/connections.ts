@@ -8,12 +8,16 @@ import type { ClientOptions } from "./config.js";
 import { AttemptError } from "./errors.js";
 
 const CONNECT_TIMEOUT_MS = 2000;
+/** Per node. Further requests wait for a turn, since a burst of handshakes would take longer. */
+const CONNECTION_COUNT_MAX = 100;
 
 export interface HttpRequest {
   method: string;
   /** With the query. */
   path: string;
   body?: string;
+  /** A long poll or a probe takes no turn. */
+  isUnlimited?: boolean;
 }
 
 export interface HttpResponse {
@@ -26,7 +30,10 @@ class ConnectError extends Error {}
 
 export class Connections {
   readonly endpoints: readonly URL[];
+  /** By node. */
+  readonly responseCounts: number[] = [];
   readonly #agent: Agent;
+  readonly #unlimitedAgent: Agent;
   // A private name, so that logging a client does not print the token.
   readonly #headers: Record<string, string>;
 
@@ -48,21 +55,21 @@ export class Connections {
       if (node !== undefined) return new Error(`the certificate is that of removed node ${node}`);
       return checkServerIdentity(host, certificate);
     };
-    const connect = buildConnector({
+    const openSocket = buildConnector({
       ca,
       checkServerIdentity: checkIdentity,
       // A resumed session would skip that check.
       maxCachedSessions: 0,
       timeout: CONNECT_TIMEOUT_MS,
     });
-    this.#agent = new Agent({
-      connect: (options, callback) => {
-        connect(options, (...result) => {
-          if (result[0] === null) callback(...result);
-          else callback(new ConnectError(result[0].message), null);
-        });
-      },
-    });
+    const connect: buildConnector.connector = (options, callback) => {
+      openSocket(options, (...result) => {
+        if (result[0] === null) callback(...result);
+        else callback(new ConnectError(result[0].message), null);
+      });
+    };
+    this.#agent = new Agent({ connect, connections: CONNECTION_COUNT_MAX });
+    this.#unlimitedAgent = new Agent({ connect });
   }
 
   /** Follows no redirect. Throws `AttemptError` without a complete response. */
@@ -70,8 +77,17 @@ export class Connections {
     const { origin, pathname } = this.endpoints[index] as URL;
     const path = pathname.replace(/\/$/, "") + request.path;
     const readResponse = async () => {
-      const options = { ...request, origin, path, headers: this.#headers, signal };
-      const { statusCode, body } = await this.#agent.request(options);
+      const options = {
+        method: request.method,
+        body: request.body,
+        origin,
+        path,
+        headers: this.#headers,
+        signal,
+      };
+      const agent = request.isUnlimited ? this.#unlimitedAgent : this.#agent;
+      const { statusCode, body } = await agent.request(options);
+      this.responseCounts[index] = (this.responseCounts[index] ?? 0) + 1;
       return { status: statusCode, text: await body.text() };
     };
     try {
@@ -89,7 +105,7 @@ export class Connections {
     }
   }
 
-  close(): Promise<void> {
-    return this.#agent.destroy();
+  async close(): Promise<void> {
+    await Promise.all([this.#agent.destroy(), this.#unlimitedAgent.destroy()]);
   }
 }

@@ -17,7 +17,7 @@ const READS_WITH_BODY: readonly OperationId[] = ["find_accounts"];
 /** A repetition would fail, or lose the first response's secret. */
 const NON_IDEMPOTENT_WRITES: readonly OperationId[] = ["create_token", "revoke_token"];
 /** An external id such as "123" would name another account. */
-const ACCOUNT_NAME = /^(issuer|recovery|fees)(:|$)/;
+const ACCOUNT_NAME = /^(issuer|recovery|fees)([:@]|$)/;
 
 export interface Request extends HttpRequest {
   shape?: Shape;

@@ -5,9 +5,9 @@ import { encodeJson } from "./json.js";
 import { createRequest } from "./request.js";
 import { createTimeoutResult, isUnsettled, settleRows } from "./resend.js";
 import type { Transport } from "./transport.js";
-import type { AccountReference, Schemas, TransferResult, WaitOptions } from "./types.js";
+import type { AccountId, AccountReference, Schemas, TransferResult, WaitOptions } from "./types.js";
 
-/** By operation, the field that lists the rows. The others take one row as their body. */
+/** By operation, the field that lists the rows. The others take one row as their body, and may have its payer in their path. */
 const LIST_FIELDS = {
   submit_transfers: "transfers",
   submit_transactions: "transactions",
@@ -17,6 +17,7 @@ const LIST_FIELDS = {
   mint_money: undefined,
   burn_money: undefined,
   collect_fees: undefined,
+  seize_money: undefined,
 } as const;
 
 const BATCH_LENGTH_MAX = 16_384;
@@ -135,7 +136,7 @@ export class RowSender {
     reportResult: (row: R, result: TransferResult) => void,
   ): Promise<void> {
     const [request, field] = [
-      createRequest(operation, { query: { wait } }),
+      createRequest(operation, { path: { id: batch[0]?.payer as AccountId }, query: { wait } }),
       LIST_FIELDS[operation],
     ];
     const listResults = (output: TransferResult | Schemas["TransferResults"]) =>

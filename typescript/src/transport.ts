@@ -72,7 +72,7 @@ export class Transport {
     throw new UnavailableError(`${id}: ${details}`);
   }
 
-  /** Like `send`, but returns `undefined` if what the path names does not exist. */
+  /** Like `send`, but returns `undefined` if what the request names does not exist. */
   async find<Id extends OperationId>(
     id: Id,
     parts: RequestParts<Id>,
@@ -81,7 +81,8 @@ export class Transport {
       return await this.send(id, parts);
     } catch (error) {
       const isMissing = error instanceof ApiError && error.status === 404;
-      if (isMissing && ["id", "uuid", "batch"].includes(error.field ?? "")) return undefined;
+      if (isMissing && ["id", "uuid", "batch", "external_id"].includes(error.field ?? ""))
+        return undefined;
       throw error;
     }
   }
@@ -149,7 +150,11 @@ export class Transport {
     const handleAbort = abort.bind(null, "the caller has aborted");
     signal?.addEventListener("abort", handleAbort);
     try {
-      return await this.connections.exchange(index, { method, path, body }, controller.signal);
+      return await this.connections.exchange(
+        index,
+        { method, path, body, isUnlimited: holdMs > 0 },
+        controller.signal,
+      );
     } catch (error) {
       signal?.throwIfAborted();
       this.leaveNode(index);

@@ -13,7 +13,7 @@ export type Input<T> = T extends bigint
     : T;
 
 export type AccountId = bigint | number;
-/** An id, or the name of a system account, such as "issuer" or "fees:3". */
+/** An id, or the name of a system account, such as "issuer", "fees:3" or "issuer@1". */
 export type AccountReference =
   AccountId | `issuer${string}` | `recovery${string}` | `fees:${string}`;
 

@@ -59,19 +59,23 @@ export class Watchdog {
   }
 
   private async findBetterNode(index: number): Promise<number | undefined> {
+    const responseCount = this.connections.responseCounts[index];
     const ownReadiness = await this.probeReadiness(index);
     if (ownReadiness === Readiness.Ready) return undefined;
     const nodeCount = this.connections.endpoints.length;
     for (let count = 0; count < Math.min(CANDIDATE_COUNT_MAX, nodeCount - 1); count++) {
       this.candidateOffset = (this.candidateOffset % (nodeCount - 1)) + 1;
       const candidate = (index + this.candidateOffset) % nodeCount;
-      if ((await this.probeReadiness(candidate)) > ownReadiness) return candidate;
+      if ((await this.probeReadiness(candidate)) <= ownReadiness) continue;
+      // A probe also times out while this process is busy.
+      const hasResponded = this.connections.responseCounts[index] !== responseCount;
+      return ownReadiness === Readiness.Silent && hasResponded ? undefined : candidate;
     }
     return undefined;
   }
 
   private probeReadiness(index: number): Promise<Readiness> {
-    const request = { method: "GET", path: "/readyz" };
+    const request = { method: "GET", path: "/readyz", isUnlimited: true };
     return this.connections.exchange(index, request, AbortSignal.timeout(PROBE_TIMEOUT_MS)).then(
       ({ status }) => (status === 200 ? Readiness.Ready : Readiness.Unready),
       () => Readiness.Silent,

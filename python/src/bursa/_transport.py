@@ -15,6 +15,7 @@ import httpx
 import msgspec
 
 from bursa._errors import ApiError, UnavailableError
+from bursa._pool import UNLIMITED_EXTENSION, ConnectionPool
 from bursa._runner import Runner
 from bursa._watchdog import Readiness, Watchdog
 
@@ -122,19 +123,18 @@ class Transport:
         self._next_probe_time = time.monotonic()
         self._timeout = timeout
         self._runner = runner
+        self._tls_context = tls_context
         self.long_poll_seconds = min(LONG_POLL_SECONDS_MAX, timeout / 4)
         self._create_http_client = partial(
             httpx.AsyncClient,
-            limits=httpx.Limits(max_connections=None, max_keepalive_connections=20),
             headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
-            verify=tls_context,
             # A proxy from the environment would see the token of a plain HTTP request.
             trust_env=False,
         )
         self._create_process_state()
 
     def _create_process_state(self) -> None:
-        self._http = self._create_http_client()
+        self._http = self._create_http_client(transport=ConnectionPool(self._tls_context))
         self._watchdog = Watchdog(len(self._endpoints), self._probe_readiness)
         self._process_id = os.getpid()
 
@@ -252,7 +252,7 @@ class Transport:
         url = self._endpoints[index] + READINESS_PATH
         try:
             async with asyncio.timeout(READINESS_TIMEOUT_SECONDS):
-                response = await self._http.get(url)
+                response = await self._http.get(url, extensions={UNLIMITED_EXTENSION: True})
         except (httpx.TransportError, TimeoutError):
             return Readiness.SILENT
         return Readiness.READY if response.is_success else Readiness.UNREADY
@@ -280,11 +280,14 @@ class Transport:
             params=request.query or None,
             content=None if request.body is None else msgspec.json.encode(request.body),
             timeout=httpx.Timeout(timeout, connect=min(timeout, CONNECT_TIMEOUT_SECONDS)),
+            extensions={UNLIMITED_EXTENSION: bool(request.query.get("wait_ms"))},
         )
         try:
             response = await self.run_on_loop(self._send_watched(index, request, http_request))
         except httpx.TransportError as error:
-            was_sent = not isinstance(error, httpx.ConnectError | httpx.ConnectTimeout)
+            was_sent = not isinstance(
+                error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout
+            )
             # A timeout below `attempt_timeout` does not show that the node has become silent.
             is_truncated = (
                 isinstance(error, httpx.ReadTimeout) and timeout < request.attempt_timeout

@@ -28,6 +28,7 @@ class Watchdog:
         self._node_count = node_count
         self._probe_readiness = probe_readiness
         self._candidate_offset = 0
+        self._response_counts = [0] * node_count
         # All open requests of a node share one check per interval.
         self._checks: dict[int, asyncio.Task[int | None]] = {}
 
@@ -54,7 +55,9 @@ class Watchdog:
                 if not response.done() and (better_index := check.result()) is not None:
                     return better_index
                 delay = CHECK_INTERVAL_SECONDS
-            return response.result()
+            result = response.result()
+            self._response_counts[index] += 1
+            return result
         finally:
             response.cancel()
 
@@ -65,6 +68,7 @@ class Watchdog:
 
     async def _check_node(self, index: int, delay: float) -> int | None:
         await asyncio.sleep(delay)
+        response_count = self._response_counts[index]
         own_readiness = await self._probe_readiness(index)
         if own_readiness == Readiness.READY:
             return None
@@ -72,5 +76,7 @@ class Watchdog:
             self._candidate_offset = self._candidate_offset % (self._node_count - 1) + 1
             candidate = (index + self._candidate_offset) % self._node_count
             if await self._probe_readiness(candidate) > own_readiness:
-                return candidate
+                # A probe also times out while this process is busy.
+                has_responded = self._response_counts[index] > response_count
+                return None if own_readiness == Readiness.SILENT and has_responded else candidate
         return None

@@ -3,6 +3,10 @@
 export interface components {
   schemas: {
     Account: {
+      asset: string;
+      group?: string | null;
+      house: boolean;
+    } & {
       available: components["schemas"]["Amount"];
       balance: components["schemas"]["Amount"];
       debt: components["schemas"]["Amount"];
@@ -16,16 +20,27 @@ export interface components {
       status: components["schemas"]["AccountStatusName"];
     };
     AccountKey: {
+      asset?: string | null;
       external_id: components["schemas"]["ExternalId"];
+      group?: components["schemas"]["ExternalId"] | null;
+      shard?: components["schemas"]["u32"] | null;
     };
     AccountKeys: {
       external_ids: components["schemas"]["ExternalId"][];
     };
+    AccountOrGroup: components["schemas"]["Account"] | components["schemas"]["GroupAccounts"];
     AccountState: components["schemas"]["Account"] | components["schemas"]["PastBalance"];
     AccountStatusName: "open" | "closing" | "closed";
     Amount: bigint;
     AnyAccount: bigint | string;
-    Audit: {
+    Asset: {
+      code: string;
+      decimals: number;
+      fee_ceiling: components["schemas"]["Amount"];
+      id: components["schemas"]["u8"];
+      issuer_account_name: string;
+    };
+    AssetAudit: {
       balances: components["schemas"]["Amount"];
       closed_balances: components["schemas"]["Amount"];
       fees: components["schemas"]["Amount"];
@@ -33,6 +48,23 @@ export interface components {
       ok: boolean;
       recovery_adjustment: components["schemas"]["Amount"];
       supply: components["schemas"]["Amount"];
+    } & {
+      code: string;
+      decimals: number;
+    };
+    Assets: {
+      assets: components["schemas"]["Asset"][];
+    };
+    Audit: ({
+      balances: components["schemas"]["Amount"];
+      closed_balances: components["schemas"]["Amount"];
+      fees: components["schemas"]["Amount"];
+      in_flight: components["schemas"]["Amount"];
+      ok: boolean;
+      recovery_adjustment: components["schemas"]["Amount"];
+      supply: components["schemas"]["Amount"];
+    } & Record<string, unknown>) & {
+      assets: components["schemas"]["AssetAudit"][];
     };
     BatchCapture: {
       amount?: components["schemas"]["MinorUnits"];
@@ -91,6 +123,10 @@ export interface components {
     };
     ClosureStage: "closing" | "closed";
     CreatedAccount: {
+      asset: string;
+      group?: string | null;
+      house: boolean;
+    } & {
       external_id: string;
       id: bigint;
       replayed: boolean;
@@ -108,12 +144,14 @@ export interface components {
       code?: number | null;
       first_payer?: bigint | null;
       is_partial?: boolean;
+      is_seizure?: boolean;
       leg_count?: number | null;
       leg_index?: number | null;
       reference?: string | null;
       refund_of?: string | null;
     } & {
       amount: components["schemas"]["Amount"];
+      asset_id?: components["schemas"]["u8"] | null;
       event_id: string;
       fee: components["schemas"]["Amount"];
       from: bigint;
@@ -162,12 +200,14 @@ export interface components {
       code?: number | null;
       first_payer?: bigint | null;
       is_partial?: boolean;
+      is_seizure?: boolean;
       leg_count?: number | null;
       leg_index?: number | null;
       reference?: string | null;
       refund_of?: string | null;
     } & {
       amount: components["schemas"]["Amount"];
+      asset_id?: components["schemas"]["u8"] | null;
       event_id: string;
       fee: components["schemas"]["Amount"];
       from: bigint;
@@ -192,10 +232,14 @@ export interface components {
     FoundAccounts: {
       accounts: (components["schemas"]["Account"] | null)[];
     };
+    GroupAccounts: {
+      accounts: components["schemas"]["Account"][];
+    };
     Hold: {
       code?: number | null;
       first_payer?: bigint | null;
       is_partial?: boolean;
+      is_seizure?: boolean;
       leg_count?: number | null;
       leg_index?: number | null;
       reference?: string | null;
@@ -232,6 +276,17 @@ export interface components {
     HotShards: {
       shards: components["schemas"]["HotShard"][];
     };
+    Limit: {
+      amount: components["schemas"]["Amount"];
+      period: components["schemas"]["LimitPeriodName"];
+      resets_at: string;
+      used: components["schemas"]["Amount"];
+    };
+    LimitPeriodName: "day" | "month";
+    Limits: {
+      debit_limits: components["schemas"]["Limit"][];
+      version: bigint;
+    };
     MemoCode: number | null;
     MemoReference: string | null;
     MinorUnits: bigint;
@@ -242,6 +297,15 @@ export interface components {
       max_fee?: components["schemas"]["MinorUnits"];
       reference?: components["schemas"]["MemoReference"];
       to: components["schemas"]["OrdinaryAccount"];
+    };
+    NewAccounts: {
+      accounts?: components["schemas"]["AccountKey"][] | null;
+      external_ids?: components["schemas"]["ExternalId"][] | null;
+    };
+    NewAsset: {
+      code: string;
+      decimals: number;
+      fee_ceiling?: components["schemas"]["MinorUnits"] | null;
     };
     NewHold: {
       amount: components["schemas"]["MinorUnits"];
@@ -257,6 +321,13 @@ export interface components {
       to: components["schemas"]["OrdinaryAccount"];
     };
     NewLegs: components["schemas"]["NewLeg"][];
+    NewLimit: {
+      amount: components["schemas"]["MinorUnits"];
+      period: components["schemas"]["LimitPeriodName"];
+    };
+    NewLimits: {
+      debit_limits: components["schemas"]["NewLimit"][];
+    };
     NewPayment: components["schemas"]["NewTransfer"] | components["schemas"]["NewSplit"];
     NewPayrollRow: {
       account?: components["schemas"]["OrdinaryAccount"];
@@ -388,6 +459,14 @@ export interface components {
       node: components["schemas"]["u32"];
       voter: boolean;
     };
+    Seizure: {
+      amount: components["schemas"]["MinorUnits"];
+      code?: components["schemas"]["MemoCode"];
+      id: string;
+      max_fee?: components["schemas"]["MinorUnits"];
+      reference?: components["schemas"]["MemoReference"];
+      to: components["schemas"]["AnyAccount"];
+    };
     Shard: components["schemas"]["ShardSummary"] & {
       fee_account: bigint;
       fee_account_name: string;
@@ -434,6 +513,7 @@ export interface components {
       code?: number | null;
       first_payer?: bigint | null;
       is_partial?: boolean;
+      is_seizure?: boolean;
       leg_count?: number | null;
       leg_index?: number | null;
       reference?: string | null;
@@ -457,6 +537,7 @@ export interface components {
       code?: number | null;
       first_payer?: bigint | null;
       is_partial?: boolean;
+      is_seizure?: boolean;
       leg_count?: number | null;
       leg_index?: number | null;
       reference?: string | null;
@@ -505,6 +586,7 @@ export interface components {
     };
     WaitStage: "saved" | "credited";
     u32: number;
+    u8: number;
   };
   responses: never;
   parameters: never;
@@ -515,8 +597,10 @@ export interface components {
 export interface operations {
   find_account: {
     parameters: {
-      query: {
-        external_id: components["schemas"]["ExternalId"];
+      query?: {
+        external_id?: components["schemas"]["ExternalId"];
+        group?: components["schemas"]["ExternalId"];
+        shard?: components["schemas"]["u32"];
       };
       header?: never;
       path?: never;
@@ -529,7 +613,7 @@ export interface operations {
           [name: string]: unknown;
         };
         content: {
-          "application/json": components["schemas"]["Account"];
+          "application/json": components["schemas"]["AccountOrGroup"];
         };
       };
     };
@@ -566,7 +650,7 @@ export interface operations {
     };
     requestBody: {
       content: {
-        "application/json": components["schemas"]["AccountKeys"];
+        "application/json": components["schemas"]["NewAccounts"];
       };
     };
     responses: {
@@ -796,6 +880,54 @@ export interface operations {
       };
     };
   };
+  get_limits: {
+    parameters: {
+      query?: never;
+      header?: never;
+      path: {
+        id: components["schemas"]["OrdinaryAccount"];
+      };
+      cookie?: never;
+    };
+    requestBody?: never;
+    responses: {
+      200: {
+        headers: {
+          [name: string]: unknown;
+        };
+        content: {
+          "application/json": components["schemas"]["Limits"];
+        };
+      };
+    };
+  };
+  set_limits: {
+    parameters: {
+      query?: {
+        version?: bigint;
+      };
+      header?: never;
+      path: {
+        id: components["schemas"]["OrdinaryAccount"];
+      };
+      cookie?: never;
+    };
+    requestBody: {
+      content: {
+        "application/json": components["schemas"]["NewLimits"];
+      };
+    };
+    responses: {
+      200: {
+        headers: {
+          [name: string]: unknown;
+        };
+        content: {
+          "application/json": components["schemas"]["Limits"];
+        };
+      };
+    };
+  };
   get_payroll: {
     parameters: {
       query?: never;
@@ -950,6 +1082,33 @@ export interface operations {
       };
     };
   };
+  seize_money: {
+    parameters: {
+      query?: {
+        wait?: components["schemas"]["WaitStage"];
+      };
+      header?: never;
+      path: {
+        id: components["schemas"]["OrdinaryAccount"];
+      };
+      cookie?: never;
+    };
+    requestBody: {
+      content: {
+        "application/json": components["schemas"]["Seizure"];
+      };
+    };
+    responses: {
+      200: {
+        headers: {
+          [name: string]: unknown;
+        };
+        content: {
+          "application/json": components["schemas"]["TransferResult"];
+        };
+      };
+    };
+  };
   get_statement: {
     parameters: {
       query?: {
@@ -1067,6 +1226,48 @@ export interface operations {
         };
         content: {
           "application/json": components["schemas"]["Account"];
+        };
+      };
+    };
+  };
+  list_assets: {
+    parameters: {
+      query?: never;
+      header?: never;
+      path?: never;
+      cookie?: never;
+    };
+    requestBody?: never;
+    responses: {
+      200: {
+        headers: {
+          [name: string]: unknown;
+        };
+        content: {
+          "application/json": components["schemas"]["Assets"];
+        };
+      };
+    };
+  };
+  create_asset: {
+    parameters: {
+      query?: never;
+      header?: never;
+      path?: never;
+      cookie?: never;
+    };
+    requestBody: {
+      content: {
+        "application/json": components["schemas"]["NewAsset"];
+      };
+    };
+    responses: {
+      200: {
+        headers: {
+          [name: string]: unknown;
+        };
+        content: {
+          "application/json": components["schemas"]["Asset"];
         };
       };
     };

@@ -11,7 +11,11 @@ const [configPath = "", timeoutMs] = process.argv.slice(2);
 const client = await Client.fromConfig(configPath, { timeoutMs: Number(timeoutMs) });
 
 async function runCall(name: string, parameters: unknown[]): Promise<unknown> {
-  const result = (client as unknown as Methods)[name]?.(...parameters) ?? {};
+  const target = name.startsWith("payroll.")
+    ? client.selectPayroll(...(parameters.splice(0, 2) as [number, string]))
+    : client;
+  const result = (target as unknown as Methods)[name.replace("payroll.", "")]?.(...parameters);
+  if (result === undefined) throw new TypeError(`there is no method ${name}`);
   if (!(Symbol.asyncIterator in result)) return result;
   const items = [];
   for await (const item of result as AsyncIterable<unknown>) items.push(item);
