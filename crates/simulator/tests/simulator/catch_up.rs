@@ -159,7 +159,7 @@ fn catch_up_slows_to_its_floor_while_the_commits_of_a_peer_are_slow() {
             scenario.cluster.set_disk_delay(node, disk_delay_max);
         }
         // The rate follows the new delay only once the writes with the old one have finished.
-        scenario.get_balance(0);
+        scenario.settle_new_transfers(0, SHARD_COUNT.into(), 1);
         scenario.advance(Duration::from_secs(2));
         let first_bytes = get_bytes(&scenario);
         scenario.advance(Duration::from_secs(second_count));
