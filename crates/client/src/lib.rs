@@ -77,7 +77,7 @@ pub use pacer::Pacer;
 pub use past::require_final;
 pub use payroll::{DraftPages, PayrollClient, RunResult};
 pub use statement::{LineKind, StatementLine, create_statement_lines};
-pub use statement_search::{SEARCH_PAGE_LENGTH, StatementSearch};
+pub use statement_search::{FoundLines, SEARCH_PAGE_LENGTH, StatementSearch};
 pub use timestamp::{Timestamp, TimestampError, create_period, format_time};
 pub use tokens::{Revocation, generate_token, get_token_digest};
 pub use trace::{Trace, TraceStage};

@@ -1,15 +1,14 @@
 //! Finds the lines of a statement that have a reference or a code. No index lists them, so a search
 //! reads the statement, and a period narrows it.
 
-use bursa_protocol::{AccountId, Event, Memo, Period, StatementOrder, StatementPage};
+use bursa_protocol::{AccountId, Amount, Memo, Period, StatementOrder, StatementPage};
 
 use crate::{Client, ClientError, Page, StatementLine};
 
-/// Bounds the work of one search.
-const SCANNED_PAGE_COUNT_MAX: usize = 64;
-
-/// The most events that a search should read at a time.
-pub const SEARCH_PAGE_LENGTH: u32 = 16_384;
+/// The events that a search reads at a time.
+pub const SEARCH_PAGE_LENGTH: u32 = 4096;
+/// Bounds one search to about a million events.
+const SCANNED_PAGE_COUNT_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StatementSearch {
@@ -20,52 +19,86 @@ pub struct StatementSearch {
     pub memo: Memo,
 }
 
+/// The matches in a part of a statement.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FoundLines {
+    /// In the requested order, each with the account's balance after it.
+    pub lines: Vec<StatementLine>,
+    /// Before the oldest line of that part, whether it matches or not.
+    pub opening_balance: Amount,
+    /// After its newest line.
+    pub closing_balance: Amount,
+    /// The search has stopped at its bound, and so may have no line although later ones match.
+    pub has_more: bool,
+}
+
 impl StatementSearch {
-    /// Returns the matching lines of `page` in order. Each has the account's true balance.
-    pub fn select_lines(&self, page: &Page<StatementPage>) -> Vec<StatementLine> {
+    /// Returns the matching lines of `page`.
+    pub fn select_lines(&self, page: &Page<StatementPage>) -> FoundLines {
         let mut lines = page.create_lines(self.account, self.order);
-        lines.retain(|line| self.is_match(&line.event));
-        lines
+        lines.retain(|line| self.memo.is_subset_of(line.event.details.get_memo()));
+        let StatementPage { opening_balance, next_cursor, .. } = page.content;
+        FoundLines { lines, opening_balance, closing_balance: next_cursor.balance, has_more: false }
     }
 
-    fn is_match(&self, event: &Event) -> bool {
-        self.memo.is_subset_of(event.details.get_memo())
+    /// Returns how many events of `page` precede its match after the first `count`, if it has one.
+    fn find_excess(&self, page: &StatementPage, count: usize) -> Option<usize> {
+        let is_match = |&position: &usize| {
+            let index = match self.order {
+                StatementOrder::OldestFirst => position,
+                StatementOrder::NewestFirst => page.events.len() - 1 - position,
+            };
+            self.memo.is_subset_of(page.events[index].details.get_memo())
+        };
+        (0..page.events.len()).filter(is_match).nth(count)
     }
 }
 
 impl Client {
-    /// Skips the pages of `page_length` events from `cursor` on that have no match, and returns the
-    /// next one, which ends early if it has more than `limit` matches. A page without events is the
-    /// end. One without matches is not, since a search skips at most 64 pages.
+    /// Returns up to `limit` matches from `cursor` on, or `None` for an unknown account.
     pub async fn search_statement(
         &self,
         search: &StatementSearch,
         cursor: &str,
         limit: u32,
-        page_length: u32,
-    ) -> Result<Option<Page<StatementPage>>, ClientError> {
+    ) -> Result<Option<Page<FoundLines>>, ClientError> {
         let StatementSearch { account, period, order, memo } = *search;
-        let (mut cursor, mut skipped_count) = (cursor.to_owned(), 0);
-        let mut length = if memo.is_empty() { limit.min(page_length) } else { page_length };
+        let mut found: Option<Page<FoundLines>> = None;
+        let (mut length, mut page_count) =
+            (if memo.is_empty() { limit } else { SEARCH_PAGE_LENGTH }, 0);
         loop {
-            let page = self.get_ordered_statement_page(account, period, order, &cursor, length);
+            let cursor = found.as_ref().map_or(cursor, |found| &found.next_cursor);
+            let room = limit as usize - found.as_ref().map_or(0, |found| found.content.lines.len());
+            let page = self.get_ordered_statement_page(account, period, order, cursor, length);
             let Some(page) = page.await? else { return Ok(None) };
-            let events = &page.content.events;
-            let is_match = |&position: &usize| match order {
-                StatementOrder::OldestFirst => search.is_match(&events[position]),
-                StatementOrder::NewestFirst => {
-                    search.is_match(&events[events.len() - 1 - position])
-                }
-            };
-            let mut matches = (0..events.len()).filter(is_match).peekable();
-            let has_match = matches.peek().is_some();
-            if let Some(excess_position) = matches.nth(limit as usize) {
-                length = excess_position as u32;
-            } else if has_match || events.is_empty() || skipped_count == SCANNED_PAGE_COUNT_MAX {
-                return Ok(Some(page));
-            } else {
-                (cursor, skipped_count) = (page.next_cursor, skipped_count + 1);
+            // A cursor can only follow a whole page, so that is read again up to the last match.
+            if let Some(position) = search.find_excess(&page.content, room) {
+                length = position as u32;
+                continue;
             }
+            let mut content = search.select_lines(&page);
+            if let Some(Page { content: earlier, .. }) = found {
+                match order {
+                    StatementOrder::OldestFirst => {
+                        content.opening_balance = earlier.opening_balance
+                    }
+                    StatementOrder::NewestFirst => {
+                        content.closing_balance = earlier.closing_balance
+                    }
+                }
+                let later_lines = std::mem::replace(&mut content.lines, earlier.lines);
+                content.lines.extend(later_lines);
+            }
+            page_count += 1;
+            let is_done = memo.is_empty()
+                || page.content.events.is_empty()
+                || content.lines.len() >= limit as usize;
+            content.has_more = !is_done && page_count == SCANNED_PAGE_COUNT_MAX;
+            let page = Page { content, next_cursor: page.next_cursor, is_final: page.is_final };
+            if is_done || page.content.has_more {
+                return Ok(Some(page));
+            }
+            found = Some(page);
         }
     }
 }

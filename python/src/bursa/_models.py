@@ -286,7 +286,7 @@ class Statement(Struct, frozen=True, gc=False):
     next_cursor: str
     # The shard has reached `end`, so the period can gain no line.
     is_final: bool = False
-    # The page is empty only because a filtered search has stopped early.
+    # The page is short only because a filtered search has stopped early.
     has_more: bool = False
 
 

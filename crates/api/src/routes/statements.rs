@@ -11,8 +11,8 @@ use axum::http::Version;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{
-    LineKind, Page, SEARCH_PAGE_LENGTH, StatementLine, StatementSearch, Timestamp, create_period,
-    format_csv_cell,
+    FoundLines, LineKind, Page, SEARCH_PAGE_LENGTH, StatementLine, StatementSearch, Timestamp,
+    create_period, format_csv_cell,
 };
 use bursa_protocol::{
     AccountId, Event, Memo, Scope, ShardId, StatementOrder, StatementPage, get_account_name,
@@ -30,7 +30,7 @@ use super::events::EventId;
 use super::validate_limit;
 use crate::account_input::AccountParameter;
 use crate::auth::ReadAccess;
-use crate::budget::{ReservedPage, measure_events, read_page};
+use crate::budget::{ReservedPage, measure_events, read_page, read_planned_page};
 use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
@@ -38,6 +38,8 @@ use crate::long_polls::validate_wait;
 use crate::{Gateway, Problem};
 
 const IS_FINAL_HEADER: HeaderName = HeaderName::from_static("bursa-is-final");
+
+const EXPORT_PAGE_LENGTH: u32 = 16_384;
 
 /// The fields of [`LineView`], in order.
 const CSV_HEADER: &str =
@@ -110,8 +112,8 @@ pub(super) struct Statement {
     /// After its newest line.
     closing_balance: Decimal,
     next_cursor: String,
-    /// Present if the page is empty only because the search for `code` or `reference` has read a
-    /// million lines without a match. Continue at `next_cursor`.
+    /// Present if the page is short only because the search for `code` or `reference` has read a
+    /// million lines. Continue at `next_cursor`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     #[schema(required = false)]
     has_more: bool,
@@ -207,13 +209,19 @@ pub(super) async fn get_statement(
     let (client, order, cursor) = (&access.client, query.order, &query.cursor);
     let memo = validate_filter(query.reference.as_deref(), query.code)?;
     let search = StatementSearch { account: id, period, order, memo };
-    let page_length = if memo.is_empty() { limit } else { limit.max(SEARCH_PAGE_LENGTH) };
-    let read = |page_length| async move {
-        let page = client.search_statement(&search, cursor, limit, page_length).await;
+    let read = |limit| async move {
+        let page = client.search_statement(&search, cursor, limit).await;
         require_account(id, page.map_err(|error| Problem::from_client_error("cursor", error))?)
     };
-    let read_once = || {
-        read_page(&access.memory, page_length, read, |page| measure_events(&page.content.events))
+    let measure_page =
+        |page: &Page<FoundLines>| measure_events(page.content.lines.iter().map(|line| &line.event));
+    let memory = &access.memory;
+    let read_once = || async move {
+        if memo.is_empty() {
+            return read_page(memory, limit, read, measure_page).await;
+        }
+        let length = limit.max(SEARCH_PAGE_LENGTH);
+        Box::pin(read_planned_page(memory, length, || read(limit), measure_page)).await
     };
     let page = match query.wait_ms {
         0 => read_once().await?,
@@ -223,14 +231,14 @@ pub(super) async fn get_statement(
         wait_ms => Box::pin(wait_for_lines(&access, &gateway, id, wait_ms, read_once)).await?,
     };
     let shard = client.get_shard(id);
-    let encode = move |page: Page<StatementPage>, output: &mut Vec<u8>| {
-        let lines = search.select_lines(&page);
+    let encode = move |page: Page<FoundLines>, output: &mut Vec<u8>| {
+        let FoundLines { lines, opening_balance, closing_balance, has_more } = page.content;
         let statement = Statement {
             account: id,
             account_name: get_account_name(id),
-            opening_balance: page.content.opening_balance.into(),
-            closing_balance: page.content.next_cursor.balance.into(),
-            has_more: lines.is_empty() && !page.content.events.is_empty(),
+            opening_balance: opening_balance.into(),
+            closing_balance: closing_balance.into(),
+            has_more,
             lines: Vec::new(),
             next_cursor: page.next_cursor,
             is_final: page.is_final,
@@ -246,15 +254,13 @@ fn validate_filter(reference: Option<&str>, code: Option<u16>) -> Result<Memo, P
 }
 
 /// Returns the first page that has lines or is final, or else one that was read after `wait_ms`.
-async fn wait_for_lines<
-    Read: Future<Output = Result<ReservedPage<Page<StatementPage>>, Problem>>,
->(
+async fn wait_for_lines<Read: Future<Output = Result<ReservedPage<Page<FoundLines>>, Problem>>>(
     access: &ReadAccess,
     gateway: &Gateway,
     account: AccountId,
     wait_ms: u32,
     read_page: impl Fn() -> Read,
-) -> Result<ReservedPage<Page<StatementPage>>, Problem> {
+) -> Result<ReservedPage<Page<FoundLines>>, Problem> {
     let deadline = Instant::now() + validate_wait(wait_ms)?;
     // A forbidden account must start no watch.
     access.get_token().require_account(Scope::Read, account)?;
@@ -263,7 +269,8 @@ async fn wait_for_lines<
     loop {
         let is_last = Instant::now() >= deadline;
         let page = read_page().await?;
-        if is_last || page.get_content().is_final || !page.get_content().content.events.is_empty() {
+        let Page { content, is_final, .. } = page.get_content();
+        if is_last || *is_final || content.has_more || !content.lines.is_empty() {
             return Ok(page);
         }
         drop(page);
@@ -350,7 +357,7 @@ impl Export {
                 access.client.get_ordered_statement_page(account, period, order, cursor, limit);
             require_account(account, page.await?)
         };
-        let page = read_page(&access.memory, SEARCH_PAGE_LENGTH, read, |page| {
+        let page = read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| {
             measure_events(&page.content.events)
         })
         .await?;
@@ -375,7 +382,7 @@ fn encode_rows(search: &StatementSearch, page: &Page<StatementPage>, output: &mu
         .quote_style(csv::QuoteStyle::Never)
         .from_writer(output);
     for (line, DetailsView { reference, refund_of, leg_index, .. }) in
-        search.select_lines(page).iter().map(create_view)
+        search.select_lines(page).lines.iter().map(create_view)
     {
         let reference = reference.as_ref().map(|reference| format_csv_cell(reference.as_str()));
         writer

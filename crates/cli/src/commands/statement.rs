@@ -1,9 +1,7 @@
 use std::io::{self, IsTerminal};
 
 use bursa_api::EventId;
-use bursa_client::{
-    LineKind, Page, SEARCH_PAGE_LENGTH, StatementLine, StatementSearch, Timestamp, create_period,
-};
+use bursa_client::{LineKind, Page, StatementLine, StatementSearch, Timestamp, create_period};
 use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
 use bursa_protocol::{Event, Memo, PAGE_LENGTH_MAX, Period, Reference, ShardId, StatementOrder};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -16,6 +14,8 @@ use crate::context::{ClientOptions, Context, format_time};
 use crate::details::{add_details, format_details};
 use crate::exit::Exit;
 use crate::table::{escape_controls, format_fields, format_table};
+
+const EXPORT_PAGE_LENGTH: u32 = 16_384;
 
 /// Debits and credits have their own columns, so that no cell starts with a formula's `-`.
 const COLUMNS: [&str; 11] = [
@@ -92,32 +92,28 @@ async fn print_page(
 ) -> anyhow::Result<()> {
     let (StatementSearch { account, period, order, memo }, mut cursor) =
         (*search, cursor.to_owned());
-    let (page, lines) = loop {
-        let page = context
-            .client
-            .search_statement(search, &cursor, limit, SEARCH_PAGE_LENGTH.max(limit))
-            .await?;
+    let Page { content: page, next_cursor, is_final } = loop {
+        let page = context.client.search_statement(search, &cursor, limit).await?;
         let page = page.ok_or_else(|| create_not_found(account))?;
-        let lines = search.select_lines(&page);
-        if !lines.is_empty() || page.content.events.is_empty() {
-            break (page, lines);
+        if !page.content.has_more || !page.content.lines.is_empty() {
+            break page;
         }
         cursor = page.next_cursor;
     };
-    let Page { content: page, next_cursor, is_final } = page;
+    let lines = &page.lines;
     warn_if_open(period, is_final);
     let shard = context.client.get_shard(account);
     let mut json = json!({
         "account": account,
         "opening_balance": page.opening_balance.to_string(),
-        "closing_balance": page.next_cursor.balance.to_string(),
+        "closing_balance": page.closing_balance.to_string(),
         "lines": Vec::from_iter(lines.iter().map(|line| create_line_json(shard, line))),
         "next_cursor": next_cursor,
         "is_final": is_final,
     });
     add_account_name(&mut json, "account_name", account);
     Ok(context.print_result(&json, || {
-        let table = format_lines(context, &lines);
+        let table = format_lines(context, lines);
         let filter_note = if memo.is_empty() { "" } else { ", with the same filters" };
         let order_flag = if order == StatementOrder::NewestFirst { "--order desc " } else { "" };
         let format_flag = |name, unix_ms: Option<u64>| {
@@ -127,7 +123,7 @@ async fn print_page(
             format_flag("from", period.from_unix_ms) + &format_flag("to", period.to_unix_ms);
         let totals = format_fields([
             ("opening balance", context.format_amount(page.opening_balance)),
-            ("closing balance", context.format_amount(page.next_cursor.balance)),
+            ("closing balance", context.format_amount(page.closing_balance)),
             ("next page", format!("{period_flags}{order_flag}--cursor {next_cursor}{filter_note}")),
         ]);
         format!("{table}\n{totals}")
@@ -160,7 +156,7 @@ async fn export_lines(
     let client = &context.client;
     let fetch_page = async |cursor: &str| {
         let page =
-            client.get_ordered_statement_page(account, period, order, cursor, SEARCH_PAGE_LENGTH);
+            client.get_ordered_statement_page(account, period, order, cursor, EXPORT_PAGE_LENGTH);
         anyhow::Ok(page.await?.ok_or_else(|| create_not_found(account))?)
     };
     // The first page waits for the end of `period`, so `event_count` then covers all of its lines.
@@ -171,7 +167,7 @@ async fn export_lines(
     let is_terminal = io::stdout().is_terminal();
     writer.write_record(COLUMNS)?;
     loop {
-        for line in search.select_lines(&page) {
+        for line in search.select_lines(&page).lines {
             let mut cells = format_line(context, &line);
             let [.., reference] = &mut cells;
             if is_terminal {

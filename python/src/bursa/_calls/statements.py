@@ -60,7 +60,7 @@ class StatementCalls(BaseCalls):
         for wait_ms, _ in self._schedule_long_polls(wait_seconds):
             request = Request("GET", path, query=query | ({"wait_ms": wait_ms} if wait_ms else {}))
             page = await self._transport.send(request, Statement)
-            while page.has_more:
+            while page.has_more and not page.lines:
                 query["cursor"] = page.next_cursor
                 page = await self._transport.send(Request("GET", path, query=query), Statement)
             if page.lines or page.is_final:

@@ -23,6 +23,63 @@ fn assert_refundable(cluster: &TestCluster, from: AccountId, id: TransferId, amo
 }
 
 #[test]
+fn transactions_and_captures_survive_the_archive_a_restore_and_a_resend() {
+    let [archive, store] = [(); 2].map(|()| Store::create());
+    let (cluster, _) = start_archived_cluster(&archive, 2, 0, 0);
+    let [early_id, late_id, hold_id, lost_hold_id] = [
+        TransferId::from_u128(7),
+        create_transfer_id(),
+        create_transfer_id(),
+        create_transfer_id(),
+    ];
+    // The first payer pays nothing, so only the id indexes lead from it to the records.
+    let create_transaction =
+        |id| format!("transaction --posting 6=0,2=4,0 4 10 --posting 4 1 12 --code 7 --id {id}");
+    let create_hold =
+        |id| format!("hold create --from 0 --to 1 --amount 9 --reference card --id {id}");
+    let create_capture = |id| format!("hold capture 0 {id} --leg 1=5 --leg 2=1");
+    cluster.run_json(&create_transaction(early_id), 0);
+    cluster.run_json(&create_hold(hold_id), 0);
+    archive_history(&cluster, 2);
+    create_backup(&cluster, &store);
+    cluster.run_json(&create_transaction(late_id), 0);
+    cluster.run_json(&create_hold(lost_hold_id), 0);
+    for id in [hold_id, lost_hold_id] {
+        cluster.run_json(&create_capture(id), 0);
+    }
+    for id in [early_id, late_id] {
+        cluster.run_json(&format!("refund --from 4 --to 0 --refund-of {id} --amount 2"), 0);
+    }
+    archive_history(&cluster, 4);
+    assert_eq!(cluster.run_json(&create_transaction(early_id), 0)["replayed"], true);
+    let get_lines = |cluster: &TestCluster| {
+        let page = cluster.run_json("statement 0 --code 7", 0);
+        let get_fields =
+            |line: &serde_json::Value| ["id", "amount", "first_payer"].map(|it| line[it].clone());
+        Vec::from_iter(page["lines"].as_array().unwrap().iter().map(get_fields))
+    };
+    let expected_lines = get_lines(&cluster);
+    assert_eq!(expected_lines.len(), 2);
+    drop(cluster);
+
+    let flags = format!("--archive {} --export later.csv", archive.get_url());
+    let (restored, _) = restore_cluster(&store, 1, &flags);
+    let export = restored.directory.read_file("later.csv");
+    let rows = export.lines().filter(|row| !row.ends_with(",,,,,"));
+    restored.directory.write_file("details.csv", Vec::from_iter(rows).join("\n"));
+    assert_eq!(restored.run_json("resend details.csv", 0)["paid_count"], 5);
+    assert_eq!(get_lines(&restored), expected_lines);
+    for id in [early_id, late_id] {
+        assert_eq!(restored.run_json(&create_transaction(id), 0)["replayed"], true);
+        assert_refundable(&restored, 4, id, 4);
+    }
+    assert_eq!(restored.run_json(&create_capture(hold_id), 0)["replayed"], true);
+    assert_eq!(restored.run_json("hold list 0", 0)["holds"], serde_json::json!([]));
+    assert_eq!(restored.run_json(&format!("cancel 2 {late_id}"), 1)["first_payer"], 6);
+    restored.assert_audit(ACCOUNT_COUNT * BALANCE);
+}
+
+#[test]
 fn details_survive_the_archive_a_restore_and_a_resend() {
     let [archive, store] = [(); 2].map(|()| Store::create());
     let (cluster, _) = start_archived_cluster(&archive, 2, 0, 0);
