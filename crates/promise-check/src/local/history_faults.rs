@@ -55,7 +55,10 @@ impl Injector<'_, '_> {
                 let offset = 2 * index * part_length + self.rng.random_range(0..part_length);
                 flip_bit(path, offset, self.rng)?;
             }
-            if let Some(name) = state.list_files(ID_INDEX_PREFIX)?.choose(self.rng) {
+            // The kill can have left a new file empty.
+            let mut names = state.list_files(ID_INDEX_PREFIX)?;
+            names.retain(|name| fs::metadata(state.path.join(name)).is_ok_and(|it| it.len() > 0));
+            if let Some(name) = names.choose(self.rng) {
                 let path = state.path.join(name);
                 let offset = self.rng.random_range(0..=find_last_offset(&fs::read(&path)?));
                 self.session.log_message(&format!("flipped a bit of {name} on node {node}"));
