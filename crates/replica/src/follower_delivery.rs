@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use bursa_ledger::{FollowerSender, PairMessage};
+use bursa_ledger::{FollowerSender, Ledger, PairMessage};
 use bursa_protocol::{NodeId, ShardId};
 
 use crate::context::NodeContext;
@@ -23,9 +23,14 @@ const DELIVERY_DELAY: Duration = Duration::from_millis(300);
 /// delay the overdue entry, whose commit retransmits them anyway.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Overload can make all replicas of a node deliver at once. With this time per pair and replica, that
+/// takes about a tenth of its core, and so does not prolong the overload.
+const PAIR_DELIVERY_SPACING: Duration = Duration::from_micros(25);
+
 #[derive(Default)]
 pub struct FollowerDelivery {
     pub next_delivery: Duration,
+    last_delivery: Duration,
     sender: FollowerSender,
     /// The applied index, and the first tick that saw it.
     last_applied: (u64, Duration),
@@ -51,12 +56,14 @@ impl FollowerDelivery {
         let is_stalled = replica.consensus.raft.is_leader()
             && now >= next_seal + DELIVERY_DELAY
             && !replica.consensus.is_waiting_for_slow_link(SLOW_LINK_TIMEOUT, context);
+        let last_progress = self.last_applied.1.min(last_contact);
         if let Some(machine) = &replica.machine
             && replica.consensus.has_applied_new_commit()
             && (is_isolated || is_stalled)
             && now >= self.next_delivery
+            && now >= self.last_delivery.max(last_progress) + get_spacing(&machine.ledger, context)
         {
-            self.next_delivery = now + RETRY_INTERVAL;
+            (self.last_delivery, self.next_delivery) = (now, now + RETRY_INTERVAL);
             let messages = self.sender.retransmit(&machine.ledger);
             send_follower_messages(replica, messages);
         }
@@ -96,6 +103,12 @@ impl FollowerDelivery {
             }
         }
     }
+}
+
+fn get_spacing(ledger: &Ledger, context: &NodeContext) -> Duration {
+    let replica_count = context.map.placement[0].len() * context.map.placement.len();
+    let replicas_per_node = replica_count.div_ceil(context.map.nodes.len());
+    PAIR_DELIVERY_SPACING * (ledger.list_outboxes().count() * replicas_per_node) as u32
 }
 
 /// The feedback for `source` goes to its leader, so a sending follower needs a report of its own.
