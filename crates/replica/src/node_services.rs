@@ -1,6 +1,6 @@
 //! The part of a node that its replicas share, and that acts on their output.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,7 +30,7 @@ pub struct NodeServices {
     pub reads: ReadScheduler,
     pub effects: Vec<Effect>,
     /// Routed messages whose target is this node.
-    pub loopback: Vec<RoutedMessage>,
+    pub loopback: VecDeque<RoutedMessage>,
     /// Shards whose new leader the local leaders have yet to be told of.
     pub leader_changes: Vec<ShardId>,
     pub should_abandon_replicas: bool,
@@ -186,7 +186,7 @@ impl NodeServices {
             let message = Message::Routed { target, is_relayed: false, message };
             self.outbox.push(target, message.get_lane(), message, false);
         } else if target == self.context.node {
-            self.loopback.push(message);
+            self.loopback.push_back(message);
         } else {
             self.enqueue_message(
                 hop,

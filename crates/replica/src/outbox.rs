@@ -11,6 +11,9 @@ use crate::{Effect, Lane, Packet};
 /// A packet is closed once it is this large, which keeps it far below `PACKET_BYTES_MAX`.
 const PACKET_BYTES_TARGET: usize = 4 << 20;
 
+/// A longer list would be copied whenever it grows, and would leave the CPU's cache.
+const PACKET_MESSAGES_MAX: usize = 512;
+
 /// Acknowledgements join a packet of entries only up to this size, since they wait for all of it.
 const SHARED_PACKET_BYTES_MAX: usize = 64 << 10;
 
@@ -21,6 +24,8 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct Batch {
+    /// These precede `messages`.
+    full_lists: Vec<Vec<Message>>,
     messages: Vec<Message>,
     /// Holds a message that must not wait for the next full flush.
     is_urgent: bool,
@@ -32,6 +37,10 @@ impl Outbox {
     pub fn push(&mut self, peer: NodeId, lane: Lane, message: Message, is_urgent: bool) {
         let batch = self.batches.entry((peer, lane)).or_default();
         batch.is_urgent |= is_urgent;
+        if batch.messages.len() >= PACKET_MESSAGES_MAX {
+            let next = Vec::with_capacity(PACKET_MESSAGES_MAX);
+            batch.full_lists.push(mem::replace(&mut batch.messages, next));
+        }
         batch.messages.push(message);
     }
 
@@ -47,6 +56,8 @@ impl Outbox {
             if lane == Lane::Control
                 && let Some((_, data)) = batches.next_if(|(key, _)| **key == (peer, Lane::Data))
                 && (is_full_flush || data.is_urgent)
+                && control.full_lists.is_empty()
+                && data.full_lists.is_empty()
                 && control.messages.iter().all(Message::is_acknowledgement)
                 && data.messages.iter().map(Message::get_size_hint).sum::<usize>()
                     <= SHARED_PACKET_BYTES_MAX
@@ -58,10 +69,11 @@ impl Outbox {
 
     pub fn flush(&mut self, is_full_flush: bool, mut emit: impl FnMut(NodeId, Effect)) {
         self.merge_acknowledgements(is_full_flush);
-        for ((peer, lane), batch) in
-            self.batches.extract_if(.., |_, batch| is_full_flush || batch.is_urgent)
-        {
-            let mut messages = batch.messages;
+        let batches = self.batches.extract_if(.., |_, batch| is_full_flush || batch.is_urgent);
+        let lists = batches.flat_map(|(key, Batch { full_lists, messages, .. })| {
+            full_lists.into_iter().chain([messages]).map(move |messages| (key, messages))
+        });
+        for ((peer, lane), mut messages) in lists {
             while !messages.is_empty() {
                 let mut size = 0;
                 let length = messages.iter().position(|message| {
@@ -112,6 +124,15 @@ mod tests {
         });
         assert!(outbox.is_empty());
         packets
+    }
+
+    #[test]
+    fn many_messages_leave_in_several_packets() {
+        let packets = flush_messages(&[(Append, 1); 2 * PACKET_MESSAGES_MAX + 1]);
+        assert_eq!(
+            packets,
+            [PACKET_MESSAGES_MAX, PACKET_MESSAGES_MAX, 1].map(|it| (Lane::Data, it))
+        );
     }
 
     #[test]

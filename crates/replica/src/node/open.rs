@@ -167,7 +167,7 @@ impl Node {
             outbox: Outbox::default(),
             reads: Default::default(),
             effects: vec![Effect::MapChanged(map)],
-            loopback: Vec::new(),
+            loopback: Default::default(),
             retained_ids,
             leader_changes: Vec::new(),
             should_abandon_replicas: false,

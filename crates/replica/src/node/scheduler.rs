@@ -114,10 +114,8 @@ impl Node {
                 );
             }
         }
-        while !self.services.loopback.is_empty() {
-            for message in mem::take(&mut self.services.loopback) {
-                self.receive_routed_message(self.services.context.node, message);
-            }
+        while let Some(message) = self.services.loopback.pop_front() {
+            self.receive_routed_message(self.services.context.node, message);
         }
         if mem::take(&mut self.services.should_abandon_replicas) {
             self.broadcast(|| ShardInput::Abandon);
