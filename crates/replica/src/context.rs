@@ -84,8 +84,6 @@ pub struct SharedLimits {
     pub state_fetches: Permits,
     /// Fetched segments that are being written.
     pub download_writes: Permits,
-    /// Segments that are written while the disk is contended.
-    pub contended_writes: Permits,
     pub statement_builds: Permits,
     pub repairs: Permits,
     pub disk_scrubs: Permits,
@@ -107,7 +105,6 @@ impl Default for SharedLimits {
             segment_fetches: Permits::new(SEGMENT_FETCHES_MAX),
             state_fetches: Permits::new(STATE_FETCHES_MAX),
             download_writes: Permits::new(DOWNLOAD_WRITES_MAX),
-            contended_writes: Permits::new(1),
             statement_builds: Permits::new(STATEMENT_BUILDS_MAX),
             repairs: Permits::new(REPAIRS_MAX),
             disk_scrubs: Permits::new(1),

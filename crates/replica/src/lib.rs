@@ -12,7 +12,6 @@ mod cleanup;
 mod consensus_replica;
 mod context;
 mod controller;
-mod disk_contention;
 mod epoch_guard;
 mod event_tail;
 mod executor;

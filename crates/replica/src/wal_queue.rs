@@ -11,7 +11,6 @@ use bursa_protocol::SHARD_COUNT_MAX;
 use bursa_storage::{StorageError, Wal, WalLayout, WalRecord};
 use bytes::Bytes;
 
-use crate::disk_contention::DiskContention;
 use crate::io::Outcome;
 use crate::wal_record::append_records;
 use crate::wal_status::{AppendSequence, WalStatus};
@@ -39,7 +38,6 @@ pub struct WalQueue {
     /// When the oldest unfinished append was first tried.
     busy_since: Option<Duration>,
     last_latency: Duration,
-    contention: DiskContention,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
 }
@@ -92,7 +90,6 @@ impl WalQueue {
             durable_sequence: 0,
             busy_since: None,
             last_latency: Duration::ZERO,
-            contention: DiskContention::default(),
             retry_at: None,
         }
     }
@@ -145,7 +142,6 @@ impl WalQueue {
             synced_sequence: self.synced_sequence,
             durable_sequence: self.durable_sequence,
             last_latency: self.last_latency,
-            contention: self.contention,
             is_out_of_space: self.retry_at.is_some(),
             busy_since: self.busy_since,
             pending_bytes: self.pending_bytes,
@@ -215,11 +211,6 @@ impl WalQueue {
                 }
                 let started_at = self.busy_since.take().expect("an append was started");
                 self.last_latency = now - started_at;
-                self.contention.record_append(
-                    self.durable_position - start,
-                    self.last_latency,
-                    now,
-                );
                 self.retry_at = None;
             }
             Err((error, records)) if error.is_disk_full() => {

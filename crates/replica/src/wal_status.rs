@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use crate::disk_contention::DiskContention;
-
 /// An append that takes longer than this makes the node unfit to take over leaderships.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -27,7 +25,6 @@ pub struct WalStatus {
     pub synced_sequence: AppendSequence,
     pub durable_sequence: AppendSequence,
     pub last_latency: Duration,
-    pub contention: DiskContention,
     pub is_out_of_space: bool,
     pub busy_since: Option<Duration>,
     pub pending_bytes: usize,

@@ -9,9 +9,7 @@ use bursa_storage::{
 use super::LocalReplica;
 use crate::JobClass;
 use crate::context::NodeContext;
-use crate::disk_contention::{DEFERRED_SEGMENTS_MAX, SegmentWriteMode};
 use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
-use crate::permits::Permit;
 use crate::raft_types::{LogPosition, Membership};
 use crate::segment_stagger::SegmentStagger;
 use crate::shard_outcome::{FileOutcome, ShardOutcome};
@@ -29,8 +27,6 @@ pub struct Files {
     pub is_snapshot_damaged: bool,
     pub is_deleted: bool,
     stagger: SegmentStagger,
-    /// The segments below this number have waited for a contended disk.
-    deferred_segment_end: u64,
 }
 
 impl Files {
@@ -43,7 +39,6 @@ impl Files {
             is_snapshot_damaged: false,
             is_deleted: false,
             stagger: SegmentStagger::default(),
-            deferred_segment_end: 0,
         }
     }
 
@@ -96,24 +91,17 @@ impl LocalReplica {
 
     /// Starts the most urgent write of a segment or a snapshot, if any is due.
     pub fn start_routine_file_job(&mut self, context: &NodeContext) {
-        let mut permit = None;
         if self.start_urgent_history_job(context)
             || self.start_download_job(context)
             || self.start_export(context)
         {
             // The job is running.
         } else if (self.files.has_checkpoint_failed
-            || match self.files.is_checkpoint_requested {
-                true => self.has_deferred_segment(context),
-                false => {
-                    self.is_segment_write_due(context)
-                        && self.admit_segment_write(&mut permit, context)
-                }
-            })
+            || !self.files.is_checkpoint_requested && self.is_segment_write_due(context))
             && let Some(writer) =
                 self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
         {
-            self.run_history_file_job(HistoryFileJob::Seal(writer), permit, context);
+            self.run_history_file_job(HistoryFileJob::Seal(writer), context);
         } else if self.files.is_checkpoint_requested {
             self.start_checkpoint(context);
         }
@@ -130,33 +118,6 @@ impl LocalReplica {
         })
     }
 
-    /// Returns whether the segment that is due may be written now, and takes the `permit` for that.
-    fn admit_segment_write(&mut self, permit: &mut Option<Permit>, context: &NodeContext) -> bool {
-        let mode = context.wal.contention.get_write_mode(context.get_time());
-        let Some(machine) = self.machine.as_ref().filter(|_| mode != SegmentWriteMode::Unlimited)
-        else {
-            return true;
-        };
-        let full_count =
-            machine.history.get_unwritten_count() / context.options.history.segment_length as u64;
-        self.files.deferred_segment_end =
-            machine.history.get_manifest().get_segment_count() + full_count;
-        if mode == SegmentWriteMode::OneAtATime {
-            *permit = context.limits.contended_writes.try_acquire();
-        }
-        permit.is_some() || full_count >= DEFERRED_SEGMENTS_MAX
-    }
-
-    /// Those precede a snapshot, which would write them a second time. But only it can free the WAL, so
-    /// it waits for no write that fails.
-    fn has_deferred_segment(&self, context: &NodeContext) -> bool {
-        let written_count =
-            self.machine.as_ref().map(|it| it.history.get_manifest().get_segment_count());
-        written_count.is_some_and(|count| count < self.files.deferred_segment_end)
-            && !context.is_disk_full()
-            && !self.file_scheduler.is_failing()
-    }
-
     pub fn complete_checkpoint(&mut self, header: &SnapshotHeader) {
         let repaired_count = self.files.is_snapshot_damaged.into();
         self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
@@ -169,21 +130,13 @@ impl LocalReplica {
     fn start_urgent_history_job(&mut self, context: &NodeContext) -> bool {
         let history = self.machine.as_ref().map(|machine| &machine.history);
         let Some(job) = self.maintainer.take_urgent_file_job(history) else { return false };
-        self.run_history_file_job(job, None, context);
+        self.run_history_file_job(job, context);
         true
     }
 
-    fn run_history_file_job(
-        &mut self,
-        job: HistoryFileJob,
-        permit: Option<Permit>,
-        context: &NodeContext,
-    ) {
+    fn run_history_file_job(&mut self, job: HistoryFileJob, context: &NodeContext) {
         let disk = context.store.disk.clone();
-        self.run_file_job(move || {
-            let _permit = permit;
-            FileOutcome::History(job.run(&*disk))
-        });
+        self.run_file_job(move || FileOutcome::History(job.run(&*disk)));
     }
 
     pub fn run_file_job(&mut self, work: impl FnOnce() -> FileOutcome + Send + 'static) {
