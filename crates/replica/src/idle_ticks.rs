@@ -5,10 +5,12 @@
 
 use std::time::Duration;
 
+use bursa_ledger::Ledger;
 use bursa_protocol::{ReplicaStatus, Role};
 
 use crate::context::NodeContext;
 use crate::executor::ExecutorSummary;
+use crate::local_replica::LocalReplica;
 use crate::message::ShardMessage;
 use crate::shard_input::ShardInput;
 use crate::timing::TICK_INTERVAL;
@@ -49,11 +51,10 @@ impl IdleTicks {
         }
     }
 
-    /// `last_contact` is with the leader, or on a leader with any follower.
     pub fn record_tick(
         &mut self,
+        replica: &LocalReplica,
         summary: &ExecutorSummary,
-        last_contact: Duration,
         context: &NodeContext,
     ) {
         let (now, status) = (context.get_time(), &summary.status);
@@ -61,12 +62,15 @@ impl IdleTicks {
         if self.last_applied.0 != applied_index {
             self.last_applied = (applied_index, now);
         }
+        let last_contact = replica.consensus.get_last_quorum_contact();
+        let has_no_receipts =
+            |ledger: &Ledger| ledger.get_backlog() == 0 && ledger.list_outboxes().next().is_none();
         let is_idle = std::mem::replace(&mut self.last_state, (term, event_count))
             == (term, event_count)
             && now < last_contact + TICK_INTERVAL * (TICKS_PER_IDLE_TICK + 2)
             && now < self.last_applied.1 + 2 * context.map.ledger.get_block_interval()
             && matches!(status.role, Role::Leader | Role::Follower)
-            && status.summary.is_some_and(|it| it.outbox_receipts == 0 && it.backlog == 0)
+            && replica.machine.as_ref().is_some_and(|it| has_no_receipts(&it.ledger))
             && summary.report.is_none_or(|report| report.is_converged)
             && summary.is_ready
             && !summary.is_checkpoint_requested;

@@ -157,17 +157,19 @@ impl ExecutorSlot {
     /// While a job runs, this and the following methods describe the executor before the job.
     pub fn get_summary(&self, context: &NodeContext) -> ExecutorSummary {
         match &self.state {
-            State::Idle(executor) => executor.summarize(context),
+            State::Idle(executor) => executor.summarize(true, context),
             State::Running { summary, .. } => ExecutorSummary::clone(summary),
         }
     }
 
     /// Returns the summary for a tick that the replica is about to get.
     pub fn prepare_tick(&mut self, context: &NodeContext) -> ExecutorSummary {
-        let summary = self.get_summary(context);
-        let last_contact =
-            self.get_executor().map(|it| it.replica.consensus.get_last_quorum_contact());
-        self.idle_ticks.record_tick(&summary, last_contact.unwrap_or_default(), context);
+        let State::Idle(executor) = &self.state else {
+            self.idle_ticks = IdleTicks::default();
+            return self.get_summary(context);
+        };
+        let summary = executor.summarize(false, context);
+        self.idle_ticks.record_tick(&executor.replica, &summary, context);
         summary
     }
 

@@ -81,7 +81,9 @@ impl SendState {
                     pair.account_count,
                 )
         };
-        let is_unloadable = self.is_idle()
+        let is_unloadable = !self.is_unanswered()
+            && self.policy_state == 0
+            && self.demand.is_negligible()
             && !self.demand.has_recent_offer(height)
             && self.feedback_index.is_none()
             && self.flood_filter.is_none()

@@ -158,9 +158,19 @@ impl Ledger {
     }
 
     pub fn get_summary(&self) -> ShardSummary {
+        let oldest_height = self.find_oldest_receipt_height();
+        ShardSummary {
+            outbox_receipts: self.list_outboxes().map(|(_, length)| length).sum(),
+            oldest_receipt_age_blocks: oldest_height.map_or(0, |saved| self.get_height() - saved),
+            halted_pair_count: self.list_halted_peers().iter().count() as u32,
+            ..self.get_summary_without_pairs()
+        }
+    }
+
+    /// Leaves the fields at zero that take a visit of each active pair.
+    pub fn get_summary_without_pairs(&self) -> ShardSummary {
         let Progress { open_block, local_count, debit_count, credit_count, rejected_count, .. } =
             self.progress;
-        let oldest_height = self.find_oldest_receipt_height();
         ShardSummary {
             height: open_block.height,
             backlog: open_block.backlog,
@@ -169,9 +179,9 @@ impl Ledger {
             delay_bound_blocks: self.limits.delay_bound_blocks,
             account_count: self.accounts.get_total_count(),
             fee_balance: self.accounts.fee_balance,
-            outbox_receipts: self.count_outbox_receipts(),
-            oldest_receipt_age_blocks: oldest_height.map_or(0, |saved| open_block.height - saved),
-            halted_pair_count: self.list_halted_peers().iter().count() as u32,
+            outbox_receipts: 0,
+            oldest_receipt_age_blocks: 0,
+            halted_pair_count: 0,
             recovery: self.recovery.summary,
             local_count,
             debit_count,
@@ -185,10 +195,6 @@ impl Ledger {
     pub fn list_outboxes(&self) -> impl Iterator<Item = (ShardId, u64)> {
         let lengths = self.outgoing.iter_active().map(|(peer, it)| (peer, it.outbox.len() as u64));
         lengths.filter(|&(_, length)| length > 0)
-    }
-
-    pub fn count_outbox_receipts(&self) -> u64 {
-        self.list_outboxes().map(|(_, length)| length).sum()
     }
 
     pub(crate) fn find_oldest_receipt_height(&self) -> Option<u64> {

@@ -9,7 +9,8 @@ use crate::message::ShardReport;
 use crate::raft_group::RaftRole;
 
 impl ShardExecutor {
-    pub fn get_status(&self, context: &NodeContext) -> ReplicaStatus {
+    /// Without `has_pairs`, the counts of receipts in flight and of halted pairs are zero.
+    pub fn get_status(&self, has_pairs: bool, context: &NodeContext) -> ReplicaStatus {
         let replica = &self.replica;
         let (machine, membership) =
             (replica.machine.as_ref(), replica.consensus.raft.get_membership());
@@ -25,7 +26,10 @@ impl ShardExecutor {
             applied_index: replica.consensus.raft.get_applied_index(),
             state_digest: machine.map_or(0, |machine| machine.ledger.get_digest()),
             event_count: machine.map_or(0, |machine| machine.history.get_event_count()),
-            summary: machine.map(|machine| machine.ledger.get_summary()),
+            summary: machine.map(|machine| match has_pairs {
+                true => machine.ledger.get_summary(),
+                false => machine.ledger.get_summary_without_pairs(),
+            }),
             log_end: self.recovery.get_log_end(replica),
             fence_epoch: replica.consensus.state.get_fence().map(|fence| fence.epoch),
             repair_source_nodes: replica.consensus.list_repair_sources(context),
@@ -35,7 +39,11 @@ impl ShardExecutor {
                 .is_joint()
                 .then(|| [membership.voters.clone(), membership.outgoing_voters.clone()]),
             members: replica.consensus.get_member_statuses(),
-            in_flight: leader_ledger.iter().flat_map(|it| it.list_outboxes()).collect(),
+            in_flight: leader_ledger
+                .iter()
+                .filter(|_| has_pairs)
+                .flat_map(|it| it.list_outboxes())
+                .collect(),
             damaged_file_count: replica.maintainer.get_damaged_segment_count() as u64
                 + u64::from(replica.files.is_snapshot_damaged)
                 + u64::from(replica.needs_damaged_wal(context)),

@@ -42,7 +42,8 @@ pub struct HistorySummary {
 }
 
 impl ShardExecutor {
-    pub fn summarize(&self, context: &NodeContext) -> ExecutorSummary {
+    /// See [`Self::get_status`] for `has_pairs`.
+    pub fn summarize(&self, has_pairs: bool, context: &NodeContext) -> ExecutorSummary {
         let replica = &self.replica;
         let history = replica.machine.as_ref().map(|machine| HistorySummary {
             unwritten_event_count: machine.history.get_unwritten_count(),
@@ -53,7 +54,7 @@ impl ShardExecutor {
         });
         let raft = &replica.consensus.raft;
         ExecutorSummary {
-            status: self.get_status(context),
+            status: self.get_status(has_pairs, context),
             report: self.get_report(context),
             peer_nodes: replica.get_peer_nodes(context).collect(),
             is_sole_voter: raft.get_membership().is_quorum(|voter| voter == raft.get_id()),

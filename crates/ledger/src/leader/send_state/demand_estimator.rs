@@ -111,6 +111,11 @@ impl DemandEstimator {
         self.count > 0 && open_height <= self.height + 1
     }
 
+    /// Whether the average is at most that of a single offer, which asks for no window.
+    pub fn is_negligible(&self) -> bool {
+        self.rate <= RATE_SCALE / 4 && self.waiting_sweep_count == 0
+    }
+
     pub fn is_idle(&self) -> bool {
         self.rate == 0 && self.waiting_sweep_count == 0
     }
