@@ -12,8 +12,8 @@ fn create_transfers(ids: std::ops::Range<u64>, to: AccountId) -> Vec<Transfer> {
 #[test]
 fn an_uncongested_transfer_takes_three_entries_and_two_messages() {
     let mut cluster = Cluster::new(1024, 500_000);
-    // New leaders first probe their peers.
-    cluster.run_blocks(2);
+    // New leaders first probe their peers, 16 per entry.
+    cluster.run_blocks(8);
     cluster.network.sent.clear();
     let request = cluster.submit_transfers(&create_transfers(0..1, 1), Wait::Credited);
     // Each of the three entries is built in one tick and committed in the next.
