@@ -25,9 +25,9 @@ pub struct Holds {
     /// Derived from `open`.
     totals: DenseMap<AccountId, HoldTotal>,
     /// Derived from `open`: the id, the payee and the payer. Time-ordered ids append to it.
-    payees: BTreeSet<(TransferId, AccountId, AccountId)>,
-    /// Derived from `open`: the payer and the id.
-    payers: BTreeSet<(AccountId, TransferId)>,
+    payees: BTreeSet<((u64, u64), AccountId, AccountId)>,
+    /// Derived from `open`: the payer and the id. Ids compare faster as words than as bytes.
+    payers: BTreeSet<HoldKey>,
     /// Of those in `open` that have one.
     memos: DenseMap<HoldKey, Memo>,
     created_count: u64,
@@ -126,13 +126,15 @@ impl Holds {
         from: AccountId,
         first_id: TransferId,
     ) -> impl Iterator<Item = TransferId> {
-        self.payers.range((from, first_id)..=(from, TransferId::max())).map(|&(_, id)| id)
+        let range = (from, first_id.as_u64_pair())..=(from, (u64::MAX, u64::MAX));
+        self.payers.range(range).map(|&(_, (high, low))| TransferId::from_u64_pair(high, low))
     }
 
     /// Returns the creation of an open hold that has `id` and would pay `payee`.
     pub fn find_by_payee(&self, payee: AccountId, id: TransferId) -> Option<Record> {
+        let words = id.as_u64_pair();
         let &(_, _, from) =
-            self.payees.range((id, payee, 0)..=(id, payee, AccountId::MAX)).next()?;
+            self.payees.range((words, payee, 0)..=(words, payee, AccountId::MAX)).next()?;
         Some(self.find_hold(from, id)?.to_record(HoldState::Held, from, id))
     }
 
@@ -177,16 +179,16 @@ impl Holds {
             (self.totals.get_or_insert(from, HoldTotal::default()), self.open.as_slice().len());
         (total.amount, total.count) = (total.amount.wrapping_add(hold.amount), total.count + 1);
         self.created_count += 1;
-        self.payees.insert((id, hold.to, from));
-        self.payers.insert((from, id));
+        self.payees.insert((id.as_u64_pair(), hold.to, from));
+        self.payers.insert((from, id.as_u64_pair()));
         self.open.get_or_insert((from, id.as_u64_pair()), hold);
         self.get_count() > count
     }
 
     pub fn remove_hold(&mut self, from: AccountId, id: TransferId) -> Option<OpenHold> {
         let hold = self.open.remove((from, id.as_u64_pair()))?;
-        self.payees.remove(&(id, hold.to, from));
-        self.payers.remove(&(from, id));
+        self.payees.remove(&(id.as_u64_pair(), hold.to, from));
+        self.payers.remove(&(from, id.as_u64_pair()));
         let total = self.totals.get_or_insert(from, HoldTotal::default());
         (total.amount, total.count) = (total.amount.wrapping_sub(hold.amount), total.count - 1);
         if total.count == 0 {
