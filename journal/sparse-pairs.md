@@ -1,0 +1,50 @@
+# Many shards at the cost of their traffic
+
+## Problem
+
+The shard count is fixed at `init`, so it should be cheap to choose a large one. Six idle nodes with 1,024 shards used 1.9 cores and 4.1 GB, and 4,096 did not run.
+
+| Cause | Share | Change |
+|---|---|---|
+| Each tick scanned every pair of every replica | 53% of the CPU time | A `PairTable` marks the pairs that change, and a seal unmarks the idle ones. Ticks scan none |
+| Ticks and heartbeats of idle replicas | Most of the rest | Above 128 replicas per node, an idle one gets every third tick |
+| About 1 KB per pair on a leader, and 230 bytes on each replica | 1.7 GB, estimated | Both are stored only once used. A leader unloads its idle links |
+| A new leader probed all peers at once | Most of the other memory, which the allocator keeps | 16 peers per entry |
+| 4,096 block summaries per replica | 0.6 GB after 34 minutes, computed | Runs of equal blocks, at 8 bytes each |
+
+## What each step gained
+
+Idle, with 1,024 shards and 100,000 accounts, in single runs on a busy machine.
+
+| Step | Cores | GB |
+|---|---|---|
+| Before | 1.9 to 2.1 | 4.1 to 4.3 |
+| Every third tick, and fewer offers to scrub | 0.76 | 4.7 |
+| Sparse state, with 64 probes per entry | 0.43 | 2.9 |
+| 16 probes per entry | 0.42 | 1.6 to 1.75 |
+
+**Wrong guess:** that pair state was most of the memory. Page faults at the start showed the queues of probes instead. Packets of at most 512 messages did not lower the total either.
+
+## Decisions
+
+- **Marks instead of running totals.** A total must be updated wherever a pair changes, recovery included. A mutable index cannot forget to mark.
+- **Every peer is still probed.** Skipping pairs that were never used would make the start cheap, but a rewound shard does not know which those are. The wait for
+  silent peers now begins with the last probe, so a large cluster starts later and checks no less.
+- **An unloaded link keeps one bit, and shares one number.** It continues after the highest delivery number of any unloaded link, so no old feedback confirms a new probe. The serial of the last
+  feedback is dropped: a message of another leadership was always accepted, so the protocol tolerates outdated hints.
+- **Every third tick, not every fifth.** A follower that does not skip campaigns after seven.
+- **The probes are paced by entries, not by time.** An overloaded node then probes more slowly.
+
+## Under load: missed
+
+The goal was 2 cores for 1,024 shards at 450,000 transfers/s. Nearly every receipt then has a pair of its own, and the profile is flat: cache misses on the link at
+both leaders and on the pair at six replicas. Messages already share packets. Rounds with over 64 entries now delay the next one, but the core threads are saturated, so rounds are at their maximum anyway.
+One frame per pair of nodes was not built, since encoding and decoding are under a tenth of the time.
+
+At a load average of 150, one run collapsed for good. Every replica took its late commits for a dead shard and delivered all its outboxes twice a second, which kept the commits late.
+A replica now waits 25 µs per outbox and per replica of its node. The next such run completed, with a p50 of 8 s and with receipts that missed the delay bound by a block.
+A leader still probes each unanswered link in every block, which multiplies the messages once a round trip takes several blocks.
+
+## Limits
+
+A pair that was ever used keeps about 230 bytes on each replica, and so does one whose destination has created an account. With 4,096 shards that can reach 12 GB in a cluster.
