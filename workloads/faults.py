@@ -21,7 +21,7 @@ FAULT_SECOND = BLOCKS["at_block"] // 2
 NODE_COUNT = 6
 
 # The multiple of the sustained rate for each case. Other cases are overlays, and run at half of it.
-RATE_FACTORS = {"kill": 1.0, "pause": 1.0, "silent-cut": 1.0, "no-fault": 1.0, "overload": 3.0}
+RATE_FACTORS = {"kill": 1.0, "pause": 1.0, "partition": 1.0, "no-fault": 1.0, "overload": 4.0}
 
 
 def shorten_schedule(text: str) -> str:
@@ -39,8 +39,9 @@ def create_overlay(case: str) -> str:
         overlay = create_overlay("slow-disk")
         targets = (f"node = {node}" for node in range(NODE_COUNT))
         return "".join(overlay.replace("leader_of_shard = 29", target) for target in targets)
-    name = "cut-link" if case == "silent-cut" else case
-    return shorten_schedule((WORKLOADS / "overlays" / f"{name}.toml").read_text())
+    if case == "partition":
+        return create_overlay("pause").replace('"pause"', '"partition"')
+    return shorten_schedule((WORKLOADS / "overlays" / f"{case}.toml").read_text())
 
 
 def describe_late_seconds(results: list[dict[str, Any]]) -> str:
