@@ -319,6 +319,7 @@ impl RunningNode {
         tokio::select! {
             error = self.failure => return match error? {
                 StorageError::ClusterVersion(error) => Err(error.into()),
+                StorageError::Io(error) if error.kind() == io::ErrorKind::InvalidInput => Err(error.into()),
                 error => Err(error).context("the disk failed"),
             },
             _ = terminate.recv() => {}

@@ -5,10 +5,9 @@ use std::io;
 use bursa_protocol::ClusterMap;
 use bursa_storage::{Disk, StorageError, read_file};
 
+use super::open::MAP_FILE;
 use crate::node_file::NodeFile;
 use crate::stored_map::decode_map_file;
-
-const MAP_FILE: &str = "cluster-map";
 
 /// Whether a process has run on `disk`, and had the cluster's map. An erased node stores none.
 pub fn has_started_with_state(disk: &dyn Disk) -> Result<bool, StorageError> {
@@ -25,12 +24,16 @@ pub fn check_stored_genesis(disk: &dyn Disk, initial_map: &ClusterMap) -> io::Re
 
 /// Replicas with different first values would have different digests, and stop each other.
 pub(super) fn check_genesis(initial_map: &ClusterMap, actual: &ClusterMap) -> io::Result<()> {
-    let (edited, expected) = (initial_map.ledger, actual.ledger);
-    if edited == expected {
+    if (initial_map.ledger, initial_map.currency_decimals)
+        == (actual.ledger, actual.currency_decimals)
+    {
         return Ok(());
     }
-    Err(io::Error::other(format!(
-        "cluster.json was edited: it has {edited:?}, but the cluster was created with {expected:?}. \
-         Undo the edit, and use `bursa cluster set-receipt-quota` or `set-fee-ceiling`"
-    )))
+    let [edited, expected] = [initial_map, actual]
+        .map(|map| format!("{:?} and currency_decimals {}", map.ledger, map.currency_decimals));
+    let message = format!(
+        "cluster.json was edited: it has {edited}, but the cluster was created with {expected}. Undo \
+         the edit, and use `bursa cluster set-receipt-quota` or `set-fee-ceiling`"
+    );
+    Err(io::Error::new(io::ErrorKind::InvalidInput, message))
 }

@@ -43,10 +43,10 @@ use crate::wal_record::{
 };
 use crate::{Effect, NodeConfig, NodeOptions};
 
-const MAP_FILE: &str = "cluster-map";
+pub(super) const MAP_FILE: &str = "cluster-map";
 
 /// Writes the state of a first voter of each shard that `map` places on `node`: an empty shard,
-/// unless a restore has written its snapshot. Only `init` and `restore` may call this: a node that
+/// unless a restore has written its snapshot. Only `init`, `restore` and `bootstrap` may call this: a node that
 /// recreated lost state would vote with an empty log.
 pub fn create_state(
     disk: Arc<dyn Disk>,
