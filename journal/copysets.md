@@ -30,7 +30,8 @@ Within a zone, the order follows the golden ratio of the node's ordinal, so cons
 | Remove 32 | 1,536; 31 | 1,536; 8 | 1,785; 9 | 3,179; 12 |
 
 A double failure stops the same number of shards on average: it stops any eight times less often, and then eight times as many. A rebuild sends up to 4 replicas to one node instead
-of 1, and with zones 8 instead of 3. It takes that much longer when the receivers' disks or links are the limit.
+of 1, and with zones 8 instead of 3. It takes that much longer when the receivers' disks or links are the limit. On 24 real nodes with 192 nearly empty shards, each node had 8 peers instead of 23, also after a removal,
+and a dead node was rebuilt in 1.3 s against 1.4 s (one run each). A rebuild of large shards was not timed.
 
 ## What failed
 

@@ -55,6 +55,12 @@ Now the pre-candidate with the worse log or rank withdraws, and a replica that c
 In the rest, a lagging voter wins a pre-vote just as another becomes leader, deposes it, and loses. Two guesses were wrong. A retry period of five staggers
 instead of three only slowed the retries. Campaigning at once on a pre-vote with a worse log caused new splits, even with fast disks.
 
+## Real nodes
+
+The overlays `double-kill.toml` and `double-wipe.toml` ran five times with dev builds, at load averages of 75 to 145 on 32 cores. No run had a violation or needed an operator.
+Only the last, a wipe at 2,000 transfers/s, kept the limits. The others were starved, so the limits at a high rate are not shown. After the tie-break, a double kill's shards resumed in
+0.2 to 0.9 s there, a single kill's in 1.4 s, and with three replicas in 0.4 to 1.3 s. The machine decided more than the replica count did.
+
 ## Cost
 
 One run each of the interactive payday's mix at 3,000 transfers/s, with a dev build on six nodes at a load average of 75:
