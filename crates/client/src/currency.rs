@@ -5,7 +5,8 @@ use bursa_protocol::{AccountId, Amount, Asset, SUPPLY_MAX, get_asset};
 /// Follows an amount of an asset whose decimals are unknown.
 const MINOR_UNITS_SUFFIX: &str = " minor units";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The default has no decimals, and so shows minor units.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Currency {
     pub decimals: u8,
 }

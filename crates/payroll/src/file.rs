@@ -19,6 +19,8 @@ use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 
 #[derive(Debug, Default)]
 pub struct PayrollFile {
+    /// The amounts were read in it, so results and messages must use it too.
+    pub currency: Currency,
     pub rows: Vec<Row>,
     pub skipped_rows: Vec<SkippedRow>,
     /// The line and the payee of each skipped row that is refused if that payee exists.

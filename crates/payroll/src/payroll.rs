@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use bursa_client::{Client, ClientError, PayrollClient};
+use bursa_client::{Client, ClientError, Currency, PayrollClient};
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, ContentDigest, EncodedRows, PAYMENT_DIGEST_BYTES,
     PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments, RequestError,
@@ -35,6 +35,7 @@ pub struct Payroll {
     pub(crate) client: Client,
     pub(crate) batch_client: PayrollClient,
     pub(crate) payer: Account,
+    pub(crate) currency: Currency,
     pub(crate) entries: Vec<Entry>,
     skipped_rows: Vec<SkippedRow>,
     /// See [`PayrollFile::skipped_payees`].
@@ -115,7 +116,7 @@ impl Payroll {
         client: Client,
         payer: Account,
         batch_name: &str,
-        PayrollFile { mut rows, skipped_rows, skipped_payees, exact_cells }: PayrollFile,
+        PayrollFile { currency, mut rows, skipped_rows, skipped_payees, exact_cells }: PayrollFile,
         now: SystemTime,
     ) -> Result<Self, ClientError> {
         let mut batch_client = client.create_payroll_client(payer.id, batch_name);
@@ -180,6 +181,7 @@ impl Payroll {
             client,
             batch_client,
             payer,
+            currency,
             entries,
             skipped_rows,
             skipped_payees,
@@ -325,7 +327,7 @@ impl Payroll {
         let own_reserved = self.latest_run.as_ref().map_or(0, RunSummary::get_reserved);
         let (available, held) =
             (available.saturating_add(own_reserved), held.saturating_sub(own_reserved));
-        let currency = self.client.get_currency();
+        let currency = self.currency;
         let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
         let outstanding: u128 = pending.map(|entry| u128::from(entry.row.amount)).sum();
         if *status != AccountStatus::Open && outstanding > 0 {
@@ -340,7 +342,7 @@ impl Payroll {
         (outstanding > available.into()).then(|| {
             let reserved = match held {
                 0 => String::new(),
-                _ => format!(", besides {} that holds and payrolls reserve", currency.format_amount(held)),
+                _ => format!(", besides {} that holds reserve, or other payrolls do", currency.format_amount(held)),
             };
             let owed = match debt {
                 0 => String::new(),
@@ -368,7 +370,7 @@ impl Payroll {
             (RowState::Sent(_), _) => None,
             (RowState::Conflict { account, amount }, _) => Some(format!(
                 "reference {reference:?} was already paid with other values: {} to account {account}",
-                self.client.get_currency().format_amount(amount)
+                self.currency.format_amount(amount)
             )),
             (RowState::Pending, None) => Some(match payee.get_account() {
                 Some(account) => {

@@ -104,7 +104,7 @@ impl Payroll {
 
     /// Writes one CSV row per entry. The output is itself a payroll file with the same rows.
     pub fn write_results(&self, output: impl Write) -> csv::Result<()> {
-        let currency = self.client.get_currency();
+        let currency = self.currency;
         let mut writer = create_csv_writer(output);
         writer.write_record(RESULTS_HEADER)?;
         for entry @ Entry { row, .. } in &self.entries {

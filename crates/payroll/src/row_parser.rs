@@ -66,7 +66,7 @@ impl<'a> RowParser<'a> {
             Vec::from_iter(account_column.into_iter().chain(external_id_column));
         payee_columns.sort_unstable();
         // A vector that grows is copied, which briefly doubles it. If this fails, it grows anyway.
-        let mut file = PayrollFile::default();
+        let mut file = PayrollFile { currency: options.currency, ..PayrollFile::default() };
         _ = file.rows.try_reserve_exact(sheet.estimate_row_count());
         Self {
             sheet,
