@@ -60,6 +60,7 @@ impl Payroll {
                 if outcome.is_stalled && outcome.run.as_ref().is_some_and(RunSummary::is_unfinished)
                 {
                     self.replace_state(RowState::Pending, outcome.get_unsettled_state());
+                    return Ok(None);
                 }
                 continue;
             }
@@ -72,20 +73,30 @@ impl Payroll {
                     let outcome = self
                         .follow_run(run_id, status.run, options, is_stopping, &on_progress)
                         .await?;
-                    self.load_results(&outcome).await?;
-                    break;
+                    return self.load_results(&outcome).await.map(|()| None);
                 }
                 Err(refusal) => refusal,
             };
             if matches!(refusal, RunRefusal::NotOpen | RunRefusal::NeedsRelease) {
                 self.replace_state(IN_RUN, BATCH_NOT_OPEN);
-                break;
+                return Ok(None);
             }
             self.replace_state(IN_RUN, RowState::Pending);
             if refusal != RunRefusal::OtherRun {
                 return Ok(Some(Problem::for_file(refusal.to_string())));
             }
             self.reload_pending_rows().await?;
+        }
+        // A run whose client has gone may have debited the last rows just now.
+        let is_saved =
+            |entry: &Entry| matches!(entry.state, RowState::Sent(TransferResult::Saved { .. }));
+        if self.entries.iter().any(is_saved) && !is_stopping.load(Ordering::Relaxed) {
+            let latest = self.batch_client.get_status().await?.run;
+            if let Some(run) = latest.filter(|run| run.state == RunState::Complete) {
+                self.follow_run(run.start.id, Some(run), options, is_stopping, &on_progress)
+                    .await?;
+            }
+            self.load_states(is_saved).await?;
         }
         Ok(None)
     }

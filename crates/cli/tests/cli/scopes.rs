@@ -106,6 +106,8 @@ fn get_variants(request: &Request) -> Vec<String> {
                 variants.push(get_variant(operation));
                 if let LedgerOperation::Payroll(request) = operation {
                     variants.push(get_variant(&request.action));
+                } else if let LedgerOperation::PayrollRun(request) = operation {
+                    variants.push(get_variant(&request.action));
                 }
             }
             _ => {}
@@ -209,6 +211,37 @@ fn list_payroll_cases() -> Vec<(LedgerOperation, &'static str)> {
     cases
 }
 
+fn list_payroll_run_cases() -> Vec<(LedgerOperation, &'static str)> {
+    use RunAction::*;
+    let create_operation = |payer, action| {
+        LedgerOperation::PayrollRun(RunRequest { payer, batch_name: "b".into(), action }.into())
+    };
+    let create_upload =
+        |from, to| StorePayments { run_id: 1, index: 0, transfers: create_transfers(from, to) };
+    let mut cases = vec![
+        (create_operation(OWN, create_upload(OTHER, 3)), WRITE_ALL),
+        (create_operation(OWN, create_upload(OWN, ISSUER_ACCOUNT)), ADMIN),
+    ];
+    for (payer, read, write) in [
+        (OWN, READ_OWN, WRITE_OWN),
+        (OTHER, READ_ALL, WRITE_ALL),
+        (ISSUER_ACCOUNT, READ_ALL, ADMIN),
+    ] {
+        let page = DraftPage { total: RowTotal::default(), rows: Default::default() };
+        let actions = [
+            (GetStatus, read),
+            (ReadDraftPages { first_index: 0, row_count: 1 }, read),
+            (OpenDraft { terms: DraftTerms::default(), replaces_committed: false }, write),
+            (StoreDraftPage { index: 0, page }, write),
+            (create_upload(payer, 3), write),
+            (Start(Box::default()), write),
+            (Cancel { run_id: None }, write),
+        ];
+        cases.extend(actions.map(|(action, expected)| (create_operation(payer, action), expected)));
+    }
+    cases
+}
+
 fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
     use LedgerOperation::*;
     let id = create_transfer_id();
@@ -293,6 +326,7 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         }));
     }
     cases.extend(list_payroll_cases());
+    cases.extend(list_payroll_run_cases());
     cases
 }
 
@@ -416,6 +450,7 @@ fn each_binary_request_is_allowed_to_exactly_the_tokens_of_its_row() {
         qualify_names::<LedgerOperation>(LedgerOperation::NAMES.iter().copied()),
         qualify_names::<HistoryQuery>(HistoryQuery::NAMES.iter().copied()),
         list_variants::<PayrollAction>(),
+        list_variants::<RunAction>(),
     ];
     let covered = BTreeSet::from_iter(cases.iter().flat_map(|(request, _)| get_variants(request)));
     let missing = Vec::from_iter(variants.iter().flatten().filter(|name| !covered.contains(*name)));
@@ -521,6 +556,19 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
     }
     let without_body =
         without_body.into_iter().map(|(route, id, row)| (route, id, Value::Null, row));
+    let payrolls = [("1", READ_OWN, WRITE_OWN), ("2", READ_ALL, WRITE_ALL)].into_iter();
+    let payrolls = payrolls.flat_map(|(account, read, write)| {
+        let terms = json!({"row_count": 1, "expected_total": 1});
+        let rows = json!({"rows": [{"reference": "a", "account": 3, "amount": 1}]});
+        [
+            ("PUT /v1/accounts/{id}/payrolls/{batch}", account, terms, write),
+            ("PUT /v1/accounts/{id}/payrolls/{batch}/rows/{page}", account, rows, write),
+            ("POST /v1/accounts/{id}/payrolls/{batch}/commit", account, Value::Null, write),
+            ("GET /v1/accounts/{id}/payrolls/{batch}", account, Value::Null, read),
+            ("GET /v1/accounts/{id}/payrolls/{batch}/rows", account, Value::Null, read),
+            ("POST /v1/accounts/{id}/payrolls/{batch}/cancel", account, Value::Null, write),
+        ]
+    });
     // These come last, since they close the accounts.
     let closures = [("1", READ_OWN, WRITE_OWN), ("2", READ_ALL, WRITE_ALL)].into_iter();
     let closures = closures.flat_map(|(account, read, write)| {
@@ -533,6 +581,7 @@ fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
         .into_iter()
         .map(|(route, body, row)| (route, "", body, row))
         .chain(without_body)
+        .chain(payrolls)
         .chain([
             ("PUT /v1/accounts/{id}/limits", "1", json!({"debit_limits": []}), ADMIN),
             ("POST /v1/accounts/{id}/seize", "1", create_transfer(json!({"to": 3})), ADMIN),
@@ -561,7 +610,14 @@ fn each_http_route_is_allowed_to_exactly_the_tokens_of_its_row() {
             .run_json(&format!("hold create --from {account} --to 3 --amount 0.01 --id {uuid}"), 0);
     }
     for (template, id, body, expected) in cases {
-        let values = [("{id}", id), ("{uuid}", &uuid), ("{index}", "0"), ("{name}", "new")];
+        let values = [
+            ("{id}", id),
+            ("{uuid}", &uuid),
+            ("{index}", "0"),
+            ("{name}", "new"),
+            ("{batch}", "jan"),
+            ("{page}", "0"),
+        ];
         let route = values
             .iter()
             .fold(template.to_owned(), |route, (name, value)| route.replace(name, value));

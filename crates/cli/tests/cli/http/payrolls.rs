@@ -215,6 +215,21 @@ fn concurrent_commits_and_runs_with_funds_for_one_all_succeed() {
 }
 
 #[test]
+fn a_rerun_waits_for_the_credits_of_rows_that_the_shard_has_just_debited() {
+    // The quota keeps the last debits uncredited for several blocks.
+    let cluster = start_cluster("--receipt-quota 2");
+    let text = String::from_iter((0..30).map(|index| format!("E{index},{},1\n", 4 * index + 1)));
+    let api = Api::new(&cluster, 0);
+    api.upload_rows("jan", &parse_rows(&text));
+    api.commit_draft("jan", "");
+    wait_until("every row is debited", || get_held(&cluster) == 0);
+    let report = run_payroll(&cluster, "run --json", "jan", &text).assert_code(0).stdout;
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["statuses"]["credited"]["rows"], 30, "{report}");
+    assert_eq!(get_balances::<120>(&cluster).iter().sum::<Amount>(), 3000);
+}
+
+#[test]
 fn a_batch_of_version_0_1_0_guards_against_a_commit() {
     let cluster = start_upgraded_cluster("complete");
     let api = Api::new(&cluster, 0);

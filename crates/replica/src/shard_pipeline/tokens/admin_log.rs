@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    CloseRequest, ClusterMap, DebitLimits, LedgerOperation, Operation, PayrollAction, Settings,
-    Transfer, expand_legs, format_account, is_system_account,
+    CloseRequest, ClusterMap, DebitLimits, LedgerOperation, Operation, PayrollAction, RunAction,
+    Settings, Transfer, expand_legs, format_account, is_system_account,
 };
 
 pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) -> Option<String> {
@@ -37,6 +37,12 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
         LedgerOperation::Payroll(ref request) if request.action == PayrollAction::Release => {
             Some("release payroll".into())
         }
+        LedgerOperation::PayrollRun(ref request) => match &request.action {
+            RunAction::StorePayments { transfers, .. } => {
+                describe_system_transfers(transfers.iter().copied())
+            }
+            _ => None,
+        },
         LedgerOperation::Cancel { from, id } if is_system_account(from) => {
             Some(format!("cancel transfer {id} from {}", format_account(from)))
         }
