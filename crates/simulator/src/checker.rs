@@ -4,6 +4,7 @@
 //! any replica applies it, and a response must match the model at some moment between its request
 //! and its arrival.
 
+mod assets;
 mod closures;
 mod copies;
 mod delay;
@@ -34,6 +35,8 @@ use bursa_protocol::{
     Response, ShardId, TransferResult,
 };
 
+use self::assets::LimitChecker;
+pub use self::assets::{ASSET_COUNT, LATER_FEE_CEILINGS};
 use self::closures::ClosureHistory;
 pub use self::copies::{CopyTracker, MountedDisk, take_inventories_with_store};
 use self::delay::BacklogTrace;
@@ -64,6 +67,7 @@ pub struct Checker {
     transactions: TransactionChecker,
     holds: HoldChecker,
     fees: FeeChecker,
+    limits: LimitChecker,
     payroll: PayrollChecker,
     external_ids: BTreeMap<String, AccountId>,
     closures: ClosureHistory,
@@ -114,6 +118,7 @@ impl Checker {
             details: DetailChecker::default(),
             holds: HoldChecker::default(),
             fees: FeeChecker::default(),
+            limits: LimitChecker::default(),
             payroll: PayrollChecker::default(),
             external_ids: BTreeMap::new(),
             closures: ClosureHistory::default(),
@@ -139,6 +144,7 @@ impl Checker {
     pub fn record_request(&mut self, id: RequestId, shard: ShardId, operation: Operation) {
         self.record_run_request(id, &operation);
         let operation = self.payroll.record_request(shard, operation);
+        self.limits.record_request(&operation);
         let mut results = Vec::new();
         match &operation {
             Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) => {
@@ -194,6 +200,7 @@ impl Checker {
         self.model = model;
         self.details.forget_state();
         self.holds.open.clear();
+        self.limits.has_recovered = true;
         self.closures.record_recovery();
         self.freezes.record_recovery();
         self.keys.values_mut().for_each(KeyHistory::forget_results);
@@ -232,6 +239,7 @@ impl Checker {
                 self.check_close_error(request.shard, request.first_version, error)?
             }
             Response::Failed(_) => {}
+            _ if self.check_asset_response(&request, response)? => {}
             _ if self.check_detailed_response(&mut request, response)? => {}
             Response::Transfers(updates) => self.check_transfer_updates(&mut request, updates)?,
             response => self.check_read(&request, response)?,

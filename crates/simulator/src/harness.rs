@@ -42,6 +42,18 @@ pub struct Harness {
     read_batches: BTreeMap<RequestId, SentBatch>,
 }
 
+/// Replaces each variant that differs from another only in its encoding.
+fn normalize_response(response: Response) -> Response {
+    match response {
+        Response::GroupedAccounts(accounts) => Response::Accounts(accounts),
+        Response::GroupedAccountPage(page) => Response::AccountPage(page),
+        Response::AssetAudit { current_epoch, capture, last_recovery } => {
+            Response::Audit { current_epoch, capture, last_recovery }
+        }
+        response => response,
+    }
+}
+
 impl Harness {
     pub fn new(options: ClusterOptions) -> Self {
         let checker = Checker::new(options.ledger);
@@ -91,6 +103,7 @@ impl Harness {
                     self.check_batch_response(id, response)?
                 }
                 Some(Step::Response(id, response)) => {
+                    let response = normalize_response(response);
                     self.checker.check_response(id, &response)?;
                     if let Some(mut call) = self.client.receive(&self.cluster, id, &response) {
                         call.responses.push(response);

@@ -93,6 +93,8 @@ pub struct SeedOverrides {
     pub shard_count: Option<u32>,
     /// Makes any seed one of those with five replicas.
     pub has_five_replicas: bool,
+    /// Makes any seed one of those with several assets and spending limits.
+    pub has_assets: bool,
     /// The nodes unload idle links and skip idle ticks, as they do with many shards.
     pub is_sparse: bool,
 }
@@ -120,7 +122,9 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         options = config::draw_cluster_options(&mut rng);
     }
     options.mount_disk = overrides.mount_disk.unwrap_or(options.mount_disk);
-    let has_upgrade = overrides.focus.is_none() && upgrade::draw_upgrade(seed, &mut options);
+    let has_assets = overrides.has_assets || load::has_assets(seed);
+    let has_upgrade =
+        overrides.focus.is_none() && !has_assets && upgrade::draw_upgrade(seed, &mut options);
     let has_five_replicas =
         overrides.has_five_replicas || overrides.focus.is_none() && five_replicas::is_drawn(seed);
     if has_five_replicas {
@@ -143,13 +147,18 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
         has_settings_changes: overrides.focus.is_none() && settings::has_settings_changes(seed),
         rng,
     };
+    let run_all = || {
+        if has_assets {
+            run.load.set_up_assets(&mut run.harness, seed)?;
+        }
+        run.run_with_focus(overrides.focus)
+    };
     // Production code asserts its invariants, so a panic is a finding like any other.
-    let verdict = catch_unwind(AssertUnwindSafe(|| run.run_with_focus(overrides.focus)))
-        .unwrap_or_else(|payload| {
-            let text = payload.downcast_ref::<&str>().map(|text| text.to_string());
-            let evidence = text.or_else(|| payload.downcast_ref::<String>().cloned());
-            Err(Violation { promise: "panic", evidence: evidence.unwrap_or_default() })
-        });
+    let verdict = catch_unwind(AssertUnwindSafe(run_all)).unwrap_or_else(|payload| {
+        let text = payload.downcast_ref::<&str>().map(|text| text.to_string());
+        let evidence = text.or_else(|| payload.downcast_ref::<String>().cloned());
+        Err(Violation { promise: "panic", evidence: evidence.unwrap_or_default() })
+    });
 
     if verdict.is_err() {
         run.harness.log_replicas();
@@ -193,7 +202,8 @@ impl SeedRun {
     }
 
     fn run_phases(&mut self) -> Verdict {
-        let end = self.rng.random_range(Duration::from_secs(3)..Duration::from_secs(15));
+        let duration = self.rng.random_range(Duration::from_secs(3)..Duration::from_secs(15));
+        let end = self.harness.get_time() + duration;
         if self.has_upgrade {
             self.install_old_binaries();
         }

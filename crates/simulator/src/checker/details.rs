@@ -7,7 +7,7 @@ use bursa_ledger::RequestId;
 use bursa_protocol::{
     AccountId, DetailedRecord, DetailedTransfer, Details, Event, HistoryQuery, LedgerOperation,
     Leg, LegPosition, Operation, RecordKind, RejectReason, Response, SUPPLY_MAX, Transfer,
-    TransferDetails, TransferResult, TransferUpdates,
+    TransferDetails, TransferResult, TransferUpdates, have_same_asset,
 };
 
 use super::transfers::get_counter_name;
@@ -67,6 +67,9 @@ impl Attempt {
             RecordKind::Rejected(RejectReason::UnknownOriginal) => self.has_unknown_original,
             RecordKind::Rejected(RejectReason::SameAccount) => {
                 legs.any(|leg| leg.to == transfer.from)
+            }
+            RecordKind::Rejected(RejectReason::AssetMismatch) => {
+                legs.any(|leg| !have_same_asset(transfer.from, leg.to))
             }
             RecordKind::Rejected(RejectReason::InvalidAmount) => {
                 is_invalid(transfer.amount) || legs.any(|leg| is_invalid(leg.amount))

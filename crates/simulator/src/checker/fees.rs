@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bursa_ledger::RequestId;
 use bursa_protocol::{
     Amount, Event, HoldAction, LedgerOperation, RecordKind, ShardId, Transfer, TransferResult,
-    TransferUpdates,
+    TransferUpdates, have_same_asset,
 };
 
 use super::Checker;
+use super::assets::get_fee_ceiling;
 use crate::violation::{Verdict, require};
 
 /// A source may charge a base fee for this long, and those before a recovery were not observed.
@@ -59,6 +60,18 @@ impl FeeChecker {
     }
 }
 
+/// Returns the lowest and the highest price whose fraction of `first_ceiling` rounds up to the fee of
+/// each of the `winners`.
+fn find_prices(first_ceiling: Amount, winners: &[&Event]) -> Option<(Amount, Amount)> {
+    let (mut lowest, mut highest) = (0, Amount::MAX);
+    for Event { record, .. } in winners {
+        let ceiling = get_fee_ceiling(first_ceiling, record.from);
+        lowest = lowest.max((record.fee - 1) * first_ceiling / ceiling + 1);
+        highest = highest.min(record.fee * first_ceiling / ceiling);
+    }
+    (lowest <= highest).then_some((lowest, highest))
+}
+
 impl Checker {
     /// Checks the auctions among the events of `shard` from `first_index` on, which are whole entries.
     pub(super) fn check_fees(&mut self, shard: ShardId, first_index: usize) -> Verdict {
@@ -82,26 +95,47 @@ impl Checker {
                     .push(event);
             }
         }
-        for (&(destination, _), winners) in &auctions {
-            let (first, fee) = (winners[0], winners[0].record.fee);
-            let other = winners.iter().find(|winner| winner.record.fee != fee);
-            require!(other.is_none(), "fees", "{first:?} and {other:?} won one auction");
-            let mut bids = self.fees.bids.range((shard, 0, 0)..(shard + 1, 0, 0));
+        for (&(destination, height), winners) in &auctions {
+            let ceilings = self.model.settings.list_fee_ceilings(shard, height);
+            let prices = Vec::from_iter(
+                ceilings.filter_map(|ceiling| Some((ceiling, find_prices(ceiling, winners)?))),
+            );
+            require!(!prices.is_empty(), "fees", "{winners:?} won one auction at several prices");
+            let is_explained = |(ceiling, (lowest, highest))| {
+                let mut bids = self.fees.bids.range((shard, 0, 0)..(shard + 1, 0, 0));
+                let mut base_fees =
+                    self.fees.base_fees.range((destination, lowest)..=(destination, highest));
+                base_fees.next().is_some()
+                    || bids.any(|(_, bid)| {
+                        let fee = (lowest * get_fee_ceiling(ceiling, bid.transfer.from))
+                            .div_ceil(ceiling);
+                        self.can_set_price(bid, fee, destination, winners)
+                    })
+            };
+            let first = winners[0];
             require!(
-                self.fees.base_fees.contains(&(destination, fee))
-                    || bids.any(|(_, bid)| self.can_set_price(bid, destination, winners)),
+                prices.into_iter().any(is_explained),
                 "fees",
                 "neither a base fee nor a distinct, live and funded bid explains the fee of {first:?}"
             );
+            let is_mixed =
+                winners.iter().any(|it| !have_same_asset(it.record.from, first.record.from));
+            self.counters.add("paths/auctions won in several assets", is_mixed.into());
         }
         self.counters.add("checks/auctions", auctions.len() as u64);
         Ok(())
     }
 
-    fn can_set_price(&self, bid: &Bid, destination: ShardId, winners: &[&Event]) -> bool {
+    /// `fee` is the price in the asset of `bid`.
+    fn can_set_price(
+        &self,
+        bid: &Bid,
+        fee: Amount,
+        destination: ShardId,
+        winners: &[&Event],
+    ) -> bool {
         let Transfer { id, from, to, amount, max_fee } = bid.transfer;
         let (first, last) = (winners[0], winners[winners.len() - 1]);
-        let fee = first.record.fee;
         if bid.is_capture {
             return fee <= max_fee
                 && !winners.iter().any(|it| (it.record.from, it.record.id) == (from, id));

@@ -8,15 +8,16 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::Limits;
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, Details, Event, ISSUER_ACCOUNT, LedgerConfig,
-    Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId, get_fee_account,
-    get_shard,
+    Account, AccountId, AccountStatus, Amount, AssetId, Details, Event, FIRST_ASSET, LedgerConfig,
+    Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId, get_asset,
+    get_asset_fee_account, get_first_account_index, get_shard, have_same_asset, is_system_account,
 };
 
 pub use self::details::select_legs;
 use self::holds::HoldEvents;
 pub use self::holds::get_captured_funds;
 use self::settings::SettingsTrace;
+use super::assets::{ASSET_COUNT, get_fee_ceiling, list_system_accounts};
 use super::timeline::{Payment, get_payment};
 use crate::violation::{Verdict, require, violate};
 
@@ -50,10 +51,10 @@ struct ShardModel {
     events: Vec<Event>,
     /// Each account's states, with the version at which each begins.
     accounts: BTreeMap<AccountId, Vec<(usize, AccountState)>>,
-    /// The ordinary accounts, in order of creation.
+    /// The ordinary accounts of the first asset, in order of creation.
     ordinary_accounts: Vec<AccountId>,
-    /// Absent after a recovery, until an account has shown where the ids continue.
-    next_account: Option<AccountId>,
+    /// An asset is absent after a recovery, until an account has shown where its ids continue.
+    next_accounts: BTreeMap<AssetId, AccountId>,
     /// The blocks from this height on hold no replayed credit.
     first_regular_height: u64,
     /// How many of `events` the latest recovery has left.
@@ -95,7 +96,8 @@ pub struct Pair {
 impl Model {
     pub fn new(config: LedgerConfig) -> Self {
         let mut shards: Vec<_> = (0..config.shard_count).map(|_| ShardModel::default()).collect();
-        let system_accounts = (0..config.shard_count).map(get_fee_account).chain([ISSUER_ACCOUNT]);
+        let system_accounts = (0..config.shard_count)
+            .flat_map(|shard| list_system_accounts(shard, config.shard_count));
         for account in (0..config.account_count).chain(system_accounts) {
             let shard = &mut shards[get_shard(account, config.shard_count) as usize];
             let state =
@@ -105,7 +107,10 @@ impl Model {
         }
         for (index, shard) in (0..).zip(&mut shards) {
             let count = shard.ordinary_accounts.len() as u64;
-            shard.next_account = Some(count * u64::from(config.shard_count) + index);
+            for asset in 0..ASSET_COUNT {
+                let first = get_first_account_index(asset, config.shard_count).max(count);
+                shard.next_accounts.insert(asset, first * u64::from(config.shard_count) + index);
+            }
         }
         let (settled, restored_payments, holds, pairs) = Default::default();
         Self {
@@ -138,15 +143,18 @@ impl Model {
         self.shards[shard as usize].accounts.keys().copied()
     }
 
-    /// Returns the ordinary accounts of `shard`, in order of creation.
+    /// Returns the first asset's ordinary accounts of `shard`, in order of creation.
     pub fn get_ordinary_accounts(&self, shard: ShardId) -> &[AccountId] {
         &self.shards[shard as usize].ordinary_accounts
     }
 
-    /// Returns what the recovery account has paid on `shard` by `version`, less the repayments.
+    /// Returns what the recovery account has paid on `shard` by `version`, less the repayments, in
+    /// the first asset.
     pub fn get_shortfall_at(&self, shard: ShardId, version: usize) -> i128 {
         let events = &self.get_events(shard)[..version];
-        events.iter().map(|event| event.record.get_recovery_adjustment()).sum()
+        let records = events.iter().map(|event| event.record);
+        let records = records.filter(|record| record.get_asset() == FIRST_ASSET);
+        records.map(|record| record.get_recovery_adjustment()).sum()
     }
 
     pub fn get_first_regular_height(&self, shard: ShardId) -> u64 {
@@ -290,7 +298,7 @@ impl Model {
                 RecordKind::AccountClosing | RecordKind::AccountClosed => {
                     self.set_status(shard, &record)?
                 }
-                RecordKind::Recovered => self.shards[shard as usize].next_account = None,
+                RecordKind::Recovered => self.shards[shard as usize].next_accounts.clear(),
                 RecordKind::Frozen | RecordKind::Unfrozen => self.set_frozen(shard, &record)?,
                 RecordKind::Local
                 | RecordKind::Hold(_)
@@ -350,10 +358,12 @@ impl Model {
         let is_local = destination == shard;
         let is_valid = record.from != record.to
             && (1..=SUPPLY_MAX).contains(&record.amount)
+            && have_same_asset(record.from, record.to)
             && is_local == (record.kind == RecordKind::Local)
             && self.get_account(record.to).is_some();
         require!(is_valid, "P1", "{record:?} is not a valid transfer");
-        let fee_limit = if is_local { 0 } else { self.settings.get_fee_max(shard, height) };
+        let ceiling = get_fee_ceiling(self.settings.get_fee_max(shard, height), record.from);
+        let fee_limit = if is_local { 0 } else { ceiling };
         require!(record.fee <= fee_limit, "P5", "the fee of {record:?} exceeds {fee_limit}");
 
         let (payer, cost) = (self.get_account(record.from), record.amount + record.fee);
@@ -370,7 +380,8 @@ impl Model {
         });
         require!(can_pay, "P3", "{record:?} debits {payer:?}");
         self.update_account(shard, record.from, |state| state.balance -= cost)?;
-        self.update_account(shard, get_fee_account(shard), |state| state.balance += record.fee)?;
+        let fee_account = get_asset_fee_account(get_asset(record.from), shard);
+        self.update_account(shard, fee_account, |state| state.balance += record.fee)?;
         if is_local {
             return self.update_account(shard, record.to, |state| state.balance += record.amount);
         }
@@ -406,7 +417,8 @@ impl Model {
         let is_justified = match reason {
             RejectReason::Cancelled
             | RejectReason::UnknownAccount
-            | RejectReason::AccountClosed => true,
+            | RejectReason::AccountClosed
+            | RejectReason::LimitExceeded => true,
             RejectReason::IdConflict
             | RejectReason::UnknownOriginal
             | RejectReason::RefundExceedsOriginal
@@ -417,9 +429,8 @@ impl Model {
             | RejectReason::HoldVoided
             | RejectReason::HoldExpired
             | RejectReason::AmountExceedsHold
-            | RejectReason::PayersNotColocated
-            | RejectReason::LimitExceeded => false,
-            RejectReason::AssetMismatch => !bursa_protocol::have_same_asset(record.from, record.to),
+            | RejectReason::PayersNotColocated => false,
+            RejectReason::AssetMismatch => !have_same_asset(record.from, record.to),
             RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
             RejectReason::SameAccount => record.from == record.to,
             RejectReason::AccountFrozen => payer.is_some_and(|payer| payer.frozen),
@@ -433,10 +444,12 @@ impl Model {
     }
 
     fn create_account(&mut self, shard: ShardId, account: AccountId) -> Verdict {
-        let ShardModel { ordinary_accounts, next_account, .. } = &self.shards[shard as usize];
-        let is_next = match *next_account {
-            Some(expected) => account == expected,
-            None => ordinary_accounts.iter().all(|&earlier| earlier < account),
+        let (state, asset) = (&self.shards[shard as usize], get_asset(account));
+        let next_account = state.next_accounts.get(&asset);
+        let is_next = match next_account {
+            Some(&expected) => account == expected,
+            None => (state.accounts.range(account..))
+                .all(|(&id, _)| is_system_account(id) || get_asset(id) != asset),
         };
         require!(is_next, "accounts", "created account {account}, not {next_account:?}");
         self.insert_account(shard, account);
@@ -445,8 +458,9 @@ impl Model {
 
     fn insert_account(&mut self, shard: ShardId, account: AccountId) {
         let state = &mut self.shards[shard as usize];
-        state.ordinary_accounts.push(account);
-        state.next_account = Some(account + u64::from(self.config.shard_count));
+        let asset = get_asset(account);
+        state.ordinary_accounts.extend((asset == FIRST_ASSET).then_some(account));
+        state.next_accounts.insert(asset, account + u64::from(self.config.shard_count));
         state.accounts.insert(account, vec![(state.events.len() + 1, AccountState::default())]);
     }
 

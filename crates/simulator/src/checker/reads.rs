@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bursa_protocol::{
     Account, AccountId, Audit, AuditCapture, BlockSummary, CreatedAccount, Event, HistoryQuery,
     LedgerOperation, Operation, RecordKind, Response, ShardId, StatementCursor, StatementPage,
-    TransferStatus, get_fee_account,
+    TransferStatus, get_asset, get_asset_fee_account,
 };
 
 use super::{Checker, OpenRequest, TransferKey};
@@ -181,7 +181,7 @@ impl Checker {
         versions.any(|version| self.model.is_account_at(account.id, Some(account), version))
     }
 
-    fn is_creation(
+    pub(super) fn is_creation(
         &mut self,
         request: &OpenRequest,
         external_id: &str,
@@ -227,6 +227,9 @@ impl Checker {
             let audit = Audit::from_captures(&captures.values().cloned().collect::<Vec<_>>());
             require!(audit.is_ok(), "P3", "epoch {epoch} has {audit:?}");
             self.counters.add("checks/audits", 1);
+            let is_later_in_flight = audit.get_totals(1).in_flight > 0;
+            self.counters
+                .add("paths/audits with a later asset in flight", is_later_in_flight.into());
             self.counters.add("paths/audits with money in flight", u64::from(audit.in_flight > 0));
         }
         Ok(())
@@ -290,7 +293,8 @@ impl Checker {
         Event { record, .. }: &Event,
     ) -> bool {
         use RecordKind::{Credit, Debit, Local, Repayment, Shortfall};
-        let is_fee_account = account == get_fee_account(self.model.get_shard(account));
+        let is_fee_account =
+            account == get_asset_fee_account(get_asset(record.from), self.model.get_shard(account));
         let is_payer = matches!(record.kind, Local | Debit | Repayment) && record.from == account;
         let is_payee = matches!(record.kind, Local | Credit | Shortfall) && record.to == account;
         is_payer || is_payee || is_fee_account && record.fee > 0

@@ -16,6 +16,7 @@ use bursa_replica::get_recovery_epoch;
 use bursa_storage::HistoryView;
 
 use super::Checker;
+use super::assets::find_implied_balance;
 use super::model::Model;
 use super::replicas::ShardTrace;
 use super::reports::{Evidence, ReportChecker};
@@ -336,7 +337,7 @@ impl RecoveryChecker {
             }
         }
         for (&id, &expected) in &trace.timeline.balances {
-            let balance = ledger.get_account(id).map(|account| account.balance);
+            let balance = ledger.get_account(id).map(|it| it.balance).or(find_implied_balance(id));
             require!(
                 balance == Some(expected),
                 "P3",

@@ -9,6 +9,7 @@ use bursa_replica::get_recovery_epoch;
 use bursa_storage::{Disk, HistoryView, StorageError};
 
 use super::Checker;
+use super::assets::find_implied_balance;
 use crate::cluster::Cluster;
 use crate::violation::{Verdict, require, violate};
 
@@ -258,6 +259,7 @@ impl Checker {
     fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
         self.check_closure_rules(shard, &event.record)?;
         self.freezes.check_record(&event.record)?;
+        self.check_spending_limit(shard, &event)?;
         let is_checked =
             event.record.kind.settles_id() && self.check_transaction_event(&event, true)?;
         self.model.append_event(shard, event, is_checked && event.details.leg.is_some())?;
@@ -282,8 +284,10 @@ impl Checker {
         for id in self.model.get_accounts(shard) {
             let (state, expected) =
                 (ledger.get_account(id), self.model.get_account_at(id, version));
+            let is_implied =
+                state.is_none() && find_implied_balance(id) == expected.map(|it| it.balance);
             require!(
-                self.model.is_account_at(id, state.as_ref(), version),
+                is_implied || self.model.is_account_at(id, state.as_ref(), version),
                 "P3",
                 "after {version} events, node {node} has {state:?} in account {id}, not {expected:?}"
             );

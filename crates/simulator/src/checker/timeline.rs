@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_protocol::{
-    AccountId, Amount, Event, HoldState, ISSUER_ACCOUNT, LedgerConfig, Record, RecordKind, ShardId,
-    TransferId, get_fee_account, get_shard,
+    AccountId, Amount, Event, HoldState, LedgerConfig, Record, RecordKind, ShardId, TransferId,
+    get_asset, get_asset_fee_account, get_shard,
 };
 
 use super::TransferKey;
+use super::assets::list_system_accounts;
 use super::model::{get_captured_funds, get_key};
 use crate::violation::{Verdict, require, violate};
 
@@ -37,7 +38,8 @@ pub struct Timeline {
 
 impl Timeline {
     pub fn new(config: &LedgerConfig, shard: ShardId) -> Self {
-        let accounts = (0..config.account_count).chain([get_fee_account(shard), ISSUER_ACCOUNT]);
+        let accounts =
+            (0..config.account_count).chain(list_system_accounts(shard, config.shard_count));
         let own_accounts = accounts.filter(|&id| get_shard(id, config.shard_count) == shard);
         Self {
             shard,
@@ -133,7 +135,8 @@ impl Timeline {
     fn apply_record(&mut self, record: &Record) -> Verdict {
         let Record { from, to, amount, fee, .. } = *record;
         let [amount, fee] = [amount, fee].map(i128::from);
-        let debit = [(from, -amount - fee), (get_fee_account(self.shard), fee)];
+        let debit =
+            [(from, -amount - fee), (get_asset_fee_account(get_asset(from), self.shard), fee)];
         let changes = match record.kind {
             RecordKind::Local => &[debit[0], debit[1], (to, amount)][..],
             RecordKind::Debit | RecordKind::Repayment => &debit,

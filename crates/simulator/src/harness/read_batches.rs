@@ -53,6 +53,7 @@ impl Harness {
             response => violate!("response", "a batch of reads got {response:?}"),
         };
         for (index, response) in reads.results {
+            let response = super::normalize_response(response);
             self.checker.check_response(sent[index as usize].0, &response)?;
             let is_answer = !matches!(response, Response::Failed(_));
             self.checker.counters.add("paths/batched reads", is_answer.into());

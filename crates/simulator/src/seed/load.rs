@@ -1,5 +1,6 @@
 //! Draws what clients send: every kind of operation, valid or not, with resends.
 
+mod assets;
 mod closures;
 mod details;
 mod duplicates;
@@ -19,6 +20,8 @@ use bursa_protocol::{
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use self::assets::AssetLoad;
+pub use self::assets::has_assets;
 use self::closures::ClosureLoad;
 use self::duplicates::Duplicates;
 pub use self::holds::has_holds;
@@ -47,6 +50,7 @@ pub struct Load {
     detailed: Vec<DetailedTransfer>,
     /// Present once most account creations are of new customers: the ids that they were given.
     new_accounts: Option<Vec<AccountId>>,
+    assets: Option<AssetLoad>,
     closures: ClosureLoad,
     duplicates: Duplicates,
     payroll: PayrollLoad,
@@ -75,6 +79,7 @@ impl Load {
             transfers: Vec::new(),
             detailed: Vec::new(),
             new_accounts: None,
+            assets: None,
             closures: ClosureLoad::new(config, seed),
             duplicates: Duplicates::new(seed),
             payroll: PayrollLoad::new(config, seed),
@@ -120,7 +125,11 @@ impl Load {
         let now = harness.get_time();
         if now >= self.next_operation {
             self.next_operation = now + self.rng.random_range(Duration::ZERO..2 * self.mean_gap);
+            self.assets.iter_mut().for_each(AssetLoad::draw_asset);
             self.schedule_operation(now);
+            if let Some(operation) = self.assets.as_mut().and_then(AssetLoad::draw_operation) {
+                self.scheduled.push(now, operation);
+            }
             if self.rng.random_ratio(1, 4) {
                 self.schedule_read_batch(now);
             }
@@ -151,6 +160,9 @@ impl Load {
     /// Resends most of what failed, and follows statements to their next page.
     pub fn complete_call(&mut self, call: Call, now: Duration) {
         if self.duplicates.complete_call(call.id) || self.payroll.complete_call(&call, now) {
+            return;
+        }
+        if self.assets.as_mut().is_some_and(|assets| assets.complete_call(&call)) {
             return;
         }
         self.schedule_follow_up_reads(&call, now);
@@ -265,7 +277,11 @@ impl Load {
 
     fn draw_batch(&mut self, shard: ShardId) -> (ShardId, Operation) {
         let length = self.rng.random_range(1..=self.batch_length_max);
-        let mut transfers: Vec<_> = (0..length).map(|_| self.draw_transfer(shard)).collect();
+        let draw_transfer = |_| {
+            self.assets.iter_mut().for_each(AssetLoad::draw_asset);
+            self.draw_transfer(shard)
+        };
+        let mut transfers: Vec<_> = (0..length).map(draw_transfer).collect();
         if self.rng.random_ratio(1, 10) {
             let duplicate = self.draw_variant(transfers[0]);
             transfers.push(duplicate);
@@ -307,6 +323,7 @@ impl Load {
             }
             _ => {}
         }
+        let transfer = self.assets.as_mut().map_or(transfer, |it| it.convert_transfer(transfer));
         self.transfers.push(transfer);
         transfer
     }

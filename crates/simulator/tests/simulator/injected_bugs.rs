@@ -58,6 +58,12 @@ fn a_re_emitted_receipt() {
 }
 
 #[test]
+fn a_limit_that_ignores_unapplied_payments() {
+    let overrides = SeedOverrides { has_assets: true, ..Default::default() };
+    assert_detected_with(Some(InjectedBug::UnappliedSpendingIgnored), overrides, &["limits"]);
+}
+
+#[test]
 fn a_skipped_receipt() {
     assert_detected(Some(InjectedBug::SkippedReceipt), None, &["P2"]);
 }

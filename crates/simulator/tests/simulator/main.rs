@@ -2,6 +2,7 @@
 
 mod archive_moves;
 mod arrival;
+mod assets;
 mod backpressure;
 mod backup;
 mod bulk_load;

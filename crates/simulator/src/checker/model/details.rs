@@ -77,7 +77,9 @@ impl Model {
             })),
             // These depend on what the client sent, and when.
             RejectReason::UnknownOriginal => Some(refund_of.is_some()),
-            RejectReason::InvalidAmount | RejectReason::SameAccount => leg.map(|_| true),
+            RejectReason::InvalidAmount
+            | RejectReason::SameAccount
+            | RejectReason::AssetMismatch => leg.map(|_| true),
             _ => None,
         }
     }

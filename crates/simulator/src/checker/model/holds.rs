@@ -1,6 +1,8 @@
 //! The model's holds: each reserves available funds, and ends at most once.
 
-use bursa_protocol::{Amount, Event, HoldState, Record, RecordKind, SUPPLY_MAX, ShardId};
+use bursa_protocol::{
+    Amount, Event, HoldState, Record, RecordKind, SUPPLY_MAX, ShardId, have_same_asset,
+};
 
 use super::{Model, TransferKey};
 use crate::violation::{Verdict, require};
@@ -71,6 +73,7 @@ impl Model {
         if state == HoldState::Held {
             let payer = self.get_account(from);
             let is_valid = from != to
+                && have_same_asset(from, to)
                 && (1..=SUPPLY_MAX).contains(&amount)
                 && self.get_account(to).is_some()
                 && payer.is_some_and(|payer| !payer.frozen && payer.get_available() >= amount);

@@ -64,9 +64,12 @@ impl SettingsTrace {
         self.get_quota_max(shard, latest.map_or(0, |(&(_, height), _)| height))
     }
 
+    pub fn list_fee_ceilings(&self, shard: ShardId, height: u64) -> impl Iterator<Item = Amount> {
+        self.list_candidates(shard, height).into_iter().map(|settings| settings.target.fee_ceiling)
+    }
+
     pub fn get_fee_max(&self, shard: ShardId, height: u64) -> Amount {
-        let candidates = self.list_candidates(shard, height).into_iter();
-        candidates.map(|settings| settings.target.fee_ceiling).fold(0, Amount::max)
+        self.list_fee_ceilings(shard, height).fold(0, Amount::max)
     }
 
     pub fn get_highest_fee_ceiling(&self) -> Amount {

@@ -1,0 +1,32 @@
+//! Runs with several assets and with spending limits.
+
+use bursa_simulator::{Counters, SeedOverrides, SeedReport, run_seed_with};
+use rayon::prelude::*;
+
+const EXPECTED_COUNTERS: &[&str] = &[
+    "checks/spending limits",
+    "paths/auctions won in several assets",
+    "paths/audits with a later asset in flight",
+    "paths/holds captured",
+    "paths/recoveries",
+    "paths/shortfalls",
+    "results/rejected: asset_mismatch",
+    "results/rejected: limit_exceeded",
+];
+
+fn run_seed_with_assets(seed: u64) -> SeedReport {
+    run_seed_with(seed, SeedOverrides { has_assets: true, ..Default::default() })
+}
+
+#[test]
+fn each_asset_is_conserved_and_each_limit_is_exact_through_faults() {
+    let reports: Vec<_> = (0..240).into_par_iter().map(run_seed_with_assets).collect();
+    let (mut counters, mut failures) = (Counters::default(), Vec::new());
+    for report in reports {
+        counters.merge(&report.counters);
+        failures.extend(report.violation.map(|violation| (report.seed, violation)));
+    }
+    assert_eq!(failures, []);
+    let unreached = Vec::from_iter(EXPECTED_COUNTERS.iter().filter(|it| counters.get(it) == 0));
+    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
