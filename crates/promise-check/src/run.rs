@@ -14,13 +14,13 @@ use crate::cli::Cli;
 use crate::http::HttpClient;
 use crate::record::{
     AccountId, Audit, Call, CaseGroup, Event, EventKind, ISSUER, Outcome, RECORD_FORMAT, Record,
-    Rewind, ShardIndex, ShardStatus, Transfer, compute_shard,
+    Rewind, ShardIndex, ShardStatus, Transfer, compute_shard, is_issuer,
 };
 use crate::session::{ClusterSettings, EventCursor, RECOVERY_TIMEOUT, Session};
 use crate::settle_wallet::settle_wallet;
 use crate::workload::{
     ACCOUNTS_PER_SHARD, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, LARGE_BALANCE, LOW_BALANCE_INDEX,
-    Payroll, Role, ShardAccounts, Workload, generate_id,
+    Payroll, Role, SecondAsset, ShardAccounts, Workload, generate_id,
 };
 
 /// How many transfers with a final outcome are sent once more after the faults.
@@ -63,8 +63,8 @@ impl Load<'_> {
             _ if self.has_bursts => [Bursts].into(),
             _ if self.expects_rewind && self.has_wallet => [Rewind, Wallet].into(),
             _ if self.expects_rewind => [Rewind].into(),
-            Some(_) => [Transfers, Tokens, Wallet, Closures, Payroll, Exports].into(),
-            None => [Transfers, Tokens, Wallet, Closures].into(),
+            Some(_) => [Transfers, Tokens, Wallet, Closures, Assets, Payroll, Exports].into(),
+            None => [Transfers, Tokens, Wallet, Closures, Assets].into(),
         }
     }
 }
@@ -139,6 +139,9 @@ pub(crate) fn record_run<'h>(
     workload.history = fill_history(&mut session, &workload, load.history_transfers)?;
 
     let case_groups = load.list_case_groups();
+    if case_groups.contains(&CaseGroup::Assets) {
+        workload.second_asset = Some(SecondAsset::create(&mut session, settings.shard_count)?);
+    }
     if !load.has_bursts {
         workload.missing_cases = MissingCases::new(&case_groups).into();
     }
@@ -171,6 +174,9 @@ pub(crate) fn record_run<'h>(
     session.log_message("the load has ended; settling every transfer");
     settle_transfers(&mut session, &workload)?;
     settle_wallet(&mut session)?;
+    if let Some(asset) = &workload.second_asset {
+        session.retry_until("the audit of the second asset", |s| s.read_settled_audit(asset.id))?;
+    }
     let final_audit = wait_until_credited(&mut session)?;
     if load.has_wallet {
         let cursor = workload.feed_cursor.get_mut().expect("no client panics");
@@ -319,7 +325,7 @@ fn list_clients(node_count: usize, load: &Load) -> impl Iterator<Item = (Role, u
         other_roles.extend([CheckoutClient, PaymentClient].repeat(3));
         other_roles.push(PastTimeReader);
         if !load.expects_rewind {
-            other_roles.extend([AccountCloser, AccountCloser, Exporter]);
+            other_roles.extend([AccountCloser, AccountCloser, LimitedCustomer, Exporter]);
         }
     }
     (node_roles.into_iter())
@@ -398,7 +404,7 @@ pub(crate) fn settle_transfers(session: &mut Session, workload: &Workload) -> Re
     let sample = settled.iter().step_by(settled.len() / MAX_FINAL_RESENDS + 1);
     let (supply_changes, resends): (Vec<_>, Vec<_>) = (sample.chain(&unknown))
         .map(|&transfer| Transfer { max_fee: HIGH_MAX_FEE, ..transfer })
-        .partition(|transfer| transfer.from == ISSUER || transfer.to == ISSUER);
+        .partition(|transfer| is_issuer(transfer.from) || is_issuer(transfer.to));
     for transfer in supply_changes {
         session.retry_until("a mint or burn", |s| {
             s.change_supply(transfer, "saved").is_final().then_some(())

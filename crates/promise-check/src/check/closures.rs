@@ -2,10 +2,10 @@
 
 use super::history::{History, LocatedEvent, list_run_events};
 use super::{Report, require};
-use crate::record::{AccountStatus, Amount, EventKind, ISSUER};
+use crate::record::{AccountStatus, Amount, EventKind, is_issuer};
 
 pub fn check_closures(history: &History, report: &mut Report) {
-    for located in list_run_events(history.record).filter(|e| e.event.account() != ISSUER) {
+    for located in list_run_events(history.record).filter(|e| !is_issuer(e.event.account())) {
         check_event(history, located, report);
     }
     for (account, states) in &history.states {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::record::{
     AccountStatus, Call, CaseGroup, HoldAction, HoldState, ISSUER, Operation, Outcome, Record,
-    Refusal, Rejection, RowStatus, compute_shard,
+    Refusal, Rejection, RowStatus, compute_asset, compute_shard,
 };
 
 type Predicate = fn(&Call) -> bool;
@@ -47,6 +47,17 @@ const TRANSFER_CASES: &[(&str, Predicate)] = {
         case!(END_OF_EVENTS_CASE, ReadEvents { events, .. } if events.is_empty()),
         case!("read: shard with backlog above quota", ReadShard { status, .. } if status.backlog > status.receipt_quota),
         case!("read: audit with money in flight", ReadAudit(audit) if audit.in_flight > 0),
+    ]
+};
+
+#[rustfmt::skip]
+const ASSET_CASES: &[(&str, Predicate)] = {
+    use {Call::*, Outcome::*, Rejection::*};
+    &[
+        case!("asset: cross-shard payment", Send { transfer, outcome: Saved(_) } if transfer.from < ISSUER && compute_asset(transfer.from) > 0),
+        case!("asset: asset_mismatch", Send { outcome: Rejected { reason: AssetMismatch }, .. }),
+        case!("asset: limit_exceeded", Send { outcome: Rejected { reason: LimitExceeded }, .. }),
+        case!("asset: hold", CreateHold { hold, outcome: Held { .. } } if compute_asset(hold.from) > 0),
     ]
 };
 
@@ -181,6 +192,7 @@ pub fn count_cases(record: &Record) -> BTreeMap<&'static str, usize> {
 fn get_load_cases(group: CaseGroup) -> &'static [(&'static str, Predicate)] {
     match group {
         CaseGroup::Transfers => TRANSFER_CASES,
+        CaseGroup::Assets => ASSET_CASES,
         CaseGroup::Tokens => TOKEN_CASES,
         CaseGroup::Payroll => PAYROLL_CASES,
         CaseGroup::Wallet => WALLET_CASES,

@@ -1,6 +1,7 @@
 //! Checks a record against each promise. Nothing here performs I/O.
 
 mod accounts;
+mod assets;
 mod closures;
 mod coverage;
 mod delay;
@@ -47,6 +48,7 @@ pub fn check_record(record: &Record) -> Report {
     outcomes::check_outcomes(&history, &mut report);
     holds::check_holds(&history, &mut report);
     payments::check_payments(&history, &mut report);
+    assets::check_assets(&history, &mut report);
     closures::check_closures(&history, &mut report);
     month_end::check_month_end(&history, &mut report);
     supply::check_supply(&history, &mut report);
@@ -84,6 +86,8 @@ pub enum Promise {
     Splits,
     References,
     Closure,
+    Assets,
+    Limits,
     Refusal,
     Reads,
     Feed,

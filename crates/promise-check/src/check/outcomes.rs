@@ -6,7 +6,7 @@ use super::history::{AccountState, History, LocatedEvent, list_run_events};
 use super::{Promise, Report, require};
 use crate::record::{
     AccountStatus, Call, Event, EventKind, Hold, HoldState, Leg, Operation, Outcome, Refusal,
-    Rejection, Transfer, TransferKey, UNKNOWN_ACCOUNT, compute_total,
+    Rejection, Transfer, TransferKey, UNKNOWN_ACCOUNT, compute_asset, compute_total,
 };
 
 pub fn check_outcomes(history: &History, report: &mut Report) {
@@ -187,6 +187,9 @@ fn is_reason_true(
             state.get_available() < compute_total(legs) && !state.frozen
         }
         Rejection::AccountFrozen => state.frozen,
+        Rejection::AssetMismatch => payees.any(|to| compute_asset(to) != compute_asset(payer)),
+        // The check of limits compares it with the payer's other events.
+        Rejection::LimitExceeded => true,
         Rejection::SameAccount => payees.any(|payee| payee == payer),
         Rejection::InvalidAmount => legs.iter().any(|leg| leg.amount == 0),
         Rejection::UnknownAccount => {

@@ -2,7 +2,9 @@
 
 use super::history::{History, list_run_events};
 use super::{Report, require};
-use crate::record::{Amount, Audit, Call, EventKind, ISSUER, Micros, Operation, Outcome};
+use crate::record::{
+    Amount, Audit, Call, EventKind, ISSUER, Micros, Operation, Outcome, compute_asset,
+};
 
 /// A mint or burn, and the interval within which it was applied.
 struct SupplyChange {
@@ -33,7 +35,8 @@ pub fn check_supply(history: &History, report: &mut Report) {
     }
 
     let (initial, actual) = (history.record.initial_audit, history.record.final_audit);
-    let debits = list_run_events(history.record).filter(|e| e.event.kind == EventKind::Debit);
+    let debits = list_run_events(history.record)
+        .filter(|e| e.event.kind == EventKind::Debit && compute_asset(e.event.from) == 0);
     let supply = initial.supply + changes.iter().map(|change| change.change).sum::<Amount>();
     let fees = initial.fees + debits.map(|debit| debit.event.fee).sum::<Amount>();
     let debt_changes = list_run_events(history.record).map(|e| e.event.get_debt_change());

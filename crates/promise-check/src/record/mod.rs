@@ -1,5 +1,6 @@
 //! What clients sent and received, and the event logs that the cluster served afterwards.
 
+mod assets;
 mod wallet;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use uuid::Uuid;
 
+pub use assets::*;
 pub use wallet::*;
 
 pub type AccountId = u64;
@@ -58,6 +60,7 @@ pub enum CaseGroup {
     Wallet,
     Closures,
     Exports,
+    Assets,
 }
 
 /// The loss of committed entries on some shards, and their recovery.
@@ -106,7 +109,7 @@ impl Record {
 pub fn compute_shard(account: AccountId, shard_count: usize) -> ShardIndex {
     // The fee accounts follow the issuer, one for each shard.
     match account.checked_sub(ISSUER) {
-        Some(offset) => offset.saturating_sub(1) as ShardIndex,
+        Some(offset) => (offset % assets::SYSTEM_IDS_PER_ASSET).saturating_sub(1) as ShardIndex,
         None => (account % shard_count as u64) as ShardIndex,
     }
 }
@@ -207,6 +210,16 @@ pub enum Call {
         status: ShardStatus,
     },
     ReadAudit(Audit),
+    /// After the load, with none of the asset in flight.
+    ReadFinalAssetAudit {
+        asset: AssetId,
+        audit: Audit,
+    },
+    /// Recorded only if it was confirmed.
+    SetDailyLimit {
+        account: AccountId,
+        amount: Amount,
+    },
     /// Every shard's status, read twice when all nodes were ready. No fault followed until the
     /// receipts that `sources` counts as sent were credited.
     ReadRecovery {
@@ -433,6 +446,8 @@ pub enum Rejection {
     HoldVoided,
     HoldExpired,
     AmountExceedsHold,
+    AssetMismatch,
+    LimitExceeded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

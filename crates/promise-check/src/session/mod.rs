@@ -1,5 +1,6 @@
 //! One client's calls to the API, each recorded with its start, end and reply.
 
+mod assets;
 mod month_end;
 mod wallet;
 
@@ -14,8 +15,8 @@ use uuid::Uuid;
 
 use crate::http::{ApiRequest, HttpClient, RequestError};
 use crate::record::{
-    Account, AccountId, Audit, Call, Event, ISSUER, Micros, Operation, Outcome, Rejection,
-    ShardIndex, ShardStatus, StatementEntry, Transfer, TransferKey, compute_shard,
+    Account, AccountId, Audit, Call, Event, Micros, Operation, Outcome, Rejection, ShardIndex,
+    ShardStatus, StatementEntry, Transfer, TransferKey, compute_shard, is_issuer,
 };
 pub use month_end::{FeedCursor, format_time};
 
@@ -162,10 +163,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn create_account(&mut self, external_id: Uuid) -> Option<AccountId> {
-        let (start, body) = (self.get_time(), json!({ "external_id": external_id }).to_string());
-        let CreatedAccount { id: account } = self.request("/v1/accounts", Some(&body))?;
-        self.record_calls(start, [Call::CreateAccount { external_id, account }]);
-        Some(account)
+        self.create_account_with(external_id, json!({}))
     }
 
     pub fn probe_readiness(&mut self) {
@@ -215,7 +213,7 @@ impl<'a> Session<'a> {
     pub fn change_supply(&mut self, transfer: Transfer, wait: &str) -> Outcome {
         let Transfer { id, from, to, amount, max_fee } = transfer;
         let (action, field, account) =
-            if from == ISSUER { ("mint", "to", to) } else { ("burn", "from", from) };
+            if is_issuer(from) { ("mint", "to", to) } else { ("burn", "from", from) };
         let body =
             json!({ "id": id, field: account, "amount": amount, "max_fee": max_fee }).to_string();
         let (start, path) = (self.get_time(), format!("/v1/{action}?wait={wait}"));

@@ -1,5 +1,6 @@
 //! The clients that run during the faults.
 
+mod assets;
 mod bursts;
 mod history;
 mod month_end;
@@ -22,6 +23,7 @@ use crate::check::MissingCases;
 use crate::cli::Cli;
 use crate::record::{AccountId, Amount, ISSUER, Outcome, ShardIndex, Transfer, UNKNOWN_ACCOUNT};
 use crate::session::{DEFAULT_REQUEST_TIMEOUT, EventCursor, FeedCursor, Session};
+pub use assets::SecondAsset;
 pub use bursts::{BURST_SHARD, Burst};
 pub use history::{HISTORY_SHARD, SEGMENT_LENGTH};
 pub use payroll::Payroll;
@@ -56,6 +58,7 @@ pub struct Workload {
     /// Transfers that were settled before the load.
     pub history: Vec<Transfer>,
     pub payroll: Option<Payroll>,
+    pub second_asset: Option<SecondAsset>,
     /// Runs exports, if present.
     pub cli: Option<Cli>,
     /// Of the one reader of the feed, which catches up after the load.
@@ -90,6 +93,7 @@ pub enum Role {
     CheckoutClient,
     PaymentClient,
     AccountCloser,
+    LimitedCustomer,
     FeedReader,
     PastTimeReader,
     Exporter,
@@ -102,6 +106,7 @@ impl Workload {
             accounts,
             history: Vec::new(),
             payroll: None,
+            second_asset: None,
             cli: None,
             missing_cases: Mutex::default(),
             wallet: Wallet::default(),
@@ -141,6 +146,7 @@ impl Workload {
             Role::CheckoutClient => (Client::run_checkout_step, 25),
             Role::PaymentClient => (Client::run_payment_step, 40),
             Role::AccountCloser => (Client::close_new_account, 100),
+            Role::LimitedCustomer => (Client::race_with_limit, 100),
             Role::FeedReader => (Client::follow_feed, 20),
             Role::PastTimeReader => (Client::read_past_times, 50),
             Role::Exporter => (Client::export_ledger, 1500),

@@ -23,10 +23,15 @@ const MAX_FUTURE_MS: UnixMs = 300;
 /// The exit codes of a command that could not reach a shard.
 const UNAVAILABLE_EXIT_CODES: [i32; 2] = [3, 4];
 
-#[serde_as]
 #[derive(Deserialize)]
 struct Summary {
     to: Timestamp,
+    assets: Vec<AssetSummary>,
+}
+
+#[serde_as]
+#[derive(Deserialize)]
+struct AssetSummary {
     #[serde_as(as = "DisplayFromStr")]
     supply: Amount,
     #[serde_as(as = "DisplayFromStr")]
@@ -101,7 +106,7 @@ fn run_export(cli: &Cli, session: &mut Session, from: UnixMs) -> Result<()> {
         event_count: read_rows::<IgnoredAny>(&output_directory.join("events.csv"))?.len(),
         balances: balances.iter().map(|row| (row.account, row.balance)).collect(),
         in_flight: receipts.iter().map(|row| row.amount).sum(),
-        total: summary.supply + summary.recovery_adjustment,
+        total: summary.assets.iter().map(|asset| asset.supply + asset.recovery_adjustment).sum(),
     };
     session.record_calls(start, [Call::Export(export)]);
     Ok(())

@@ -1,6 +1,7 @@
 //! A correct record passes, and each way of falsifying it violates the expected promise.
 
 mod access;
+mod assets;
 mod closures;
 mod holds;
 mod month_end;
