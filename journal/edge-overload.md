@@ -78,3 +78,17 @@ With eight client threads per node on the same three cores, only 21% of that sto
 
 One later pair of runs at 1,000 transfers/s, at a load average of 160 to 190, had a control that held every limit. Beside a storm of 24,000 statements/s, every transfer and other read was answered and 73% of the storm was not,
 but **only 76% of the transfers and 50% of the reads were on time.** That storm is 40 times the usual statements, where the goal names five times.
+
+## On the idle machine
+
+The overlays at `--scale 0.5` on `b1037e09`, [shortened](http-stack.md#problem) to 15 s of storm, or 15 s after the surge. One run each, without a violation.
+
+| Overlay, HTTP | Sustained | Credits, reads on time | Notes |
+|---|---|---|---|
+| Surge, 2 | Yes | 100%, 100% | Every transfer of the surge was credited, payroll too. Reads were on time from 3 s after it |
+| Surge, 1.1 | Yes | 100%, 100% | The same, from 4 s after it. No read was refused, since the connections bound the load |
+| Status storm, 2 | **No** | 99.97%, 97.1% | 62% of the storm was answered |
+| Statement storm, 2 | **No** | 99.91%, 95.1% | 37% of the storm was answered |
+
+In the storms, the other token's reads had a p50 of 30 ms and a p99 of 125 to 155. The threads waited for cores, which the lowest delay of an interval does not show, and reads counted as slow only when
+most were. One in eight now suffices. That was not measured on the idle machine.

@@ -58,3 +58,27 @@ and two HTTP/1.1 servers have to agree on every ambiguous request. The generator
 | The shedder's limits | [Edge overload](edge-overload.md#false-alarms) |
 
 They were not timed one by one, since a build and a run on the idle machine took minutes, and the other machine had a load average of 40 to 70.
+
+## The rate with the libraries
+
+`b1037e09`, with the kill and 800,000 accounts. Its threads polled their sockets every 3 ms with HTTP/2 and every 2 ms with HTTP/1.1, and the generator woke every 2 ms and 1 ms. The defaults
+that followed are 2.5 ms under load and 1 ms. Latencies are the bystanders' p50/p99 in ms.
+
+| HTTP, scale | Sustained | Credits, reads on time | Credits | Balances | Cores: client threads, generator, core threads, idle | Node, generator µs per request |
+|---|---|---|---|---|---|---|
+| 2, 0.75 | Yes | 100%, 99.91% | 38/97 | 22/52 | 12.3, 7.4, 3.7, 7.0 | 97, 41 |
+| 1.1, 0.75 | Yes | 100%, 99.95% | 29/82 | 15/43 | 12.2, 6.2, 3.7, 8.0 | 96, 35 |
+| 2, 1.0 | No | 98.8%, 88.1% | 60/190 | 34/121 | 13.1, 8.6, 3.4, 4.9 | 76, 36 |
+| The same with fewer threads | No | 99.8%, 98.0% | 48/145 | 30/135 | 12.8, 8.7, 3.5, 5.1 | 74, 36 |
+| 1.1, 1.0 | No | 56%, 71% | 175/1,139 | 45/311 | 14.1, 7.2, 3.4, 4.6 | 81, 31 |
+| The same with fewer threads | No | 43%, 49% | 360/2,073 | 63/610 | 14.3, 7.3, 3.4, 4.4 | 81, 31 |
+
+"Fewer threads" is 3 client threads per node instead of 4, 12 in the generator instead of 16, and scan threads at normal priority. It helped one protocol and hurt the other, so the defaults stayed.
+
+- **The machine is full at about 27 busy cores.** From there on, threads waited for a core for 6 to 20 core-seconds per second while 4 or 5 cores were idle. Pinning threads was not tried.
+- **HTTP/2 at 1.0** is late mostly in the 3 s after the node's return, and at the kill.
+- **HTTP/1.1 at 1.0** does not recover from the kill within the run. Five nodes have 13,650 connections, which at 241,000 requests/s allow a mean latency of 57 ms, so a backlog drains slowly.
+- **A lower priority costs statements their tail on a full machine:** a p99 of 279 ms against 121 for balances.
+
+Not tried: an executor that polls hyper's streams in their connection's task, one write for several long HTTP/2 responses, a faster JSON parser in the generator (10% of its time), and an allocator
+that reuses the newest freed block.

@@ -32,7 +32,7 @@ The generator could look better by sending consecutive requests on one connectio
 | Small reads go in one `Reads` request per node, to the local replica if there is one | Half of the reads need no socket on six nodes, and a node confirms a batch with one round | One frame per read: each needs a reservation, a timer and a watch of the leader |
 | Writes keep `Call` and `Attempts`, one request per shard | The rules of resends stay in one place. A thread sees 0.4 transfers per shard and flush at the target rate, so there is nothing to merge | A second implementation of resends |
 | The flush delay is 25 µs per open request, from 1 to 5 ms | Open requests are rate times latency, so a few closed-loop clients are never delayed | A delay by rate: 16 clients that wait for each answer would trigger it, and lose about half of their throughput (estimated) |
-| A thread with that delay also polls its sockets only once per millisecond | The same change saves the generator 18 to 28% at half of its capacity | |
+| A thread with that delay also polls its sockets only twice per flush, and at most once per millisecond | The same change saves the generator 18 to 28% at half of its capacity | |
 | Four routes skip the router. Any doubt about a request sends it through the router | Error messages are written once | |
 
 A read that a replica refuses goes to the leader that it names, or to another replica, in the next batch. After three batches it takes the old path, which searches for the leader.

@@ -10,9 +10,6 @@ const DELAY_PER_OPEN_REQUEST: Duration = Duration::from_micros(25);
 const DELAY_MIN: Duration = Duration::from_millis(1);
 const DELAY_MAX: Duration = Duration::from_millis(5);
 
-/// A thread whose writes wait anyway polls its sockets at most this often.
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
-
 /// All connections of a thread flush together, so that the thread wakes once for them.
 #[derive(Debug, Default)]
 pub struct FlushSchedule {
@@ -23,10 +20,7 @@ pub struct FlushSchedule {
 impl FlushSchedule {
     /// Returns `None` if a request that is queued at `now` should not wait.
     pub fn get_flush_time(&mut self, open_count: u32, now: Duration) -> Option<Duration> {
-        let delay = DELAY_MAX.min(DELAY_PER_OPEN_REQUEST * open_count);
-        if delay < DELAY_MIN {
-            return None;
-        }
+        let delay = get_flush_delay(open_count)?;
         if self.next_flush <= now {
             self.next_flush = now + delay;
         }
@@ -34,15 +28,18 @@ impl FlushSchedule {
     }
 
     /// Returns how long a thread that has run out of work should sleep before it polls its sockets.
-    /// Each wake-up by a socket costs about as much as a request.
+    /// Each wake-up by a socket costs about as much as a request, so a thread whose writes wait anyway
+    /// polls twice per flush.
     pub fn take_poll_delay(&mut self, open_count: u32, now: Duration) -> Duration {
-        if DELAY_PER_OPEN_REQUEST * open_count < DELAY_MIN {
-            return Duration::ZERO;
-        }
+        let Some(flush_delay) = get_flush_delay(open_count) else { return Duration::ZERO };
         let delay = self.next_poll.saturating_sub(now);
-        self.next_poll = now + delay + POLL_INTERVAL;
+        self.next_poll = now + delay + DELAY_MIN.max(flush_delay / 2);
         delay
     }
+}
+
+fn get_flush_delay(open_count: u32) -> Option<Duration> {
+    Some(DELAY_MAX.min(DELAY_PER_OPEN_REQUEST * open_count)).filter(|&delay| delay >= DELAY_MIN)
 }
 
 #[cfg(test)]
@@ -61,9 +58,11 @@ mod tests {
     #[test]
     fn only_a_busy_thread_sleeps_and_only_for_the_rest_of_its_interval() {
         let mut schedule = FlushSchedule::default();
-        let delays = [(80, 0), (80, 300), (16, 1100), (80, 2000)].map(|(open_count, now_us)| {
-            schedule.take_poll_delay(open_count, Duration::from_micros(now_us)).as_micros()
-        });
-        assert_eq!(delays, [0, 700, 0, 0]);
+        let delays = [(80, 0), (80, 300), (16, 1100), (1000, 2000), (1000, 3000)].map(
+            |(open_count, now_us)| {
+                schedule.take_poll_delay(open_count, Duration::from_micros(now_us)).as_micros()
+            },
+        );
+        assert_eq!(delays, [0, 700, 0, 0, 1500]);
     }
 }

@@ -30,6 +30,10 @@ const GROWTH_MAX: Duration = Duration::from_millis(1);
 /// and nodes, but also a fault, so slow reads never limit a token's usual rate.
 const SLOW_READ_MARGIN: Duration = Duration::from_millis(25);
 
+/// Reads count as slow if more than one in this many is. Their tail misses its deadline long before
+/// their median rises by the margin.
+const SLOW_READ_DIVISOR: u32 = 8;
+
 /// The time constants of the usual rates and latency, without and with a limit in force.
 const AVERAGING_TIME: Duration = Duration::from_secs(4);
 const LIMITED_AVERAGING_TIME: Duration = Duration::from_secs(60);
@@ -135,7 +139,7 @@ impl LoadShedder {
         // The replicas serve writes first, so a sole reader delays only itself.
         let are_reads_slow = now >= WARMUP_TIME
             && self.reads.count_active_tokens() > 1
-            && samples.slow_read_count > samples.read_count / 2;
+            && samples.slow_read_count > samples.read_count / SLOW_READ_DIVISOR;
 
         let Self { reads, writes, .. } = self;
         let interval_count = duration.div_duration_f64(INTERVAL);

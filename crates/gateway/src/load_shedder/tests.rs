@@ -217,3 +217,24 @@ fn a_sole_token_keeps_a_rate_that_began_during_a_stall() {
     }
     assert!(fractions[1] > 0.9, "the on-time fractions are {fractions:?}");
 }
+
+#[test]
+fn a_slow_tail_limits_a_storm_and_spares_the_usual_reads() {
+    let mut shedder = LoadShedder::default();
+    let mut admitted_counts = [0; 2];
+    for index in 1..1000 {
+        let has_storm = index > 500;
+        let counts = [(1, 100), (2, if has_storm { 300 } else { 0 })];
+        admitted_counts = counts.map(|(token, count)| {
+            (0..count).filter(|_| shedder.admit_request(Read, token)).count()
+        });
+        // On a machine without an idle core, a quarter is slow until most of the storm is refused.
+        let slow_latency = if admitted_counts[1] > 100 { 100 * STEP } else { 10 * STEP };
+        for latency in [10 * STEP, 10 * STEP, 10 * STEP, slow_latency] {
+            shedder.record_read_latency(latency);
+        }
+        shedder.record_delay(STEP, index * SAMPLE_INTERVAL);
+        assert_eq!(admitted_counts[0], 100);
+    }
+    assert!((1..150).contains(&admitted_counts[1]), "{admitted_counts:?} are admitted");
+}
