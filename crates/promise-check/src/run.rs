@@ -323,7 +323,7 @@ fn list_clients(node_count: usize, load: &Load) -> impl Iterator<Item = (Role, u
     }
     if load.has_wallet {
         other_roles.extend([CheckoutClient, PaymentClient].repeat(3));
-        other_roles.push(PastTimeReader);
+        other_roles.extend([TransactionClient, TransactionClient, PastTimeReader]);
         if !load.expects_rewind {
             other_roles.extend([AccountCloser, AccountCloser, LimitedCustomer, Exporter]);
         }

@@ -11,7 +11,7 @@ use crate::workload::HIGH_MAX_FEE;
 
 const MAX_CAPTURE_RESENDS: usize = 200;
 
-/// Resends captures and payments, which also completes the splits that a recovery left without some legs. Then
+/// Resends captures and payments, which also completes the transactions that a recovery left without some legs. Then
 /// voids every hold, and waits for each closure.
 pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
     let (mut payments, mut captures, mut hold_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
@@ -34,7 +34,10 @@ pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
             _ => {}
         }
     }
-    for batch in payments.chunks(RESEND_BATCH_SIZE) {
+    // The transfers come first, since they fund the transactions.
+    let (transactions, transfers): (Vec<_>, Vec<_>) =
+        payments.into_iter().partition(Payment::is_transaction);
+    for batch in transfers.chunks(RESEND_BATCH_SIZE).chain(transactions.chunks(RESEND_BATCH_SIZE)) {
         repeat_until_final(session, batch.to_vec(), |s, batch| s.send_payments(batch, "saved"))?;
     }
     for &(key, action) in captures.iter().step_by(captures.len() / MAX_CAPTURE_RESENDS + 1) {

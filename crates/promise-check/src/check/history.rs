@@ -17,8 +17,8 @@ pub struct History<'a> {
     writes: HashMap<TransferKey, Vec<&'a Operation>>,
     /// For each account, the start of the first request to close it, and its `sweep_to`.
     close_requests: HashMap<AccountId, (Micros, AccountId)>,
-    /// The first event of each kind, key and leg index.
-    events: HashMap<(EventKind, TransferKey, u8), LocatedEvent<'a>>,
+    /// The first event of each kind, key, leg index and position among the payments of that leg.
+    events: HashMap<(EventKind, TransferKey, u8, u8), LocatedEvent<'a>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,12 +69,18 @@ impl<'a> History<'a> {
             writes.entry(key).or_default().push(operation);
         }
 
-        let mut events = HashMap::new();
+        let mut events = HashMap::<_, LocatedEvent>::new();
         let mut states: BTreeMap<_, _> =
             record.accounts.iter().map(|&id| (id, vec![AccountState::default()])).collect();
         for located in list_run_events(record) {
             let event = located.event;
-            events.entry((event.kind, event.key(), event.leg_index)).or_insert(located);
+            let mut keys =
+                (0..=u8::MAX).map(|part| (event.kind, event.key(), event.leg_index, part));
+            if let Some(key) =
+                keys.find(|key| events.get(key).is_none_or(|it| !it.event.is_partial))
+            {
+                events.entry(key).or_insert(located);
+            }
             if let Some(states) = states.get_mut(&event.account()) {
                 states.push(states[states.len() - 1].apply_event(located));
             }
@@ -92,27 +98,41 @@ impl<'a> History<'a> {
 
     /// Of a split, returns the first leg.
     pub fn find_event(&self, kind: EventKind, key: TransferKey) -> Option<LocatedEvent<'a>> {
-        self.events.get(&(kind, key, 0)).copied()
+        self.events.get(&(kind, key, 0, 0)).copied()
     }
 
-    /// The event of `kind` with the key and the leg index of `event`.
+    /// The event of `kind` with the key and the leg index of `event`, and if it has sources its payer.
     pub fn find_counterpart(&self, kind: EventKind, event: &Event) -> Option<LocatedEvent<'a>> {
-        self.events.get(&(kind, event.key(), event.leg_index)).copied()
+        let get_part = |event: &Event| (event.from, event.is_partial.then_some(event.amount));
+        self.list_parts(kind, event.key(), event.leg_index)
+            .find(|it| get_part(it.event) == get_part(event))
     }
 
-    /// Whether no earlier event has the same kind, key and leg index.
-    pub fn is_first_event(&self, located: LocatedEvent) -> bool {
-        let first = self.find_counterpart(located.event.kind, located.event);
-        first.is_some_and(|first| (first.shard, first.index) == (located.shard, located.index))
+    /// Whether no earlier event with the same kind and key has completed its leg.
+    pub fn is_first_event(&self, LocatedEvent { shard, index, event }: LocatedEvent) -> bool {
+        let mut parts = self.list_parts(event.kind, event.key(), event.leg_index);
+        parts.any(|part| (part.shard, part.index) == (shard, index))
     }
 
-    /// The debits or the credits of `key`, of which only a split has several.
+    /// The debits or the credits of one leg, of which each source has one.
+    pub fn list_parts(
+        &self,
+        kind: EventKind,
+        key: TransferKey,
+        leg_index: u8,
+    ) -> impl Iterator<Item = LocatedEvent<'a>> {
+        (0..=u8::MAX).map_while(move |part| self.events.get(&(kind, key, leg_index, part)).copied())
+    }
+
+    /// The debits or the credits of `key`, of which only a split or a transaction has several.
     pub fn list_legs(
         &self,
         kind: EventKind,
         key: TransferKey,
     ) -> impl Iterator<Item = LocatedEvent<'a>> {
-        (0..=u8::MAX).map_while(move |index| self.events.get(&(kind, key, index)).copied())
+        let indexes = (0..=u8::MAX)
+            .take_while(move |&index| self.events.contains_key(&(kind, key, index, 0)));
+        indexes.flat_map(move |index| self.list_parts(kind, key, index))
     }
 
     /// The debit of `key` that is last in the log. A resend pays the legs that a recovery has lost.

@@ -21,6 +21,7 @@ mod supply;
 #[cfg(test)]
 mod tests;
 mod tokens;
+mod transactions;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -49,6 +50,7 @@ pub fn check_record(record: &Record) -> Report {
     holds::check_holds(&history, &mut report);
     payments::check_payments(&history, &mut report);
     assets::check_assets(&history, &mut report);
+    transactions::check_transactions(&history, &mut report);
     closures::check_closures(&history, &mut report);
     month_end::check_month_end(&history, &mut report);
     supply::check_supply(&history, &mut report);
@@ -84,6 +86,7 @@ pub enum Promise {
     Holds,
     Refunds,
     Splits,
+    Transactions,
     References,
     Closure,
     Assets,

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use super::history::{AccountState, History, LocatedEvent, list_run_events};
+use super::transactions::is_transaction_reason_true;
 use super::{Promise, Report, require};
 use crate::record::{
     AccountStatus, Call, Event, EventKind, Hold, HoldState, Leg, Operation, Outcome, Refusal,
@@ -165,10 +166,16 @@ fn check_rejection_event(history: &History, located: LocatedEvent, report: &mut 
             Call::SendPayment { ref payment, outcome } => (&payment.legs[..], outcome),
             _ => return reason == Rejection::Cancelled,
         };
+        let verdict = match &write.call {
+            Call::SendPayment { payment, .. } if payment.is_transaction() => {
+                is_transaction_reason_true(history, payment, located, reason)
+            }
+            _ => None,
+        };
         // The rejection of a split names its first payee and its total.
         outcome.may_add_event()
             && (legs[0].to, compute_total(legs)) == (event.to, event.amount)
-            && is_reason_true(history, reason, event, state, legs)
+            && verdict.unwrap_or_else(|| is_reason_true(history, reason, event, state, legs))
     });
     require!(report, Api, has_cause, "{located:?} has no cause in {state:?} and {writes:?}");
 }

@@ -1,11 +1,11 @@
-//! Checks references, splits and refunds.
+//! Checks references, refunds, and that splits and transactions are atomic.
 
 use std::collections::HashMap;
 
 use super::history::{History, LocatedEvent, list_run_events};
-use super::{Report, require};
+use super::{Promise, Report, require};
 use crate::record::{
-    AccountId, Amount, Call, Event, EventKind, Micros, Operation, Outcome, Payment, Rejection,
+    AccountId, Amount, Call, Event, EventKind, Leg, Micros, Operation, Outcome, Payment, Rejection,
     TransferKey,
 };
 
@@ -17,7 +17,10 @@ pub fn check_payments(history: &History, report: &mut Report) {
         if matches!(event.kind, EventKind::Debit | EventKind::Credit) {
             check_details(history, located, report);
         }
-        if event.kind == EventKind::Debit && event.leg_index == 0 {
+        let get_first_debit = || history.find_event(EventKind::Debit, event.key());
+        if event.kind == EventKind::Debit
+            && get_first_debit().is_none_or(|it| it.index == located.index)
+        {
             check_legs(history, located, report);
         }
         if let Some(id) = event.refund_of {
@@ -35,7 +38,10 @@ pub fn check_payments(history: &History, report: &mut Report) {
 }
 
 /// The attempts of `key` that can have moved money.
-fn list_attempts<'a>(history: &'a History, key: TransferKey) -> impl Iterator<Item = &'a Payment> {
+pub fn list_attempts<'a>(
+    history: &'a History,
+    key: TransferKey,
+) -> impl Iterator<Item = &'a Payment> {
     history.get_writes(key).iter().filter_map(|write| match &write.call {
         Call::SendPayment { payment, outcome } if outcome.may_move_money() => Some(&**payment),
         _ => None,
@@ -48,7 +54,7 @@ fn check_details(history: &History, located: LocatedEvent, report: &mut Report) 
     let mut attempts = list_attempts(history, event.key()).peekable();
     let is_sent = match attempts.peek() {
         Some(_) => attempts.any(|payment| payment.has_leg(event) && payment.has_details(event)),
-        None => event.reference.is_none() && event.refund_of.is_none(),
+        None => event.reference.is_none() && event.code.is_none() && event.refund_of.is_none(),
     };
     let first_debit = history.find_event(EventKind::Debit, event.key());
     let is_shared = first_debit.is_none_or(|debit| debit.event.reference == event.reference);
@@ -58,25 +64,35 @@ fn check_details(history: &History, located: LocatedEvent, report: &mut Report) 
 /// The debits are all legs of one attempt, with no other event between them.
 fn check_legs(history: &History, first: LocatedEvent, report: &mut Report) {
     let key = first.event.key();
-    if list_attempts(history, key).next().is_none() {
-        return;
-    }
+    let Some(attempt) = list_attempts(history, key).next() else { return };
+    let promise = if attempt.is_transaction() { Promise::Transactions } else { Promise::Splits };
     let debits: Vec<_> = history.list_legs(EventKind::Debit, key).collect();
-    let is_complete = list_attempts(history, key).any(|payment| is_paid(history, payment));
-    require!(report, Splits, is_complete, "not all legs of one attempt: {debits:?}");
+    if !list_attempts(history, key).any(|payment| is_paid(history, payment)) {
+        return report.add_violation(
+            promise,
+            format_args!("not all legs of one attempt: {first:?}, {debits:?}"),
+        );
+    }
     // A resend pays the legs that a recovery has lost.
     if history.may_be_restored(first.event) {
         return;
     }
     let last_index = debits.iter().map(|debit| debit.index).max().unwrap_or(first.index);
     let mut span = history.record.events[first.shard][first.index..=last_index].iter();
-    require!(report, Splits, span.all(|e| e.key() == key), "not saved at once: {debits:?}");
+    if !span.all(|event| event.key() == key) {
+        report.add_violation(promise, format_args!("not saved at once: {debits:?}"));
+    }
 }
 
 fn is_paid(history: &History, payment: &Payment) -> bool {
     let list_debits = || history.list_legs(EventKind::Debit, payment.key).map(|debit| debit.event);
-    list_debits().map(Event::get_leg).eq(payment.legs.iter().copied())
-        && list_debits().all(|debit| payment.has_details(debit))
+    let is_leg_paid = |(index, leg): (u8, &Leg)| {
+        let parts = || list_debits().filter(move |debit| debit.leg_index == index);
+        parts().map(|debit| debit.amount).sum::<Amount>() == leg.amount
+            && parts().last().is_some_and(|last| !last.is_partial)
+    };
+    (0..).zip(&payment.legs).all(is_leg_paid)
+        && list_debits().all(|debit| payment.has_leg(debit) && payment.has_details(debit))
 }
 
 /// `refunded` is what the payer of `refund` had paid back of `original` before it.
@@ -142,7 +158,7 @@ fn check_reply(
         require!(report, Finality, !is_paid(history, payment), "rejected, but paid: {writes:?}");
         let has_conflict = writes.iter().any(|write| {
             matches!(&write.call, Call::SendPayment { payment: other, .. }
-                if (&other.legs, &other.reference) != (&payment.legs, &payment.reference))
+                if (&other.legs, &other.reference, other.code) != (&payment.legs, &payment.reference, payment.code))
         });
         require!(report, Api, has_conflict, "no first use: {writes:?}");
     }

@@ -69,7 +69,7 @@ pub enum Scenario {
     History,
     /// The loss, restore or move of a majority, and the restore of a backup.
     Rewinds,
-    /// The same losses and restores, with holds, refunds and splits in the load.
+    /// The same losses and restores, with holds, refunds, splits and transactions in the load.
     WalletRewinds,
     /// The losses and restores with an archive, where each rewind loses an archived segment.
     ArchivedRewinds,

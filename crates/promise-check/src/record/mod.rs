@@ -448,6 +448,7 @@ pub enum Rejection {
     AmountExceedsHold,
     AssetMismatch,
     LimitExceeded,
+    PayersNotColocated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -496,6 +497,12 @@ pub struct Event {
     /// 0 unless the event is a later leg of a split.
     #[serde(default)]
     pub leg_index: u8,
+    pub code: Option<u16>,
+    /// The scope of `id`, if that is not `from`.
+    pub first_payer: Option<AccountId>,
+    /// Another source pays the rest of the leg.
+    #[serde(default)]
+    pub is_partial: bool,
 }
 
 impl Event {
@@ -508,7 +515,7 @@ impl Event {
     }
 
     pub fn key(&self) -> TransferKey {
-        TransferKey { account: self.from, id: self.id }
+        TransferKey { account: self.first_payer.unwrap_or(self.from), id: self.id }
     }
 
     pub fn get_leg(&self) -> Leg {

@@ -1,4 +1,4 @@
-//! The requests and replies of holds, refunds, splits, closures and month-end reads.
+//! The requests and replies of holds, refunds, splits, transactions, closures and month-end reads.
 
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
@@ -9,7 +9,8 @@ use super::{AccountId, Amount, Event, StatementEntry, TransferKey};
 /// Milliseconds since 1970, on a shard's clock.
 pub type UnixMs = i64;
 
-/// A transfer with a reference, a refund, or a split if it has several legs.
+/// A transfer with a reference, a refund, a split if it has several legs, or a transaction if it has
+/// sources.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Payment {
     pub key: TransferKey,
@@ -17,6 +18,18 @@ pub struct Payment {
     pub max_fee: Amount,
     pub reference: Option<Box<str>>,
     pub refund_of: Option<Uuid>,
+    #[serde(default)]
+    pub code: Option<u16>,
+    /// Empty, or the payers of each leg. The first is `key.account`.
+    #[serde(default)]
+    pub sources: Vec<Vec<Source>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    pub account: AccountId,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max: Option<Amount>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,13 +43,29 @@ pub fn compute_total(legs: &[Leg]) -> Amount {
 }
 
 impl Payment {
-    /// Whether `event` has the payee and the amount of the leg whose index it names.
+    pub fn is_transaction(&self) -> bool {
+        !self.sources.is_empty()
+    }
+
+    pub fn get_sources(&self, leg_index: u8) -> &[Source] {
+        self.sources.get(usize::from(leg_index)).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether `event` pays the leg whose index it names: all of it, or a part that a source may pay.
     pub fn has_leg(&self, event: &Event) -> bool {
-        self.legs.get(usize::from(event.leg_index)) == Some(&event.get_leg())
+        let Some(&leg) = self.legs.get(usize::from(event.leg_index)) else { return false };
+        let may_pay = |source: &Source| {
+            source.account == event.from && event.amount <= source.max.unwrap_or(leg.amount)
+        };
+        match self.get_sources(event.leg_index) {
+            [] => event.get_leg() == leg && event.first_payer.is_none(),
+            sources => event.to == leg.to && sources.iter().any(may_pay),
+        }
     }
 
     pub fn has_details(&self, event: &Event) -> bool {
-        (&self.reference, self.refund_of) == (&event.reference, event.refund_of)
+        (&self.reference, self.code, self.refund_of)
+            == (&event.reference, event.code, event.refund_of)
     }
 }
 

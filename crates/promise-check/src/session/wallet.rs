@@ -1,4 +1,4 @@
-//! The calls for holds, refunds, splits and closures.
+//! The calls for holds, refunds, splits, transactions and closures.
 
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -6,7 +6,8 @@ use serde_json::{Value, json};
 use super::{Session, TransferResult};
 use crate::http::ApiRequest;
 use crate::record::{
-    AccountId, Call, Closure, Hold, HoldAction, HoldState, Outcome, Payment, TransferKey,
+    AccountId, Call, Closure, Hold, HoldAction, HoldState, Leg, Outcome, Payment, Source,
+    TransferKey,
 };
 
 #[derive(Deserialize)]
@@ -15,11 +16,14 @@ struct HoldReply {
 }
 
 impl Session<'_> {
+    /// `payments` are all transactions, or none is.
     pub fn send_payments(&mut self, payments: &[Payment], wait: &str) -> Vec<Outcome> {
-        let transfers: Vec<_> = payments.iter().map(format_payment).collect();
-        let (start, body) = (self.get_time(), json!({ "transfers": transfers }).to_string());
+        let name =
+            if payments.iter().any(Payment::is_transaction) { "transactions" } else { "transfers" };
+        let rows: Vec<_> = payments.iter().map(format_payment).collect();
+        let (start, body) = (self.get_time(), json!({ name: rows }).to_string());
         let ids = payments.iter().map(|payment| payment.key.id);
-        let outcomes = self.request_batch(&format!("/v1/transfers?wait={wait}"), &body, ids);
+        let outcomes = self.request_batch(&format!("/v1/{name}?wait={wait}"), &body, ids);
         let calls = payments.iter().zip(&outcomes).map(|(payment, &outcome)| Call::SendPayment {
             payment: payment.clone().into(),
             outcome,
@@ -95,13 +99,25 @@ impl Session<'_> {
     }
 }
 
-fn format_payment(Payment { key, legs, max_fee, reference, refund_of }: &Payment) -> Value {
+fn format_payment(payment: &Payment) -> Value {
+    let Payment { key, legs, max_fee, reference, refund_of, code, sources } = payment;
+    let format_posting = |(leg, sources): (&Leg, &Vec<Source>)| match sources[..] {
+        [Source { account, max: None }] => {
+            json!({ "from": account, "to": leg.to, "amount": leg.amount })
+        }
+        _ => json!({ "sources": sources, "to": leg.to, "amount": leg.amount }),
+    };
     let mut body = match legs[..] {
-        [leg] => json!(leg),
-        _ => json!({ "legs": legs }),
+        _ if payment.is_transaction() => {
+            json!({ "postings": Vec::from_iter(legs.iter().zip(sources).map(format_posting)) })
+        }
+        [Leg { to, amount }] => json!({ "from": key.account, "to": to, "amount": amount }),
+        _ => json!({ "from": key.account, "legs": legs }),
     };
     body["id"] = json!(key.id);
-    body["from"] = json!(key.account);
+    if let Some(code) = code {
+        body["code"] = json!(code);
+    }
     body["max_fee"] = json!(max_fee);
     if let Some(reference) = reference {
         body["reference"] = json!(reference);

@@ -6,6 +6,7 @@ mod history;
 mod month_end;
 mod payroll;
 mod tokens;
+mod transactions;
 mod wallet;
 
 use std::collections::VecDeque;
@@ -92,6 +93,7 @@ pub enum Role {
     LateResender,
     CheckoutClient,
     PaymentClient,
+    TransactionClient,
     AccountCloser,
     LimitedCustomer,
     FeedReader,
@@ -145,6 +147,7 @@ impl Workload {
             Role::LateResender => (Client::resend_history, 30),
             Role::CheckoutClient => (Client::run_checkout_step, 25),
             Role::PaymentClient => (Client::run_payment_step, 40),
+            Role::TransactionClient => (Client::run_transaction_step, 40),
             Role::AccountCloser => (Client::close_new_account, 100),
             Role::LimitedCustomer => (Client::race_with_limit, 100),
             Role::FeedReader => (Client::follow_feed, 20),

@@ -9,6 +9,7 @@ use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
+use super::transactions::Customer;
 use super::{Client, HIGH_MAX_FEE, HOT_INDEX, generate_id};
 use crate::record::{AccountId, Amount, Hold, HoldAction, Leg, Payment, TransferKey};
 
@@ -39,9 +40,11 @@ pub struct Wallet {
     payments: RecentList<Payment>,
     /// Accounts that are about to close, closing or closed.
     temporary_accounts: RecentList<AccountId>,
+    pub(super) customers: RecentList<Customer>,
+    pub(super) transactions: RecentList<Payment>,
 }
 
-struct RecentList<T>(Mutex<VecDeque<T>>);
+pub(super) struct RecentList<T>(Mutex<VecDeque<T>>);
 
 impl<T> Default for RecentList<T> {
     fn default() -> Self {
@@ -50,14 +53,14 @@ impl<T> Default for RecentList<T> {
 }
 
 impl<T: Clone> RecentList<T> {
-    fn add_entry(&self, entry: T) {
+    pub fn add_entry(&self, entry: T) {
         let mut entries = self.0.lock().expect("no client panics");
         entries.push_front(entry);
         entries.truncate(MAX_RECENT_COUNT);
     }
 
     /// Prefers the newest, so that several clients act on it at once.
-    fn draw_entry(&self, rng: &mut StdRng) -> Option<T> {
+    pub fn draw_entry(&self, rng: &mut StdRng) -> Option<T> {
         let limit = if rng.random_bool(0.7) { 2 } else { MAX_RECENT_COUNT };
         self.0.lock().expect("no client panics").get(rng.random_range(0..limit)).cloned()
     }
@@ -129,7 +132,7 @@ impl Client<'_, '_> {
     }
 
     /// Half of the resends have another reference or amount.
-    fn resend_payment(&mut self, mut payment: Payment) {
+    pub(super) fn resend_payment(&mut self, mut payment: Payment) {
         match self.rng.random_range(0..4) {
             0 => payment.reference = self.draw_reference(),
             1 => payment.legs.last_mut().expect("not empty").amount += 1,
@@ -177,10 +180,10 @@ impl Client<'_, '_> {
         self.session.read_account(sweep_to);
     }
 
-    fn build_payment(&mut self, from: AccountId, legs: Vec<Leg>) -> Payment {
+    pub(super) fn build_payment(&mut self, from: AccountId, legs: Vec<Leg>) -> Payment {
         let key = TransferKey { account: from, id: generate_id() };
         let (max_fee, reference) = (self.draw_max_fee(from), self.draw_reference());
-        Payment { key, legs, max_fee, reference, refund_of: None }
+        Payment { key, legs, max_fee, reference, refund_of: None, code: None, sources: Vec::new() }
     }
 
     fn draw_leg(&mut self) -> Leg {

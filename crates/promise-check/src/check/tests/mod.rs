@@ -50,6 +50,9 @@ fn build_event(kind: EventKind, transfer: Transfer, sequence: Option<u64>) -> Ev
         reference: None,
         refund_of: None,
         leg_index: 0,
+        code: None,
+        first_payer: None,
+        is_partial: false,
     }
 }
 

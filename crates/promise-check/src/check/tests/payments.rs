@@ -5,7 +5,15 @@ use super::*;
 fn build_payment(id: u128, from: AccountId, legs: &[(AccountId, Amount)]) -> Payment {
     let key = TransferKey { account: from, id: Uuid::from_u128(id) };
     let legs = legs.iter().map(|&(to, amount)| Leg { to, amount }).collect();
-    Payment { key, legs, max_fee: 3, reference: None, refund_of: None }
+    Payment {
+        key,
+        legs,
+        max_fee: 3,
+        reference: None,
+        refund_of: None,
+        code: None,
+        sources: Vec::new(),
+    }
 }
 
 fn build_split() -> Payment {
@@ -73,6 +81,55 @@ fn detects_a_split_that_is_reported_credited_before_its_last_leg() {
     assert_payment_violation(Promise::Reads, "held at no time", |record| {
         append_call(record, build_balance_read(BOB, 0, 1));
     });
+}
+
+/// ALICE pays CAROL 20. BOB then gets 30: those 20 from CAROL, and the rest from ALICE.
+fn build_transaction_record() -> Record {
+    let sources = [&[ALICE][..], &[CAROL, ALICE]]
+        .map(|payers| Vec::from_iter(payers.iter().map(|&account| Source { account, max: None })));
+    let transaction = Payment { sources: sources.into(), ..build_split() };
+    let build_part = |kind, from, amount, sequence| Event {
+        from,
+        amount,
+        sequence: Some(sequence),
+        first_payer: (from != ALICE).then_some(ALICE),
+        is_partial: from != ALICE,
+        ..build_leg(kind, &transaction, 1)
+    };
+    let build_parts = |kind| vec![build_part(kind, CAROL, 20, 0), build_part(kind, ALICE, 10, 1)];
+    let local_leg = [Debit, Credit].map(|kind| build_leg(kind, &transaction, 0));
+    let logs = [[local_leg.into(), build_parts(Debit)].concat(), build_parts(Credit)];
+    let outcome = Outcome::Credited(build_acceptance(0, Some(0), false));
+    build_funded_record(logs, [build_call(transaction.clone(), outcome)])
+}
+
+#[test]
+fn detects_a_half_applied_transaction() {
+    let assert_detected = |evidence, falsify: fn(&mut Record)| {
+        assert_violation_in(build_transaction_record(), Promise::Transactions, evidence, falsify);
+    };
+    // It lacks its first posting, its second one, or the second source of that.
+    assert_detected("not all legs", |r| _ = r.events[0].drain(2..4));
+    assert_detected("not all legs", |r| {
+        r.events[0].truncate(4);
+        r.events[1].clear();
+    });
+    assert_detected("not all legs", |r| _ = (r.events[0].pop(), r.events[1].pop()));
+}
+
+#[test]
+fn detects_a_source_that_is_passed_over() {
+    assert_violation_in(
+        build_transaction_record(),
+        Promise::Transactions,
+        "an earlier source",
+        |record| {
+            for (shard, index) in [(0, 4), (1, 0)] {
+                (record.events[shard][index].amount, record.events[shard][index + 1].amount) =
+                    (19, 11);
+            }
+        },
+    );
 }
 
 #[test]
