@@ -32,6 +32,7 @@ mod row_parser;
 mod rows;
 mod sheet;
 mod skipped_rows;
+mod spending_limit;
 mod split_amount;
 pub mod spreadsheet;
 mod truncation;

@@ -276,6 +276,7 @@ async fn check_payroll(
         let mut problems = payroll.find_refusals(checks.get_overrides()).await?;
         problems.extend(payroll.check_replay_age());
         problems.extend(payroll.find_problems().await?);
+        problems.extend(payroll.check_spending_limit().await?);
         require_payee_shards(payroll).map(|()| problems)
     };
     let problems = match find_problems.await {

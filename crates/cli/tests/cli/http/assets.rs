@@ -189,6 +189,10 @@ fn commands_read_and_print_amounts_in_the_asset_of_their_account() {
     cluster.directory.write_file("mixed.csv", "reference,account,amount\na,2,0.001\n");
     run(&format!("payroll check mixed.csv --from {payer} --batch feb"), 1).assert_contains("asset");
 
+    run(&format!("limits set {payer} --month 0"), 0);
+    run(&format!("payroll check pay.csv --from {payer} --batch mar --trust-columns"), 1)
+        .assert_contains("spending limits leave 0.00000000");
+
     run(&format!("account close {payee} --sweep-to {payer}"), 0).assert_contains("2.00100001");
     assert_eq!(cluster.run_json("audit", 0)["assets"][2]["balances"], "375000000");
 }
