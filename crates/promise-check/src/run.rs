@@ -135,6 +135,7 @@ pub(crate) fn record_run<'h>(
     let mut workload =
         Workload::new(create_accounts(&mut session, &settings)?, settings.receipt_quota);
     (workload.payroll, workload.cli) = (payroll, load.cli.clone());
+    workload.expects_rewind = load.expects_rewind;
     fund_accounts(&mut session, &workload, |index| index != LOW_BALANCE_INDEX)?;
     workload.history = fill_history(&mut session, &workload, load.history_transfers)?;
 

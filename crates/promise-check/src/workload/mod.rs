@@ -60,6 +60,7 @@ pub struct Workload {
     pub history: Vec<Transfer>,
     pub payroll: Option<Payroll>,
     pub second_asset: Option<SecondAsset>,
+    pub expects_rewind: bool,
     /// Runs exports, if present.
     pub cli: Option<Cli>,
     /// Of the one reader of the feed, which catches up after the load.
@@ -109,6 +110,7 @@ impl Workload {
             history: Vec::new(),
             payroll: None,
             second_asset: None,
+            expects_rewind: false,
             cli: None,
             missing_cases: Mutex::default(),
             wallet: Wallet::default(),
