@@ -23,6 +23,7 @@ The credit quota falls once both of these hold:
 2. No queued receipt has been overdue for a block.
 
 **The first alone is not enough.** A receipt that has waited 2R + 3 overdue blocks may still have Q receipts ahead of it. Those fit a budget for Q' = Q / (2R + 4), but then take 2R + 4 further blocks.
+Without the second condition, the random test below finds a receipt that exceeds the bound.
 
 **Raising the quota can overdraw the shared window too.** Base windows are rounded down. From Q = 5 to 6 with 12 shards, the reservations grow from 0 to 11 while the budget grows
 by 8. So whenever the shared window is overdrawn, the sum of all grants is checked against the budget directly.

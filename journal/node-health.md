@@ -55,3 +55,38 @@ on a 32-core machine with a load average of 190 to 330. That starved all nodes, 
 
 22 terms are one move and one return of each shard. No run had a violation, and none was sustained. The silence timeout grows with the followers' own delays, so the
 400 ms were not shown on real nodes. One healthy node reported `slow_disk` for 5 s, during the check after a load. A busy core's delay is now subtracted from the syncs too.
+
+## On a quiet machine
+
+`workloads/faults.py` ran at 30,000 transfers/s, and at half of that for the slow faults, before and after three changes. The first series had a prefill of a million and the second none,
+and other work on the gateway lies between them. The changes were not measured apart, but each concerns other rows. [The manual](../docs/node-health.md#measured) has the second series.
+
+| Case | Before | Cause | Change | After |
+|---|---|---|---|---|
+| Paused; cut off | Resumed after 411; 394 and 430 ms | Not the election. A client suspects a leader after 250 ms, and probed its followers 150 ms later. The simulator does not run that search | The time for which the leader has answered nothing counts toward the 150 ms | 291 to 315 ms |
+| Slow CPU; slow link | Up to 5%; 2% of each second's reads were late throughout the fault. The first missed the limit, with 98.9% | A gateway thread avoided a replica for 1 s after a failure, and then tried it again with real reads | It also avoids the peers that its core knows to be down or faulty | No second from the fourth on has over 1% late |
+| 20% loss | In 1 of 4 runs, three of them on a busy machine, a fault was reported twice and the leaders had not returned after 13 s | Presumably the fault ended early and relapsed: loss silences links for seconds, and a fault needs a majority of live peers. That run's logs were not kept | A known network fault is compared with every peer that was heard in the last 3 s | Once in both runs, which proves little |
+
+- **Wrong guess: the balancer.** Every run of the first series had 20 more terms than expected, even without a fault. They come with the restart that follows a prefill: the same load without one has none.
+- **Network namespaces cost too much at the full rate.** The cut link at 30,000/s stayed overloaded after the node's return, on a host that also withheld CPU time. That rate now uses the `partition` fault.
+- **Unexplained:** in one of two partitions, 26 requests did not finish within 5 s. They may be reads that the cut-off node answered with 503, which the generator never resends.
+- **Ten minutes without a fault** were run only at 1,000 transfers/s, in the dev profile at a load average near 190. There was no new term and no fault.
+
+### A survivor is not isolated
+
+After a recovery, the only voter of its shards heard no peer, so it was `isolated` and failed `/readyz` while it served. Isolation now needs a shard that the node cannot commit alone.
+A node cannot tell its own isolation from the silent death of all its peers, but whoever polls all nodes can. So `status` and the dashboard drop the fault if none of those peers answers.
+
+## The outages of the old detectors
+
+| Known issue | Now | Test |
+|---|---|---|
+| A node that sends heartbeats but cannot commit stops a shard for 6 s each time it leads again | Fixed | `a_node_whose_appends_are_lost_does_not_stop_the_shard_again` |
+| A leader that cannot receive large packets stays if its node follows no shard | Fixed | `a_leader_that_receives_only_heartbeats_hands_over_although_its_node_follows_no_shard` |
+| So does one behind a saturated inbound link | Fixed | `a_leader_behind_a_slow_inbound_link_hands_over_although_its_node_follows_no_shard` |
+| A saturated inbound link delays credits until the handover | Fixed from 3 s after its start | `a_slow_inbound_link_delays_no_credit_after_3_seconds` |
+| A leader that cannot receive large packets delays credits by 6 to 8 s | Remains, with about 2.5 s | `known_issue_a_leader_that_receives_only_heartbeats_delays_credits_until_it_hands_over` |
+| A node that has sent nothing large gets a leader behind a slow outbound link, and keeps it | Remains: a link that delivers counts as load | `known_issue_a_node_that_has_sent_no_large_entry_gets_a_leader_behind_a_slow_outbound_link` |
+
+The other outages of slow nodes remain, and no detector caused them: no election while all appends take over 15 s, no commit while the only follower fetches history,
+and large batches that keep a blocked connection for 10 s.

@@ -119,3 +119,23 @@ fn no_entry_of_version_7_changes_the_settings() {
     assert_eq!(ledger.get_cluster_version(), ClusterVersion(7));
     assert_eq!(ledger.get_settings(), Settings::from_config(&cluster.config).into());
 }
+
+#[test]
+fn the_base_windows_of_a_higher_quota_wait_for_room_in_the_budget() {
+    // The base windows grow from 0 to 20 in total, and the budget from 72 to 80.
+    let mut run = Run::new(21, 9);
+    run.run_blocks(2);
+    for source in 1..7 {
+        run.offer_transfers(source, 100);
+        (0..3).for_each(|_| run.run_tick());
+        run.cluster.network.blocked.insert((source, 0));
+        run.run_blocks(4);
+    }
+    let count_granted = |run: &Run| -> u64 {
+        run.cluster.get_ledger(0).get_pairs().iter().map(|pair| pair.granted_window).sum()
+    };
+    assert!(count_granted(&run) > 66, "{} granted", count_granted(&run));
+    run.settings.receipt_quota = 10;
+    run.run_blocks(6);
+    assert_eq!(count_granted(&run), 80);
+}
