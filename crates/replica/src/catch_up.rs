@@ -172,15 +172,11 @@ impl CatchUp {
         context: &NodeContext,
     ) {
         let now = context.get_time();
-        let is_kept = self.receiver.as_mut().is_some_and(|receiver| {
-            receiver.offer == offer
-                || receiver.is_installing()
-                || receiver.replace_offer(&offer, now)
-        });
-        if !is_kept {
-            let manifest = machine.map(|machine| machine.history.get_manifest());
-            let segment_count = manifest.map_or(0, |manifest| manifest.get_segment_count());
-            self.receiver = Some(SnapshotReceiver::new(offer, segment_count, now));
+        let segment_count = machine.map_or(0, |it| it.history.get_manifest().get_segment_count());
+        match &mut self.receiver {
+            Some(receiver) if receiver.offer == offer || receiver.is_installing() => {}
+            Some(receiver) => receiver.replace_offer(offer, segment_count, now),
+            None => self.receiver = Some(SnapshotReceiver::new(offer, segment_count, now)),
         }
     }
 

@@ -68,15 +68,18 @@ impl SnapshotReceiver {
         self.is_installing
     }
 
-    /// Continues with another offer. Returns `false` if its history may have diverged.
-    pub fn replace_offer(&mut self, offer: &SnapshotOffer, now: Duration) -> bool {
-        let is_same_history = get_recovery_epoch(offer.term) == self.get_recovery_epoch();
-        if is_same_history {
+    /// Continues with another offer. The replica has `segment_count` segments of its own.
+    ///
+    /// The leader of another term may have another history, even in the same recovery epoch: a sole
+    /// voter's disk may have been rolled back. So the fetched segments are compared with its list.
+    pub fn replace_offer(&mut self, offer: SnapshotOffer, segment_count: u64, now: Duration) {
+        if offer.term == self.offer.term {
             self.segments.skip_to(offer.segments.start);
-            self.state = StateDownload::new(offer.state_length);
-            (self.offer, self.offered_at) = (offer.clone(), now);
+        } else {
+            self.segments.restart(segment_count.max(offer.segments.start));
         }
-        is_same_history
+        self.state = StateDownload::new(offer.state_length);
+        (self.offer, self.offered_at) = (offer, now);
     }
 
     /// Returns a part to request now, and from whom. Call it until there is none.

@@ -3,11 +3,11 @@
 //! The leader lists them with their digests. Any replica can then serve the files, and another
 //! follower is preferred, because it has the spare capacity that a busy leader lacks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bursa_protocol::NodeId;
-use bursa_storage::Segment;
+use bursa_storage::{Segment, SegmentInfo};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,8 @@ pub struct SegmentDownload {
     next_segment: u64,
     /// The listed segments from `next_segment` on.
     slots: VecDeque<Slot>,
+    /// What each file that was written holds, by segment number.
+    written: BTreeMap<u64, SegmentInfo>,
     /// Of the last list.
     leader_end: Option<u64>,
     next_list_request: Duration,
@@ -79,11 +81,17 @@ impl SegmentDownload {
         Self {
             next_segment,
             slots: VecDeque::new(),
+            written: BTreeMap::new(),
             leader_end: None,
             next_list_request: Duration::ZERO,
             growth_credit: 0,
             follower_retry_at: Duration::ZERO,
         }
+    }
+
+    /// Lists the segments again from `next_segment`, and keeps each written one that is listed unchanged.
+    pub fn restart(&mut self, next_segment: u64) {
+        *self = Self { written: std::mem::take(&mut self.written), ..Self::new(next_segment) };
     }
 
     pub fn get_next_segment(&self) -> u64 {
@@ -115,10 +123,10 @@ impl SegmentDownload {
         self.growth_credit = (self.growth_credit + growth).min(GROWTH_CREDIT_MAX);
         self.leader_end = Some(end);
         for segment in segments {
-            if segment.info.get_number() == self.get_listed_end()
-                && self.slots.len() < 2 * LIST_LENGTH_MAX
-            {
-                let state = SlotState::Missing;
+            let number = segment.info.get_number();
+            if number == self.get_listed_end() && self.slots.len() < 2 * LIST_LENGTH_MAX {
+                let is_written = self.written.get(&number) == Some(&segment.info);
+                let state = if is_written { SlotState::Written } else { SlotState::Missing };
                 self.slots.push_back(Slot {
                     segment,
                     state,
@@ -127,6 +135,7 @@ impl SegmentDownload {
                 });
             }
         }
+        self.remove_written();
     }
 
     /// Returns a segment below `end` to request now, and its source.
@@ -192,6 +201,7 @@ impl SegmentDownload {
         match std::mem::replace(&mut slot.state, SlotState::Writing) {
             SlotState::Fetched { source, copy, permit } => {
                 drop(permit);
+                self.written.remove(&slot.segment.info.get_number());
                 Some((slot.segment.clone(), copy, source))
             }
             _ => unreachable!("the slot was found by its state"),
@@ -200,6 +210,9 @@ impl SegmentDownload {
 
     /// Unless `is_written`, the segment is fetched again, from the leader.
     pub fn complete_write(&mut self, segment: &Segment, is_written: bool) {
+        if is_written {
+            self.written.insert(segment.info.get_number(), segment.info.clone());
+        }
         let slot = self.find_slot(segment.info.get_number());
         if let Some(slot) = slot.filter(|slot| slot.segment.info == segment.info) {
             slot.state = if is_written { SlotState::Written } else { SlotState::Missing };

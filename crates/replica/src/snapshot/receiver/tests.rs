@@ -35,11 +35,13 @@ fn create_offer(index: u64, segment_end: u64) -> SnapshotOffer {
     }
 }
 
-fn create_segments(count: u64) -> Vec<Segment> {
+/// The segments from `fork_number` on are those of another history.
+fn create_segments(count: u64, fork_number: u64) -> Vec<Segment> {
     let (disk, options) = (Arc::new(MemoryDisk::new()), HistoryOptions { segment_length: 1 });
     let mut history = History::open(disk, Arc::default(), 0, 1, options, None).unwrap();
     for number in 0..count {
-        let (kind, id) = (RecordKind::Local, TransferId::from_u64_pair(number, 0));
+        let id = TransferId::from_u64_pair(number, (number >= fork_number).into());
+        let kind = RecordKind::Local;
         let record = Record { kind, id, from: 1, to: 2, amount: 1, fee: 0, sequence: 0 };
         history.append(Stamp::default(), &record.into());
         let segment = history.take_segment_writer().unwrap().write().unwrap();
@@ -57,7 +59,7 @@ impl Fixture {
             receiver: SnapshotReceiver::new(create_offer(9, segment_end), 1, Duration::ZERO),
             sources: Sources { leader: LEADER, followers: vec![FOLLOWER], is_urgent: false },
             limits,
-            segments: create_segments(40),
+            segments: create_segments(40, 40),
             now: Duration::ZERO,
         };
         assert_eq!(
@@ -190,7 +192,7 @@ fn a_stale_offer_is_renewed_once_the_newer_segments_are_nearly_fetched() {
     fixture.now = STALE_AGE;
     fixture.list_segments(30);
     assert_eq!(fixture.serve_segments(), [Part::NewerOffer { leader: LEADER.into(), index: 9 }]);
-    assert!(fixture.receiver.replace_offer(&create_offer(50, 31), fixture.now));
+    fixture.receiver.replace_offer(create_offer(50, 31), 1, fixture.now);
     fixture.list_segments(40);
     assert_eq!(fixture.poll_segment_requests(), [(FOLLOWER, 30)]);
     fixture.write_segment(FOLLOWER, 30, true);
@@ -207,4 +209,29 @@ fn a_stale_offer_is_used_if_no_newer_one_comes() {
         requests = fixture.serve_segments();
     }
     assert!(requests.ends_with(&create_state_parts(9)), "{requests:?}");
+}
+
+#[test]
+fn a_later_term_replaces_the_written_and_the_listed_segments_of_another_history() {
+    let mut fixture = Fixture::new(6);
+    fixture.poll_requests();
+    (1..5).for_each(|number| _ = fixture.write_segment(FOLLOWER, number, true));
+    fixture.segments = create_segments(6, 3);
+    let offer = SnapshotOffer { term: 4, ..create_offer(9, 6) };
+    fixture.receiver.replace_offer(offer, 1, fixture.now);
+    let list_request = Part::SegmentList { first: 1, recovery_epoch: 0 };
+    assert_eq!(fixture.poll_requests(), [(LEADER, list_request)]);
+    fixture.list_segments(6);
+    assert_eq!(fixture.poll_segment_requests(), [(FOLLOWER, 3), (FOLLOWER, 4), (FOLLOWER, 5)]);
+    for number in 3..6 {
+        let part = Part::Segment { number, recovery_epoch: 0 };
+        fixture.receiver.receive_part(FOLLOWER, part, Bytes::new());
+        let job = fixture.receiver.take_job(true, true);
+        let Some(ReceiverJob::WriteSegment { segment, .. }) = job else {
+            panic!("expected a write of segment {number}");
+        };
+        assert_eq!(segment.info, fixture.segments[number as usize].info);
+        fixture.receiver.complete_write(&segment, true);
+    }
+    assert_eq!(fixture.serve_segments(), create_state_parts(9));
 }
