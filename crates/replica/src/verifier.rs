@@ -264,6 +264,7 @@ impl Verifier {
         ComparisonInput {
             own: create_report(replica),
             placement: get_placement(replica.shard, context),
+            cluster_version: context.map.cluster_version,
             lost_nodes: removed.map(|(node, _)| node).chain(declared).collect(),
             possible_voter_nodes: self.possible_voter_nodes.clone(),
         }

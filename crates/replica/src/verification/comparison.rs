@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{ClusterVersion, NodeId};
 
 use super::quorum::{has_complete_quorum, list_voter_sets, needs_operator};
 use super::{
@@ -27,6 +27,8 @@ pub struct Comparison {
 pub struct ComparisonInput {
     pub own: ReplicaReport,
     pub placement: Placement,
+    /// That of the node's own map.
+    pub cluster_version: ClusterVersion,
     /// They count as having answered without state: an operator has removed them, or declared them lost.
     pub lost_nodes: BTreeSet<NodeId>,
     /// They have contacted a replica that lost its membership with its snapshot. The placement may no
@@ -115,7 +117,7 @@ impl Comparison {
     }
 
     pub fn get_verdict(&self, input: &ComparisonInput) -> Verdict {
-        let own = &input.own;
+        let (own, version) = (&input.own, input.cluster_version);
         let reports = self.replies.values().filter_map(|reply| reply.report.as_ref());
         if reports.clone().any(|report| report.recovery_epoch > own.recovery_epoch) {
             return Verdict::Blocked;
@@ -147,8 +149,9 @@ impl Comparison {
         let has_answered = |voter| present.contains_key(&voter) || missing.contains(&voter);
         let is_complete =
             |voter| present.contains_key(&voter) && self.is_reply_complete(get_node(voter), own);
-        let incomplete_sets = (voter_sets.iter())
-            .filter(|voters| !has_complete_quorum(voters, own.replica, has_answered, is_complete));
+        let incomplete_sets = (voter_sets.iter()).filter(|voters| {
+            !has_complete_quorum(version, voters, own.replica, has_answered, is_complete)
+        });
         let awaited_voters = incomplete_sets.flat_map(|voters| voters.iter().copied());
         let mut awaited_nodes: BTreeSet<_> =
             awaited_voters.filter(|&voter| !has_answered(voter)).map(get_node).collect();
@@ -162,7 +165,7 @@ impl Comparison {
         };
         let is_complete = |node| self.is_reply_complete(node, own);
         if may_be_outdated
-            && !has_complete_quorum(placement, own_node, has_node_answered, is_complete)
+            && !has_complete_quorum(version, placement, own_node, has_node_answered, is_complete)
         {
             awaited_nodes.extend(placement.iter().copied().filter(|&it| !has_node_answered(it)));
         }

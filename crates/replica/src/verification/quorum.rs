@@ -1,6 +1,7 @@
 //! Whose answers a verification needs.
 
 use bursa_ledger::{InjectedBug, is_injected};
+use bursa_protocol::{ClusterVersion, PLACEMENT_POLICY_VERSION, ReplicaCount};
 
 use super::ReplicaReport;
 use crate::raft_types::ReplicaId;
@@ -22,13 +23,20 @@ pub fn has_quorum<T: Copy + PartialEq>(
 /// Whether the answers include a log with every commit that `own` has acknowledged.
 ///
 /// Five voters tolerate two faulty disks. An answer that is not `is_complete` may come from the second,
-/// and the silent member may then hold the only copy. Up to four voters need all answers anyway.
+/// and the silent member may then hold the only copy.
+///
+/// No answer is complete before [`PLACEMENT_POLICY_VERSION`], when only one disk may be faulty. A learner
+/// would then wait for the dead voter that it replaces. Five `members` show that `version` is outdated.
 pub fn has_complete_quorum<T: Copy + PartialEq>(
+    version: ClusterVersion,
     members: &[T],
     own: T,
     has_answered: impl Fn(T) -> bool,
     is_complete: impl Fn(T) -> bool,
 ) -> bool {
+    if version < PLACEMENT_POLICY_VERSION && members.len() < ReplicaCount::Five.get() {
+        return has_quorum(members, own, has_answered);
+    }
     members.iter().all(|&member| member == own || has_answered(member))
         || has_quorum(members, own, is_complete)
 }

@@ -1,5 +1,7 @@
 use std::collections::BTreeSet;
 
+use bursa_protocol::PLACEMENT_POLICY_VERSION;
+
 use super::*;
 use crate::raft_types::{FIRST_INCARNATION, create_replica_id, get_node};
 
@@ -46,6 +48,7 @@ fn compare_with_unverified(
     let input = ComparisonInput {
         own,
         placement: placement.clone(),
+        cluster_version: PLACEMENT_POLICY_VERSION,
         lost_nodes,
         possible_voter_nodes: BTreeSet::new(),
     };

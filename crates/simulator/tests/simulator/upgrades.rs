@@ -12,6 +12,7 @@ use bursa_replica::{Node, NodeConfig, NodeOptions};
 use bursa_simulator::{Harness, NEW_BINARY, OLD_BINARY, Stop, create_node_info};
 use bursa_storage::{Disk, StorageError};
 
+use crate::membership::update_map;
 use crate::rewinds::recover_from_survivor;
 use crate::scenario::{Scenario, TIMEOUT, create_options};
 
@@ -184,5 +185,24 @@ fn a_recovery_from_a_replica_without_the_barrier_keeps_the_version() {
         recover_from_survivor(&mut scenario, shard, survivor, [leader, follower]);
         scenario.wait_until_resolved("liveness", TIMEOUT, Harness::find_unhealthy_shard).unwrap();
         scenario.wait_until(|harness| harness.find_other_version(NEW_VERSION).is_none());
+    }
+}
+
+/// Before the upgrade is finalized, no reply states that its log is complete.
+#[test]
+fn a_learner_that_reboots_does_not_wait_for_the_dead_voter_that_it_replaces() {
+    for mut scenario in [Scenario::new(1, 4), start_unfinalized(1, 4)] {
+        let transfers = scenario.settle_new_transfers(0, 1, 8);
+        let voters @ [leader, follower, dead] = scenario.get_replica_nodes(0);
+        let learner = (0..4).find(|node| !voters.contains(node)).unwrap();
+        scenario.cluster.stop_node(dead, Stop::PowerLoss);
+        update_map(&mut scenario, |map| map.placement[0] = vec![leader, follower, learner]);
+        scenario.step_until(|harness| {
+            harness.get_replicas(0).iter().any(|(node, it)| *node == learner && it.event_count > 0)
+        });
+        scenario.cluster.stop_node(learner, Stop::Reboot);
+        scenario.cluster.start_node(learner);
+        scenario.wait_until(|harness| harness.find_unhealthy_shard().is_none());
+        scenario.assert_replayed(&transfers);
     }
 }
