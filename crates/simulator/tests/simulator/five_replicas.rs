@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bursa_memory_storage::DiskImage;
-use bursa_protocol::{NodeId, ReplicaCount, Wait};
+use bursa_protocol::{ClusterMap, NodeId, ReplicaCount, Wait};
 use bursa_simulator::{DataLossScenario, Focus, Harness, SeedOverrides, Stop, run_seed_with};
 
 use crate::membership::update_map;
+use crate::restores::stop_during_change;
 use crate::scenario::{Scenario, create_options};
 
 fn create_scenario(shard_count: u32, node_count: u32) -> Scenario {
@@ -114,6 +115,77 @@ fn the_replica_count_changes_in_both_directions() {
             .wait_until(|harness| harness.is_healthy() && has_voter_count(harness, count.get()));
         scenario.assert_replayed(&transfers);
         scenario.assert_convergence();
+    }
+}
+
+/// One node, another at each step, returns empty or with an image from before the change.
+#[test]
+fn a_power_loss_at_any_step_of_a_count_change_needs_no_operator_and_loses_nothing() {
+    for count in [ReplicaCount::Five, ReplicaCount::Three] {
+        for change_count in 1.. {
+            let mut scenario = match count {
+                ReplicaCount::Five => Scenario::new(1, 5),
+                ReplicaCount::Three => create_scenario(1, 5),
+            };
+            let node = change_count as NodeId % 5;
+            let image =
+                (change_count % 2 == 0).then(|| scenario.cluster.get_disk(node).get_image());
+            let change = |map: &mut ClusterMap| map.set_replica_count(count).unwrap();
+            let Some(transfers) =
+                stop_during_change(&mut scenario, change, change_count, Stop::PowerLoss)
+            else {
+                assert!(change_count > 10, "the change ended at change_count {change_count}");
+                break;
+            };
+            scenario.cluster.get_disk(node).restore_image(image.unwrap_or_default());
+            (0..5).for_each(|node| scenario.cluster.start_node(node));
+            scenario.assert_replayed(&transfers);
+            scenario.wait_until(|harness| has_voter_count(harness, count.get()));
+            scenario.assert_convergence();
+        }
+    }
+}
+
+/// The images know only three voters. Node `third` is down, and has the only copy of a commit.
+#[test]
+fn two_images_from_before_the_higher_count_lose_nothing() {
+    for nodes in list_node_pairs(5) {
+        for third in (0..5).filter(|node| !nodes.contains(node)) {
+            let mut scenario = Scenario::new(1, 5);
+            let images = nodes.map(|node| scenario.cluster.get_disk(node).get_image());
+            set_replica_count(&mut scenario, ReplicaCount::Five);
+            scenario.wait_until(|harness| harness.is_healthy() && has_voter_count(harness, 5));
+            let others = Vec::from_iter((0..5).filter(|it| !nodes.contains(it) && *it != third));
+            others.iter().for_each(|&node| scenario.cluster.set_isolated(node, true));
+            let transfers = scenario.settle_new_transfers(0, 1, 8);
+            scenario.cluster.stop_node(third, Stop::Kill);
+            for (node, image) in nodes.into_iter().zip(images) {
+                scenario.cluster.stop_node(node, Stop::Reboot);
+                scenario.cluster.get_disk(node).restore_image(image);
+            }
+            nodes.iter().for_each(|&node| scenario.cluster.start_node(node));
+            others.iter().for_each(|&node| scenario.cluster.set_isolated(node, false));
+            scenario.advance(Duration::from_secs(10));
+            assert_eq!(scenario.cluster.find_leader(0), None, "images of {nodes:?}, {third} down");
+
+            scenario.cluster.start_node(third);
+            scenario.assert_replayed(&transfers);
+            scenario.assert_convergence();
+        }
+    }
+}
+
+/// Its pre-votes reach the others, which may yield to them, but it gets no answer.
+#[test]
+fn a_voter_that_receives_nothing_blocks_no_election() {
+    for index in 1..5 {
+        let mut scenario = create_scenario(1, 5);
+        scenario.settle_new_transfers(0, 1, 8);
+        let nodes = scenario.cluster.get_map().placement[0].clone();
+        scenario.cluster.stop_node(nodes[0], Stop::Kill);
+        (0..5).for_each(|sender| scenario.cluster.network.set_blocked(sender, nodes[index], true));
+        let duration = scenario.wait_until(|harness| harness.cluster.find_leader(0).is_some());
+        assert!(duration < Duration::from_millis(500), "{duration:?} with index {index}");
     }
 }
 

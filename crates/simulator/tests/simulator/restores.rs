@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_memory_storage::{CopyMode, DiskImage, MemoryDisk};
 use bursa_protocol::{
-    NodeId, NodeState, Operation, Response, Role, ShardHealth, ShardId, Transfer, Wait,
+    ClusterMap, NodeId, NodeState, Operation, Response, Role, ShardHealth, ShardId, Transfer, Wait,
 };
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
@@ -524,15 +524,26 @@ pub fn stop_during_move(
 ) -> Option<Vec<Transfer>> {
     let voters = scenario.get_replica_nodes(0);
     let incoming = scenario.cluster.get_node_ids().find(|node| !voters.contains(node)).unwrap();
+    let change = |map: &mut ClusterMap| map.placement[0] = vec![voters[0], voters[1], incoming];
+    stop_during_change(scenario, change, change_count, stop)
+}
+
+/// Like `stop_during_move`, for any `change` of the map.
+pub fn stop_during_change(
+    scenario: &mut Scenario,
+    change: impl FnOnce(&mut ClusterMap),
+    change_count: usize,
+    stop: Stop,
+) -> Option<Vec<Transfer>> {
     let mut transfers = scenario.settle_new_transfers(0, 1, 8);
-    update_map(scenario, |map| map.placement[0] = vec![voters[0], voters[1], incoming]);
+    update_map(scenario, change);
     let get_memberships = |harness: &Harness| {
         let replicas = harness.get_replicas(0).into_iter();
         Vec::from_iter(replicas.map(|(_, replica)| (replica.voter_ids, replica.joint_voter_ids)))
     };
-    let deadline = scenario.get_time() + Duration::from_secs(2);
     let mut pending_transfer = None;
     for _ in 0..change_count {
+        let deadline = scenario.get_time() + Duration::from_secs(2);
         let memberships = get_memberships(scenario);
         while get_memberships(scenario) == memberships {
             if scenario.get_time() >= deadline {
