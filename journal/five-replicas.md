@@ -71,3 +71,13 @@ One run each of the interactive payday's mix at 3,000 transfers/s, with a dev bu
 | 5 | 85.2 s | 36% | 37; 245 ms | 8.4 ms |
 
 A follower's read asks all four voters, where one of three asks only its leader. Asking two would save messages, and would make reads wait whenever one of them is slow.
+
+## Found by a later review
+
+| Fault | Cause | Change |
+|---|---|---|
+| At cluster version 7, a learner that rebooted waited for the dead voter that it replaced, so the rebuild never ended | No answer is complete before version 8, and a replica outside the voters then needed all three | The former majority rule, for fewer than five voters before version 8 |
+| A recovery of shard 0 reverted the replica count, which removed two replicas of every shard | The settings were no permanent changes | Each setting keeps the map version of its change, and a merge takes the later one. A counter would let two lost changes outrank one made after the recovery |
+| A learner installed a snapshot without one of its segments | A sole voter was rolled back, and sealed that segment again with other events. The download kept its list, since the recovery epoch was the same | An offer of another term lists the segments again, and keeps only the written ones that are listed unchanged |
+
+In the last case no read was wrong: a page's checksum includes its segment's digest, so a file of another history counts as damaged, and is repaired.

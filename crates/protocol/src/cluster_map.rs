@@ -1,6 +1,7 @@
 //! Membership, placement and tokens. Shard 0 replicates the map, and every node caches it.
 
 mod placement_policy;
+mod setting_versions;
 
 use serde::{Deserialize, Serialize};
 

@@ -33,6 +33,11 @@ impl Extensions {
         encode_value(value, &mut bytes);
         self.0.insert(T::TAG, bytes.into());
     }
+
+    /// Takes the value that `source` has for `tag`, if any.
+    pub(crate) fn copy_value(&mut self, source: &Self, tag: u32) {
+        self.0.extend(source.0.get(&tag).map(|bytes| (tag, bytes.clone())));
+    }
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! The changes to the cluster map that no recovery reverts: revocations, added and removed nodes, the
-//! archive's stores, the assets and the cluster version. Each only grows, so two maps merge by union.
+//! archive's stores, the assets, the settings and the cluster version. Each only grows, or has a version
+//! that does, so two maps merge by union.
 
 use std::collections::BTreeSet;
 
@@ -27,6 +28,8 @@ impl ClusterMap {
             + self.get_asset_list().later_assets.len()
             + usize::from(self.cluster_version.0)
             + usize::from(self.target_cluster_version.0);
+        let permanent_change_count =
+            permanent_change_count.saturating_add(self.sum_setting_versions() as usize);
         let mut encoded = Vec::new();
         encode_value(self, &mut encoded);
         let checksum = crc32fast::hash(&encoded);
@@ -46,6 +49,7 @@ impl ClusterMap {
         let mut map = self.clone();
         map.merge_revocations(other);
         map.merge_assets(other);
+        map.merge_settings(other);
         for (node, other_node) in map.nodes.iter_mut().zip(&other.nodes) {
             if other_node.state.has_removal() && !node.state.has_removal() {
                 node.state = NodeState::Removing;

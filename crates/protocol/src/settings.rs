@@ -53,6 +53,12 @@ impl ClusterMap {
         changed.unwrap_or(Settings::from_config(&self.ledger))
     }
 
+    pub fn set_settings(&mut self, settings: Settings) {
+        if self.extensions.get() != Ok(Some(settings)) {
+            self.insert_setting(&settings);
+        }
+    }
+
     /// Returns `ledger` with the current settings. Replicas need `ledger` itself, which seeds their digests.
     pub fn get_current_config(&self) -> LedgerConfig {
         self.get_settings().apply_to(self.ledger)

@@ -93,7 +93,7 @@ impl ClusterMap {
             ));
         }
         if count != previous {
-            self.extensions.insert(&count);
+            self.insert_setting(&count);
         }
         Ok(())
     }
@@ -111,7 +111,7 @@ impl ClusterMap {
             return Err(format!("leader_zone is {name:?}, but no active node is in that zone"));
         }
         if zone != self.get_leader_zone() {
-            self.extensions.insert(&LeaderZone(zone));
+            self.insert_setting(&LeaderZone(zone));
         }
         Ok(())
     }
@@ -124,7 +124,7 @@ impl ClusterMap {
 
     pub fn set_copysets(&mut self, is_enabled: bool) {
         if is_enabled != self.has_copysets() {
-            self.extensions.insert(&HasCopysets(is_enabled));
+            self.insert_setting(&HasCopysets(is_enabled));
         }
     }
 

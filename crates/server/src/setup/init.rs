@@ -83,7 +83,7 @@ pub fn init_cluster_with<T>(
     map.tokens.extend(tokens.iter().filter(|token| token.name != ADMIN_TOKEN_NAME).cloned());
     if let Some(settings) = settings {
         settings.validate(map.ledger)?;
-        map.extensions.insert(&settings);
+        map.set_settings(settings);
     }
     let map = Arc::new(map);
     fs::create_dir_all(directory)

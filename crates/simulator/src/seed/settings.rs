@@ -21,7 +21,7 @@ impl SeedRun {
         };
         self.harness.checker.model.settings.record_request(settings);
         self.update_map(|map, _| {
-            map.extensions.insert(&settings);
+            map.set_settings(settings);
             true
         });
         self.harness.cluster.counters.add("paths/changes of the settings", 1);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeInfo, NodeState, Operation, Response, Scope,
-    TokenInfo,
+    CLUSTER_MAP_SHARD, ClusterMap, NodeId, NodeInfo, NodeState, Operation, ReplicaCount, Response,
+    Scope, Settings, TokenInfo,
 };
 use bursa_simulator::{
     Harness, Loss, RecoveredClone, Stop, create_archive_config, create_node_info,
@@ -229,6 +229,26 @@ fn a_witness_restores_the_permanent_changes_that_a_recovery_lost_also_after_a_re
         let response = scenario.execute(CLUSTER_MAP_SHARD, Operation::GetClusterMap);
         assert!(matches!(&response, Response::ClusterMap(map) if is_restored(map)), "{response:?}");
     }
+}
+
+#[test]
+fn a_recovery_keeps_the_settings_that_its_survivor_has_missed() {
+    let mut scenario = Scenario::new(2, 6);
+    let replicas @ [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    let settings = Settings { receipt_quota: 32, ..scenario.cluster.get_map().get_settings() };
+    scenario.checker.model.settings.record_request(settings);
+    update_map_without_survivor(&mut scenario, |map| {
+        map.set_replica_count(ReplicaCount::Five).unwrap();
+        map.set_settings(settings);
+    });
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
+    assert_eq!(list_maps(&scenario)[0].get_replica_count(), ReplicaCount::Three);
+
+    start_nodes(&mut scenario, (0..6).filter(|node| !replicas.contains(node)));
+    wait_for_maps(&mut scenario, |map| {
+        map.get_settings() == settings && map.placement.iter().all(|nodes| nodes.len() == 5)
+    });
+    assert_recovery(&mut scenario);
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub async fn change_settings(
     let update_map = |map: &mut ClusterMap| {
         let mut settings = map.get_settings();
         change(&mut settings);
-        map.extensions.insert(&settings);
+        map.set_settings(settings);
         Ok(())
     };
     let settings = context.client.update_map(update_map).await?.get_settings();
