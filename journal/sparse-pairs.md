@@ -23,6 +23,15 @@ Idle, with 1,024 shards and 100,000 accounts, in single runs on a busy machine.
 | Sparse state, with 64 probes per entry | 0.43 | 2.9 |
 | 16 probes per entry | 0.42 | 1.6 to 1.75 |
 
+On an idle machine, `c5710b13` and `7c512e1f` ran alternately, three times each:
+
+| | Before | After |
+|---|---|---|
+| Idle cores | 1.56, 1.61, 1.27 | 0.48, 0.48, 0.42 |
+| Idle GB | 4.7, 4.1, 4.0 | 1.7, 1.6, 1.6 |
+| Cores at 450,000 transfers/s | 6.8, 7.4, 6.9 | 7.2, 7.1, 7.0 |
+| Their p99, ms | 905, 1,638, 758 | 975, 696, 700 |
+
 **Wrong guess:** that pair state was most of the memory. Page faults at the start showed the queues of probes instead. Packets of at most 512 messages did not lower the total either.
 
 ## Decisions
@@ -37,8 +46,8 @@ Idle, with 1,024 shards and 100,000 accounts, in single runs on a busy machine.
 
 ## Under load: missed
 
-The goal was 2 cores for 1,024 shards at 450,000 transfers/s. Nearly every receipt then has a pair of its own, and the profile is flat: cache misses on the link at
-both leaders and on the pair at six replicas. Messages already share packets. Rounds with over 64 entries now delay the next one, but the core threads are saturated, so rounds are at their maximum anyway.
+The goal was 2 cores for 1,024 shards at 450,000 transfers/s, and nothing was gained. Nearly every receipt then has a pair of its own, and the profile is flat: cache misses on the link at
+both leaders and on the pair at six replicas. Messages already share packets. Rounds with over 64 entries now delay the next one, but the core threads are saturated, which lengthens rounds anyway. No gain of that rule was shown.
 One frame per pair of nodes was not built, since encoding and decoding are under a tenth of the time.
 
 At a load average of 150, one run collapsed for good. Every replica took its late commits for a dead shard and delivered all its outboxes twice a second, which kept the commits late.
