@@ -292,3 +292,12 @@ Two of 30000000..30100000 failed, both on liveness after a recovery, and both at
 
 Keeping the survivor's incarnation across a recovery would not do, since a rolled-back survivor has a lower one than its peers know. My first test of
 the second passed without the fix: the shard's preferred leader took over, under a new id.
+
+### 100,000 seeds at `c5710b13`
+
+Two of 5000000..5100000 failed, with 1,610,353 faults in all.
+
+| Seed | Report | Cause |
+|---|---|---|
+| 5048633 | A shard is still degraded after 60 s | A learner had 75 segments to repair, and each waited a second for a silent source. The source that completed the last repair is now asked first, and the seed passes with that. |
+| 5091773 | A learner cannot read a segment | A sole voter was rolled back and sealed the segment again with other events. The learner kept the former list of segments. It now compares its files with each new leader's list. |
