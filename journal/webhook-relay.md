@@ -48,6 +48,10 @@ signature and each shard's order. Other work kept the 32 cores at a load average
 Blaming the sync was a wrong guess: with small pages, the relay waited for each page's read. Pages of a fixed large size would make a slow receiver repeat minutes after a crash, so
 their length follows its speed. The relay takes 1.5 to 2 µs of CPU per event in batches of 1,000.
 
+Both defaults stay. A batch of 1,000 is about 250 KB, and a receiver that refuses it with 413 would hold up the feed. With a backlog on 64 shards, in three alternating runs of 4 s at a load average of 220,
+`--concurrency 32` delivered 181,000 to 216,000 events/s against 114,000 to 180,000, and with a receiver that takes 10 ms, 102,000 to 125,000 against 52,000 to 59,000. That is still not always enough, and
+a serial receiver that takes 0.5 s per request would then exceed the request timeout.
+
 For statement waits, on the same cluster without TLS, in one run at a load average of 70:
 
 | Waiting accounts | Nodes' cores when idle | At about 100 transfers/s to random waiters | From the send to the payee's line |

@@ -91,6 +91,23 @@ fn a_failed_delivery_is_retried_at_the_same_url_and_delays_no_transfer() {
 }
 
 #[test]
+fn a_killed_relay_repeats_at_most_its_last_two_pages() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    let deliver_page = |amount: usize| {
+        pay_account(&cluster, 0, amount as u64);
+        wait_until("the credit is delivered", || receiver.get_unique_events().len() == amount);
+    };
+    let relay = Relay::start(&cluster, &receiver.get_url(), "--kinds credit");
+    (1..=5).for_each(deliver_page);
+    drop(relay);
+    let _relay = Relay::start(&cluster, &receiver.get_url(), "--kinds credit");
+    deliver_page(6);
+    let events = receiver.lock_recording().events.clone();
+    let amounts = Vec::from_iter(events[5..].iter().map(|it| it["amount"].as_str().unwrap()));
+    assert!(["4", "5", "6"].ends_with(&amounts), "{amounts:?} followed the kill");
+}
+
+#[test]
 fn a_relay_selects_its_start_its_shards_and_its_kinds() {
     let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
     pay_account(&cluster, 1, 1);
