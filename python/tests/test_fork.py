@@ -1,6 +1,8 @@
-"""A client that a forked process inherits."""
+"""A client that a forked process inherits, or that outlives the main thread."""
 
 import multiprocessing
+import subprocess
+import sys
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -61,3 +63,20 @@ def test_a_closed_client_stays_closed_after_a_fork(client: Client) -> None:
     child.start()
     child.join()
     assert child.exitcode == 0
+
+
+def test_a_host_name_is_resolved_after_the_main_thread_has_ended(client: Client) -> None:
+    program = """
+import atexit, sys, threading
+from bursa import Client
+
+def read_feed():
+    with Client([sys.argv[1]], "token") as client:
+        print(client.get_feed().events)
+
+atexit.register(read_feed)
+threading.Thread(target=lambda: (threading.main_thread().join(), read_feed())).start()
+"""
+    url = client._transport._endpoints[0].replace("127.0.0.1", "localhost")
+    process = subprocess.run([sys.executable, "-c", program, url], capture_output=True, check=True)
+    assert (process.stdout, process.stderr) == (b"[]\n[]\n", b"")

@@ -2,8 +2,10 @@
 
 import asyncio
 import os
+import socket
 import threading
 from collections.abc import Coroutine
+from concurrent.futures import Future
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -14,6 +16,26 @@ class Runner:
 
     async def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
         return await coroutine
+
+
+class _BackgroundLoop(asyncio.SelectorEventLoop):
+    async def getaddrinfo(self, *args: Any, **kwargs: Any) -> Any:
+        """The default executor refuses work once the main thread has ended, while others go on."""
+        future: Future[Any] = Future()
+        future.set_running_or_notify_cancel()
+
+        def resolve_host() -> None:
+            try:
+                future.set_result(socket.getaddrinfo(*args, **kwargs))
+            except Exception as error:
+                future.set_exception(error)
+
+        try:
+            threading.Thread(target=resolve_host, name="bursa-resolver", daemon=True).start()
+        except RuntimeError:
+            # Python 3.12 and later start no thread in an `atexit` handler.
+            resolve_host()
+        return await asyncio.wrap_future(future)
 
 
 class BlockingRunner(Runner):
@@ -36,7 +58,7 @@ class BlockingRunner(Runner):
     def _get_loop(self) -> asyncio.AbstractEventLoop:
         with self._lock:
             if self._loop is None:
-                loop = asyncio.new_event_loop()
+                loop = _BackgroundLoop()
                 self._thread = threading.Thread(target=loop.run_forever, name="bursa", daemon=True)
                 self._thread.start()
                 self._loop = loop
