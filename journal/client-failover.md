@@ -74,6 +74,25 @@ One process, 10,000 single transfers/s for 10 s against three nodes with TLS, th
 | Python | 33, 43, 41 | 176, 134, 189 | 64 to 71 µs |
 | TypeScript | 25, 30, 25 | 48, 65, 48 | 37 to 39 µs |
 
+Merging had a cost that these runs did not show: a node answers a batch as a whole, so one transfer of a stopped shard held its batch for 10 s.
+
+| Option | Assessment |
+|---|---|
+| A request per shard | 64 requests per batch undo the merging, and `wait=credited` also depends on the payee's shard |
+| Resend the rows of a slow batch in halves | It adds load when a node is slow, and turns `retry_later` into `unknown` |
+| Answer early with `unknown` for the rest | The same resends |
+| **The node streams the results that it has** | Chosen. Only after 250 ms and a first result, so a fast batch costs the same and a refusal keeps its status. An older node ignores the header |
+
+Merged requests also left the limit of 100 open requests, which the resends for a stopped shard would fill. With 1,000 calls/s for 20 s, a tenth of them for a stopped shard, in one run
+each at a load average of 200, the other calls took:
+
+| Node | Python p50, p99 | TypeScript p50, p99 |
+|---|---|---|
+| Answers a batch as a whole | 10.1 s, 10.2 s | 10.1 s, 10.2 s |
+| Streams | 0.35 s, 0.53 s | 0.34 s, 0.51 s |
+
+A refused batch was halved only on its first attempt. After a lost response, one bad row made every call of the batch `unknown`. The halves now keep each row's history.
+
 A Python transfer through a paused node took 1.3 s in each of four tries.
 
 Bursts of reads were the worst case. Each client opened a connection per read, and the pool of httpx compares every request with every connection. Both clients now

@@ -10,7 +10,7 @@ from typing import Any
 import httpx
 import pytest
 
-from bursa import ApiError, AsyncClient, Client, Transfer
+from bursa import ApiError, AsyncClient, Client, Transfer, TransferResult
 
 Rows = list[dict[str, Any]]
 
@@ -85,6 +85,38 @@ def test_a_refused_transfer_fails_only_its_call(status: int, failed_amounts: lis
         assert isinstance(unencodable, TypeError)
         for amount, outcome in enumerate(outcomes):
             assert isinstance(outcome, ApiError) == (amount in failed_amounts)
+
+    asyncio.run(run_test())
+
+
+def test_an_oversized_or_mistyped_transfer_shares_no_request() -> None:
+    async def handle_rows(rows: Rows) -> httpx.Response:
+        if any("reference" in row for row in rows):
+            raise httpx.WriteError("the node has closed the connection of an oversized body")
+        return create_results(rows)
+
+    async def run_test() -> None:
+        async with create_client(handle_rows) as client:
+            client._transport._timeout = 1
+            values: list[Any] = [Transfer(1, 2, 3), {}, Transfer(1, 2, 3, reference="a" * 2**22)]
+            calls = map(client.send_transfer, values)
+            valid, mistyped, oversized = await asyncio.gather(*calls, return_exceptions=True)
+        assert isinstance(mistyped, AttributeError)
+        assert valid == TransferResult(values[0].id, "saved")
+        assert oversized == TransferResult(values[2].id, "unknown", "timeout")
+
+    asyncio.run(run_test())
+
+
+def test_a_truncated_response_is_resent() -> None:
+    truncated_responses = [httpx.Response(200, text='{"results": [')]
+
+    async def handle_rows(rows: Rows) -> httpx.Response:
+        return truncated_responses.pop() if truncated_responses else create_results(rows)
+
+    async def run_test() -> None:
+        async with create_client(handle_rows) as client:
+            assert (await client.send_transfer(Transfer(1, 2, 3))).is_paid
 
     asyncio.run(run_test())
 

@@ -211,6 +211,55 @@ def test_concurrent_transfers_share_requests_but_no_refusal(
         assert get_balance(submit, 1) == INITIAL_BALANCE - len(transfers)
 
 
+def test_a_refusal_after_a_lost_response_fails_no_other_transfer(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    transfers = [create_transfer(1, 5, 1) for _ in range(60)]
+    malformed, has_failed = create_transfer(1, 5, -1), threading.Event()
+
+    def lose_first_refusal(_: str, forward: Callable[[], httpx.Response]) -> httpx.Response | None:
+        response = forward()
+        if response.status_code != 400 or has_failed.is_set():
+            return response
+        has_failed.set()
+        return None
+
+    with run_proxy(cluster.endpoints[0], lose_first_refusal) as url:
+        submit = connect(cluster, endpoints=[url])
+        calls = [submit("sendTransfer", it) for it in [*transfers[:30], malformed, *transfers[30:]]]
+        # Its first attempt may have been saved, as far as the client knows.
+        assert calls.pop(30).result()["status"] == "unknown"
+        assert {call.result()["status"] for call in calls} == {"credited"}
+
+
+def test_a_stopped_shard_delays_no_transfer_of_another(
+    connect: Connect, data_directory: Path
+) -> None:
+    options = "--shards 12 --accounts 24 --initial-balance 1000"
+    with run_cluster(data_directory, options, node_count=6) as cluster:
+        placement: list[list[int]] = cluster.get_path("/v1/cluster").json()["placement"]
+        live_nodes = set(placement[0])
+        stopped_shard = next(it for it in range(12) if len({*placement[it]} & live_nodes) < 2)
+        for node in set(range(6)) - live_nodes:
+            cluster.kill_node(node)
+        # A node answers for a stopped shard after 10 s, so a call that waits for that is `unknown`.
+        submit = connect(cluster, 8, endpoints=[cluster.endpoints[it] for it in live_nodes])
+        wait_until(
+            lambda: (
+                submit("sendTransfer", create_transfer(12, 0, 1)).result()["status"] != "unknown"
+            )
+        )
+
+        stalled_calls, calls = [], []
+        for _ in range(15):
+            stalled_calls.append(submit("sendTransfer", create_transfer(stopped_shard, 0, 1)))
+            calls.append(submit("sendTransfer", create_transfer(0, 12, 1)))
+            calls.append(submit("sendTransfer", create_transfer(0, 12, 0) | {"reference": "a"}))
+        assert [call.result()["status"] for call in calls] == ["credited", "rejected"] * 15
+        assert {call.result()["status"] for call in stalled_calls} == {"unknown"}
+        assert get_balance(submit, 12) == 1000 - 1 + 15
+
+
 def test_a_burst_of_reads_is_answered(connect: Connect, cluster: LocalCluster) -> None:
     submit = connect(cluster)
     calls = [submit("getAccount", index % 100) for index in range(3000)]

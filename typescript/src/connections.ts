@@ -10,14 +10,18 @@ import { AttemptError } from "./errors.js";
 const CONNECT_TIMEOUT_MS = 2000;
 /** Per node. Further requests wait for a turn, since a burst of handshakes would take longer. */
 const CONNECTION_COUNT_MAX = 100;
+const EARLY_LINES_MEDIA_TYPES = "application/json, application/x-ndjson";
+const EARLY_LINE_PREFIX = '{"indexes":';
 
 export interface HttpRequest {
   method: string;
   /** With the query. */
   path: string;
   body?: string;
-  /** A long poll or a probe takes no turn. */
+  /** A long poll, a probe or a merged batch takes no turn. */
   isUnlimited?: boolean;
+  /** Gets each line of results that a slow batch sends first. The response's text is the rest. */
+  handleEarlyLine?: (line: string) => void;
 }
 
 export interface HttpResponse {
@@ -76,19 +80,23 @@ export class Connections {
   async exchange(index: number, request: HttpRequest, signal: AbortSignal): Promise<HttpResponse> {
     const { origin, pathname } = this.endpoints[index] as URL;
     const path = pathname.replace(/\/$/, "") + request.path;
+    const { handleEarlyLine } = request;
     const readResponse = async () => {
       const options = {
         method: request.method,
         body: request.body,
         origin,
         path,
-        headers: this.#headers,
+        headers: handleEarlyLine
+          ? { ...this.#headers, accept: EARLY_LINES_MEDIA_TYPES }
+          : this.#headers,
         signal,
       };
       const agent = request.isUnlimited ? this.#unlimitedAgent : this.#agent;
       const { statusCode, body } = await agent.request(options);
       this.responseCounts[index] = (this.responseCounts[index] ?? 0) + 1;
-      return { status: statusCode, text: await body.text() };
+      const text = handleEarlyLine ? readEarlyLines(body, handleEarlyLine) : body.text();
+      return { status: statusCode, text: await text };
     };
     try {
       signal.throwIfAborted();
@@ -108,4 +116,18 @@ export class Connections {
   async close(): Promise<void> {
     await Promise.all([this.#agent.destroy(), this.#unlimitedAgent.destroy()]);
   }
+}
+
+async function readEarlyLines(body: AsyncIterable<Buffer>, handleLine: (line: string) => void) {
+  const decoder = new TextDecoder();
+  let text = "";
+  for await (const chunk of body) {
+    text += decoder.decode(chunk, { stream: true });
+    while (text.startsWith(EARLY_LINE_PREFIX) && text.includes("\n")) {
+      const end = text.indexOf("\n");
+      handleLine(text.slice(0, end));
+      text = text.slice(end + 1);
+    }
+  }
+  return text;
 }

@@ -13,47 +13,74 @@ export function createTimeoutResult(id: string): TransferResult {
   return { id, status: "unknown", reason: "timeout", replayed: false };
 }
 
+export type SendAttempt<Row> = (
+  rows: readonly Row[],
+  msLeft: number,
+  recordEarlyAnswer: (row: Row, answer: TransferResult) => void,
+) => Promise<TransferResult[]>;
+
 /**
  * Resends each row whose outcome is unknown, until it is known or `attempts` ends. Reports each
  * row's result once, as soon as it has one. Throws a refusal only if nothing can have been saved.
+ * With `reportRefusal`, each row is another caller's, and gets only its own refusal.
  */
 export async function settleRows<Row extends { id: string }>(
   rows: readonly Row[],
   attempts: AttemptSchedule,
-  sendAttempt: (rows: readonly Row[], msLeft: number) => Promise<TransferResult[]>,
+  sendAttempt: SendAttempt<Row>,
   reportResult: (row: Row, result: TransferResult) => void,
+  reportRefusal?: (row: Row, error: ApiError) => void,
 ): Promise<void> {
-  let openRows = rows;
+  const openRows = new Set(rows);
   // An earlier attempt of these may still land. A later `retry_later` or `overloaded` covers only
   // its own attempt, so reporting it would wrongly tell the caller that nothing can be saved.
   const doubtfulRows = new Set<Row>();
   const shedResults = new Map<Row, TransferResult>();
-  const settleRow = (row: Row, answer: TransferResult | undefined): boolean => {
+  const recordAnswer = (row: Row, answer: TransferResult | undefined) => {
     if (answer?.status === "unknown" && answer.reason === "overloaded") {
       shedResults.set(row, answer);
     } else if (answer === undefined || isUnsettled(answer)) {
       doubtfulRows.add(row);
     } else if (answer.status !== "retry_later" || !doubtfulRows.has(row)) {
-      reportResult(row, answer);
-      return true;
+      if (openRows.delete(row)) reportResult(row, answer);
     }
-    attempts.postponeNext(answer?.retry_after_ms ?? 0);
-    return false;
   };
-  for await (const msLeft of attempts) {
-    try {
-      const answers = await sendAttempt(openRows, msLeft);
-      openRows = openRows.filter((row, index) => !settleRow(row, answers[index]));
-      if (openRows.length === 0) return;
-    } catch (error) {
-      const mayHaveEffect = openRows.length < rows.length || doubtfulRows.size > 0;
-      if (error instanceof ApiError && mayHaveEffect) break;
-      if (!(error instanceof AttemptError)) throw error;
-      if (error.wasSent) openRows.forEach((row) => doubtfulRows.add(row));
+  const settlePart = async (part: readonly Row[], attempts: AttemptSchedule): Promise<void> => {
+    for await (const msLeft of attempts) {
+      try {
+        const answers = await sendAttempt(part, msLeft, recordAnswer);
+        for (const [index, row] of part.entries()) {
+          recordAnswer(row, answers[index]);
+          if (openRows.has(row)) attempts.postponeNext(answers[index]?.retry_after_ms ?? 0);
+        }
+      } catch (error) {
+        if (error instanceof ApiError) {
+          await handleRefusal(part, error, msLeft);
+          break;
+        }
+        if (!(error instanceof AttemptError)) throw error;
+        if (error.wasSent) part.forEach((row) => doubtfulRows.add(row));
+      }
+      part = part.filter((row) => openRows.has(row));
+      if (part.length === 0) return;
     }
-  }
-  for (const row of openRows) {
-    const shedResult = doubtfulRows.has(row) ? undefined : shedResults.get(row);
-    reportResult(row, shedResult ?? createTimeoutResult(row.id));
-  }
+    for (const row of part.filter((row) => openRows.delete(row))) {
+      const shedResult = doubtfulRows.has(row) ? undefined : shedResults.get(row);
+      reportResult(row, shedResult ?? createTimeoutResult(row.id));
+    }
+  };
+  const handleRefusal = async (part: readonly Row[], error: ApiError, msLeft: number) => {
+    if (reportRefusal === undefined) {
+      if (openRows.size === rows.length && doubtfulRows.size === 0) throw error;
+    } else if (part.length > 1 && error.status !== 401) {
+      // A refused request saves nothing, and one row can be its only cause.
+      const halves = [part.slice(0, part.length >> 1), part.slice(part.length >> 1)];
+      await Promise.all(halves.map((half) => settlePart(half, attempts.restart(msLeft))));
+    } else {
+      for (const row of part) {
+        if (!doubtfulRows.has(row) && openRows.delete(row)) reportRefusal(row, error);
+      }
+    }
+  };
+  await settlePart(rows, attempts);
 }

@@ -1,9 +1,10 @@
 /** Writes that have an id and a transfer's statuses. Concurrent single ones share a request. */
 
 import { ApiError } from "./errors.js";
-import { encodeJson } from "./json.js";
+import { SHAPES } from "./generated/routes.js";
+import { decodeJson, encodeJson } from "./json.js";
 import { createRequest } from "./request.js";
-import { createTimeoutResult, isUnsettled, settleRows } from "./resend.js";
+import { createTimeoutResult, isUnsettled, type SendAttempt, settleRows } from "./resend.js";
 import type { Transport } from "./transport.js";
 import type { AccountId, AccountReference, Schemas, TransferResult, WaitOptions } from "./types.js";
 
@@ -31,6 +32,8 @@ const UNSETTLED_ID_COUNT_MAX = 65_536;
 const DELAY_PER_REQUEST_MS = 2;
 
 type Operation = keyof typeof LIST_FIELDS;
+
+type EarlyResults = Schemas["TransferResults"] & { indexes: number[] };
 
 interface Row {
   id: string;
@@ -115,42 +118,63 @@ export class RowSender {
     calls: Call[],
   ): Promise<void> {
     try {
-      await this.sendBatch(operation, options, calls, (call, result) => {
-        call.resolve(result);
-      });
+      await this.sendBatch(
+        operation,
+        options,
+        calls,
+        (call, result) => {
+          call.resolve(result);
+        },
+        (call, error) => {
+          call.reject(error);
+        },
+      );
     } catch (error) {
-      if (error instanceof ApiError && error.status !== 401 && calls.length > 1) {
-        // A refused request saves nothing, and one row can be its only cause.
-        const halves = [calls.slice(0, calls.length >> 1), calls.slice(calls.length >> 1)];
-        await Promise.all(halves.map((half) => this.sendCalls(operation, options, half)));
-      } else {
-        for (const call of calls) call.reject(error);
-      }
+      for (const call of calls) call.reject(error);
     }
   }
 
+  /** With `reportRefusal`, the rows are different callers', and none waits for another's outcome. */
   private sendBatch<R extends Row>(
     operation: Operation,
     { wait }: WaitOptions,
     batch: R[],
     reportResult: (row: R, result: TransferResult) => void,
+    reportRefusal?: (row: R, error: ApiError) => void,
   ): Promise<void> {
     const [request, field] = [
       createRequest(operation, { path: { id: batch[0]?.payer as AccountId }, query: { wait } }),
       LIST_FIELDS[operation],
     ];
+    const isMerged = reportRefusal !== undefined && field !== undefined;
+    // The queue bounds its own requests, but not the halves of a refused one.
+    let isUnlimited = isMerged;
     const listResults = (output: TransferResult | Schemas["TransferResults"]) =>
       "results" in output ? output.results : [output];
-    const sendAttempt = async (rows: readonly R[], msLeft: number) => {
+    const sendAttempt: SendAttempt<R> = async (rows, msLeft, recordEarlyAnswer) => {
       const list = rows.map((row) => row.json).join();
       const body = field === undefined ? list : `{"${field}":[${list}]}`;
       const hasUnknown = (output: Parameters<typeof listResults>[0]) =>
         listResults(output).some(isUnsettled);
-      return listResults(await this.transport.sendOnce({ ...request, body }, msLeft, hasUnknown));
+      const handleEarlyLine = (line: string) => {
+        const { indexes, results } = decodeJson(line, request.shape, SHAPES) as EarlyResults;
+        results.forEach((result, position) => {
+          recordEarlyAnswer(rows[indexes[position] as number] as R, result);
+        });
+      };
+      const attempt = { ...request, body, isUnlimited, ...(isMerged && { handleEarlyLine }) };
+      try {
+        return listResults(await this.transport.sendOnce(attempt, msLeft, hasUnknown));
+      } catch (error) {
+        if (error instanceof ApiError) isUnlimited = false;
+        throw error;
+      }
     };
-    return settleRows(batch, this.transport.scheduleAttempts(), sendAttempt, (row, result) => {
+    const handleResult = (row: R, result: TransferResult) => {
       reportResult(row, this.recordResult(row, result));
-    });
+    };
+    const attempts = this.transport.scheduleAttempts();
+    return settleRows(batch, attempts, sendAttempt, handleResult, reportRefusal);
   }
 
   private recordResult({ payer, id }: Row, result: TransferResult): TransferResult {

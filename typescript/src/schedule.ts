@@ -17,6 +17,11 @@ export class AttemptSchedule {
     this.retryAfterMs = Math.max(this.retryAfterMs, delayMs);
   }
 
+  /** Returns a schedule of `timeoutMs` whose first attempt is immediate. */
+  restart(timeoutMs: number): AttemptSchedule {
+    return new AttemptSchedule(timeoutMs, this.isStopped);
+  }
+
   async *[Symbol.asyncIterator](): AsyncGenerator<number, void> {
     const deadline = performance.now() + this.timeoutMs;
     yield this.timeoutMs;

@@ -118,7 +118,11 @@ export class Transport {
     if (status >= 200 && status < 300) {
       let output;
       try {
-        output = decodeJson(text || "null", request.shape, SHAPES) as T;
+        output = decodeJson(
+          request.shape === undefined ? text || "null" : text,
+          request.shape,
+          SHAPES,
+        ) as T;
       } catch {
         this.leaveNode(index);
         throw new AttemptError(`the response of node ${index} is not the API's JSON`, true);
@@ -135,7 +139,7 @@ export class Transport {
   }
 
   private async exchange(index: number, request: Request, msLeft: number): Promise<HttpResponse> {
-    const { method, path, body, holdMs, signal } = request;
+    const { holdMs, signal } = request;
     signal?.throwIfAborted();
     const controller = new AbortController();
     const abort = (detail: string) => {
@@ -152,7 +156,7 @@ export class Transport {
     try {
       return await this.connections.exchange(
         index,
-        { method, path, body, isUnlimited: holdMs > 0 },
+        { ...request, isUnlimited: request.isUnlimited ?? holdMs > 0 },
         controller.signal,
       );
     } catch (error) {

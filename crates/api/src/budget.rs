@@ -46,13 +46,13 @@ pub(crate) struct PageSize {
 #[derive(Clone)]
 struct Charged;
 
-struct ChargedBytes<T> {
+pub(crate) struct ChargedBytes<T> {
     bytes: T,
     reservation: Reservation,
 }
 
 impl<T: AsRef<[u8]> + Send + 'static> ChargedBytes<T> {
-    fn wrap(bytes: T, reservation: Reservation) -> Bytes {
+    pub fn wrap(bytes: T, reservation: Reservation) -> Bytes {
         reservation.get_connection().download.add_message();
         Bytes::from_owner(Self { bytes, reservation })
     }

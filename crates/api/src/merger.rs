@@ -156,7 +156,7 @@ impl Drop for OpenBatch<'_> {
     }
 }
 
-async fn submit_alone(
+pub(crate) async fn submit_alone(
     client: &Client,
     (_, action, wait): QueueKey,
     rows: Vec<Transfer>,

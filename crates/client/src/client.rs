@@ -6,10 +6,11 @@ use bursa_client_core::{Admission, FlowPolicy};
 use bursa_gateway::is_batchable;
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, GatewayShedding, LedgerOperation, NodeId,
-    Operation, Request, Response, ShardId, ops,
+    Operation, Request, Response, ShardId, TransferResult, ops,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::Instant;
 
 use crate::attempts::Attempts;
@@ -36,6 +37,7 @@ pub struct Client {
     pub(crate) overload_timeout: Duration,
     pub(crate) caller: Option<Caller>,
     pub(crate) write_log: Option<Arc<WriteLog>>,
+    pub(crate) early_results: Option<UnboundedSender<(u32, TransferResult)>>,
 }
 
 #[doc(hidden)]
@@ -82,6 +84,7 @@ impl Client {
             overload_timeout: TIMEOUT_MAX,
             caller: None,
             write_log: None,
+            early_results: None,
         }
     }
 
@@ -117,6 +120,13 @@ impl Client {
     /// `Unknown` with `Overloaded`. By default they are resent until the call's timeout.
     pub fn with_overload_timeout(&self, timeout: Duration) -> Self {
         Self { overload_timeout: timeout.min(TIMEOUT_MAX), ..self.clone() }
+    }
+
+    /// Returns a clone for one call with several transfers. The receiver gets the index and the result
+    /// of each as soon as it has reached the call's stage, unless it is `Unknown`.
+    pub fn with_early_results(&self) -> (Self, UnboundedReceiver<(u32, TransferResult)>) {
+        let (sender, receiver) = unbounded_channel();
+        (Self { early_results: Some(sender), ..self.clone() }, receiver)
     }
 
     /// Returns a clone with its own windows and queues, which follow `policy`.

@@ -120,10 +120,12 @@ impl ListCall<'_> {
             *retry_after_ms = updates.retry_after_ms.max(*retry_after_ms);
             for (index, result) in updates.results {
                 results[get_list_index(index) as usize] = result;
+                self.report_early_result(get_list_index(index), result);
             }
             for index in updates.credited {
                 let result = &mut results[get_list_index(index) as usize];
                 *result = result.into_credited();
+                self.report_early_result(get_list_index(index), *result);
             }
         };
         let submission = Submission { shard, transfers, wait: self.wait, resend_count: 0 };
@@ -140,5 +142,15 @@ impl ListCall<'_> {
         }
         release_turn();
         call.await
+    }
+
+    fn report_early_result(&self, index: u32, result: TransferResult) {
+        let Some(sender) = &self.client.early_results else { return };
+        match (result, self.wait) {
+            (TransferResult::Unknown { .. }, _)
+            | (TransferResult::Saved { .. }, Wait::Credited) => {}
+            // The caller may have left.
+            _ => drop(sender.send((index, result))),
+        }
     }
 }

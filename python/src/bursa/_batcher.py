@@ -6,7 +6,7 @@ from typing import Generic, TypeVar
 
 from bursa._errors import ApiError
 from bursa._models import TransferResult
-from bursa._resend import ReportResult
+from bursa._resend import ReportOutcome
 
 R = TypeVar("R")
 
@@ -20,7 +20,7 @@ class Batcher(Generic[R]):
 
     def __init__(
         self,
-        send_batch: Callable[[Sequence[R], ReportResult], Awaitable[object]],
+        send_batch: Callable[[Sequence[R], ReportOutcome], Awaitable[object]],
         length_max: int,
     ) -> None:
         self._send_batch = send_batch
@@ -53,18 +53,17 @@ class Batcher(Generic[R]):
         if not calls:
             return
 
-        def report_result(index: int, result: TransferResult) -> None:
-            if not calls[index][1].done():
-                calls[index][1].set_result(result)
+        def report_outcome(index: int, outcome: TransferResult | ApiError) -> None:
+            if (result := calls[index][1]).done():
+                return
+            if isinstance(outcome, ApiError):
+                result.set_exception(outcome)
+            else:
+                result.set_result(outcome)
 
         try:
-            await self._send_batch([row for row, _ in calls], report_result)
+            await self._send_batch([row for row, _ in calls], report_outcome)
         except Exception as error:
-            if isinstance(error, ApiError) and error.status != 401 and len(calls) > 1:
-                # A refused request saves nothing, and one row can be its only cause.
-                middle = len(calls) // 2
-                await asyncio.gather(*map(self._send_calls, (calls[:middle], calls[middle:])))
-                return
             for _, result in calls:
                 if not result.done():
                     result.set_exception(error)

@@ -15,7 +15,7 @@ import httpx
 import msgspec
 
 from bursa._errors import ApiError, UnavailableError
-from bursa._pool import UNLIMITED_EXTENSION, ConnectionPool
+from bursa._pool import EARLY_LINE_EXTENSION, UNLIMITED_EXTENSION, ConnectionPool
 from bursa._runner import Runner
 from bursa._watchdog import Readiness, Watchdog
 
@@ -39,6 +39,7 @@ LOOKUP_PATH = "/v1/accounts/lookup"
 FEED_PATH = "/v1/events"
 HEALTH_PATH = "/healthz"
 READINESS_PATH = "/readyz"
+EARLY_LINES_MEDIA_TYPES = "application/json, application/x-ndjson"
 
 
 @dataclass(frozen=True)
@@ -54,6 +55,10 @@ class Request:
     is_resumed: bool = False
     # Otherwise it reaches at most one node.
     is_idempotent: bool = True
+    # Gets each line of results that a slow batch sends before its response.
+    handle_early_line: Callable[[bytes], None] | None = None
+    # It does not wait for the pool's limit of open requests.
+    is_unlimited: bool = False
 
     @property
     def is_write(self) -> bool:
@@ -81,6 +86,10 @@ class AttemptSchedule:
     def postpone_next(self, seconds: float) -> None:
         """Make the next attempt wait for at least `seconds`, or drop it if that is too long."""
         self._retry_after_seconds = max(self._retry_after_seconds, seconds)
+
+    def restart(self, timeout: float) -> "AttemptSchedule":
+        """Return a schedule of `timeout` seconds whose first attempt is immediate."""
+        return AttemptSchedule(timeout, self._runner)
 
     async def __aiter__(self) -> AsyncIterator[float]:
         deadline = time.monotonic() + self._timeout
@@ -245,8 +254,13 @@ class Transport:
         if not response.is_success:
             problem = _decode_problem(response)
             raise ApiError(response.status_code, problem.detail, problem.field)
-        # Lax mode converts the decimal strings of amounts to integers.
-        return msgspec.json.decode(response.content or b"null", type=response_type, strict=False)
+        try:
+            # Lax mode converts the decimal strings of amounts to integers.
+            content = response.content or b"null"
+            return msgspec.json.decode(content, type=response_type, strict=False)
+        except msgspec.DecodeError as error:
+            # A proxy may truncate a response, or replace it, after the request has taken effect.
+            raise AttemptError(f"{self._endpoints[index]}: invalid response: {error}") from error
 
     async def _probe_readiness(self, index: int) -> Readiness:
         url = self._endpoints[index] + READINESS_PATH
@@ -280,7 +294,11 @@ class Transport:
             params=request.query or None,
             content=None if request.body is None else msgspec.json.encode(request.body),
             timeout=httpx.Timeout(timeout, connect=min(timeout, CONNECT_TIMEOUT_SECONDS)),
-            extensions={UNLIMITED_EXTENSION: bool(request.query.get("wait_ms"))},
+            headers={"Accept": EARLY_LINES_MEDIA_TYPES} if request.handle_early_line else None,
+            extensions={
+                UNLIMITED_EXTENSION: request.is_unlimited or bool(request.query.get("wait_ms")),
+                EARLY_LINE_EXTENSION: request.handle_early_line,
+            },
         )
         try:
             response = await self.run_on_loop(self._send_watched(index, request, http_request))

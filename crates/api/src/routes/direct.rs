@@ -55,7 +55,7 @@ impl DirectRoute {
         }))
     }
 
-    /// Takes the body of `request`, unless it returns `None` for a token that needs the router.
+    /// Takes the body and the headers of `request`, unless it returns `None` for a token that needs the router.
     pub fn start_request(
         self,
         gateway: &Gateway,
@@ -66,8 +66,9 @@ impl DirectRoute {
         Some(match self.0 {
             Route::Transfers(query) => {
                 let access = Access::try_authorize(gateway, headers, memory)?;
-                let request = Request::new(std::mem::take(request.body_mut()));
-                let handler = transfers::submit_transfers(access, state(), Query(query), request);
+                let mut batch = Request::new(std::mem::take(request.body_mut()));
+                *batch.headers_mut() = std::mem::take(request.headers_mut());
+                let handler = transfers::submit_transfers(access, state(), Query(query), batch);
                 finish_response(handler, Method::POST, memory, ())
             }
             Route::Account(path, query) => {

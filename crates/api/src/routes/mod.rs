@@ -6,6 +6,7 @@ mod assets;
 mod closures;
 mod cluster;
 mod direct;
+mod early_results;
 pub(crate) mod events;
 mod feed;
 mod holds;

@@ -13,17 +13,20 @@ use bursa_protocol::{
     AccountId, Details, HoldAction, HoldResult, RequestError, ShardId, TransferResult,
     UnknownReason, Wait, format_account, get_account_name,
 };
+use futures::future::Either;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use uuid::Uuid;
 
+use super::early_results::{self, OpenBatch};
 use crate::account_input::AccountParameter;
 use crate::auth::{CancelAccess, LookupAccess, ReadAccess, TransferAccess};
 use crate::batch_gate::GATED_BODY_BYTES_MIN;
 use crate::details_view::DetailsView;
 use crate::extract::{Json, Path, Query};
 use crate::json::Decimal;
+use crate::merger::submit_alone;
 use crate::schemas::{AnyAccount, HoldState, TransferStatus, WaitStage};
 use crate::transfer_input::{TransferBatch, ValidBatch};
 use crate::{Gateway, Problem};
@@ -156,6 +159,7 @@ impl ResultView {
 ///
 /// The batch is not atomic and may span shards. Resending an id never moves money twice. A
 /// transfer with `refund_of` is a refund, and one with `legs` is a split, which is atomic.
+/// With `Accept: application/x-ndjson`, a slow batch sends its first results early, as lines.
 #[utoipa::path(post, path = TRANSFERS_PATH, tag = "transfers", security(("token" = ["transfer"])),
     params(WaitQuery), request_body = TransferBatch,
     responses((status = OK, description = "One result per transfer.", body = TransferResults)))]
@@ -207,6 +211,7 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
     request: Request,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<(Response, BatchEnd), Problem> {
+    let accepts_early_results = early_results::is_requested(request.headers());
     let Json(batch, mut reservation) =
         Json::<Body>::read(request.into_body(), &access.memory).await?;
     let batch = validate(batch)?.into();
@@ -223,9 +228,26 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
     let reservation = Arc::new(reservation);
     let ids = batch.get_ids();
     let client = access.client.with_overload_timeout(OVERLOAD_TIMEOUT);
+    let key = (token.digest, action, wait);
     let outcomes = match batch {
+        batch if accepts_early_results && ids.len() > 1 => {
+            let (client, early_results) = client.with_early_results();
+            let submission = Box::pin(async move {
+                let _reservation = reservation;
+                match batch {
+                    ValidBatch::Plain(rows) => submit_alone(&client, key, rows).await,
+                    ValidBatch::Detailed(rows) => {
+                        client.submit_detailed_rows(action, rows, wait).await
+                    }
+                }
+            });
+            let batch = OpenBatch { submission, early_results };
+            match Box::pin(batch.wait_or_stream(&ids, action, &access.memory)).await {
+                Either::Left(outcomes) => outcomes,
+                Either::Right(response) => return Ok((response, BatchEnd::Answered)),
+            }
+        }
         ValidBatch::Plain(transfers) => {
-            let key = (token.digest, action, wait);
             gateway.merger.submit_transfers(&client, key, transfers, &reservation).await
         }
         ValidBatch::Detailed(transfers) => {
@@ -238,13 +260,7 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
         error => error.into(),
     })?;
 
-    let mut body = Vec::with_capacity((ids.len() + 1) * RESULT_BYTES_ESTIMATE);
-    let results = ids
-        .into_iter()
-        .enumerate()
-        .map(|(index, id)| ResultView::from_row_outcomes(id, action, &outcomes, index));
-    serde_json::to_writer(&mut body, &TransferResults { results: results.collect() })
-        .expect("writing to a Vec cannot fail");
+    let body = encode_results(&ids, action, &outcomes);
     let shed = TransferResult::Unknown { reason: UnknownReason::Overloaded };
     let shed_count = outcomes.results.iter().filter(|&&result| result == shed).count();
     let end = BatchEnd::from_shed_count(shed_count, outcomes.results.len());
@@ -252,6 +268,19 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
         ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response(),
         end,
     ))
+}
+
+pub(super) fn encode_results(
+    ids: &[Uuid],
+    action: Option<HoldAction>,
+    outcomes: &TransferOutcomes,
+) -> Vec<u8> {
+    let mut body = Vec::with_capacity((ids.len() + 1) * RESULT_BYTES_ESTIMATE);
+    let results = (ids.iter().enumerate())
+        .map(|(index, &id)| ResultView::from_row_outcomes(id, action, outcomes, index));
+    serde_json::to_writer(&mut body, &TransferResults { results: results.collect() })
+        .expect("writing to a Vec cannot fail");
+    body
 }
 
 pub(crate) fn validate_ordinary_account(

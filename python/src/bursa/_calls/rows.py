@@ -6,12 +6,12 @@ from itertools import chain
 from typing import Protocol
 from uuid import UUID
 
-from msgspec import Struct
+from msgspec import Struct, json
 
 from bursa._calls.base import BaseCalls, split_batches
 from bursa._errors import ApiError
 from bursa._models import AccountReference, Transaction, TransferResult, Wait
-from bursa._resend import ReportResult, settle_transfers
+from bursa._resend import ReportOutcome, Settlement, settle_transfers
 from bursa._transport import Request, Transport
 
 BATCH_LENGTH_MAX = 16_384
@@ -32,6 +32,10 @@ class Row(Protocol):
 
 class _Results(Struct):
     results: list[TransferResult]
+
+
+class _EarlyResults(_Results):
+    indexes: list[int]
 
 
 class RowCalls(BaseCalls):
@@ -59,27 +63,61 @@ class RowCalls(BaseCalls):
         return results
 
     async def _send_batch(
-        self,
-        path: str,
-        key: str,
-        wait: Wait,
-        batch: Sequence[Row],
-        report_result: ReportResult = lambda _index, _result: None,
+        self, path: str, key: str, wait: Wait, batch: Sequence[Row]
     ) -> list[TransferResult]:
         async def send_attempt(indexes: list[int], seconds_left: float) -> list[TransferResult]:
-            body = {key: [batch[index] for index in indexes]}
-            request = Request("POST", path, body, {"wait": wait})
-            response = await self._transport.send_once(
-                request, _Results, seconds_left, lambda it: any(map(is_unknown, it.results))
-            )
-            return response.results
-
-        def handle_result(index: int, result: TransferResult) -> None:
-            self._record_result(batch[index].payer, result)
-            report_result(index, result)
+            request = Request("POST", path, {key: [batch[it] for it in indexes]}, {"wait": wait})
+            return await self._send_attempt(request, seconds_left)
 
         ids, attempts = [row.id for row in batch], self._transport.schedule_attempts()
-        return await settle_transfers(ids, attempts, send_attempt, handle_result)
+        results = await settle_transfers(ids, attempts, send_attempt)
+        for row, result in zip(batch, results, strict=True):
+            self._record_result(row.payer, result)
+        return results
+
+    async def _send_merged_batch(
+        self, path: str, key: str, wait: Wait, batch: Sequence[Row], report_outcome: ReportOutcome
+    ) -> None:
+        """Send the rows of different callers, none of which waits for another's outcome."""
+        was_refused = False
+
+        async def send_attempt(indexes: list[int], seconds_left: float) -> list[TransferResult]:
+            nonlocal was_refused
+
+            def handle_early_line(line: bytes) -> None:
+                early = json.decode(line, type=_EarlyResults, strict=False)
+                for position, result in zip(early.indexes, early.results, strict=True):
+                    settlement.record_answer(indexes[position], result)
+
+            request = Request(
+                "POST",
+                path,
+                {key: [batch[index] for index in indexes]},
+                {"wait": wait},
+                handle_early_line=handle_early_line,
+                # The batcher bounds its own requests, but not the halves of a refused one.
+                is_unlimited=not was_refused,
+            )
+            try:
+                return await self._send_attempt(request, seconds_left)
+            except ApiError:
+                was_refused = True
+                raise
+
+        def handle_outcome(index: int, outcome: TransferResult | ApiError) -> None:
+            if isinstance(outcome, TransferResult):
+                self._record_result(batch[index].payer, outcome)
+            report_outcome(index, outcome)
+
+        settlement = Settlement([row.id for row in batch], send_attempt, handle_outcome)
+        attempts = self._transport.schedule_attempts()
+        await settlement.settle_indexes(list(range(len(batch))), attempts)
+
+    async def _send_attempt(self, request: Request, seconds_left: float) -> list[TransferResult]:
+        response = await self._transport.send_once(
+            request, _Results, seconds_left, lambda it: any(map(is_unknown, it.results))
+        )
+        return response.results
 
     def _record_result(self, payer: AccountReference, result: TransferResult) -> None:
         if result.status in ("unknown", "retry_later"):

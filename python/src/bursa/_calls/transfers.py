@@ -23,6 +23,9 @@ from bursa._models import (
 )
 from bursa._transport import Request, Transport
 
+# A full batch of such rows fits a body of 4 MiB.
+ROW_BYTES_MAX = 2040
+
 
 class TransferCalls(RowCalls):
     def __init__(self, transport: Transport) -> None:
@@ -37,15 +40,15 @@ class TransferCalls(RowCalls):
         self, transfer: Transfer | Split, *, wait: Wait = "saved"
     ) -> TransferResult:
         """Concurrent calls share a request. Cancelling the call does not cancel the transfer."""
-        # A value that cannot be encoded must fail this call, and not the others of its batch.
-        json.encode(transfer)
+        if not _is_mergeable(transfer):
+            return (await self.send_transfers([transfer], wait=wait))[0]
         if self._process_id != os.getpid():
             self._create_batchers()
         return await self._transport.run_on_loop(self._submit_transfer(transfer, wait))
 
     async def _submit_transfer(self, transfer: Transfer | Split, wait: Wait) -> TransferResult:
         if wait not in self._batchers:
-            send_batch = partial(self._send_batch, "/v1/transfers", "transfers", wait)
+            send_batch = partial(self._send_merged_batch, "/v1/transfers", "transfers", wait)
             self._batchers[wait] = Batcher(send_batch, DETAILED_BATCH_LENGTH_MAX)
         return await self._batchers[wait].submit(transfer)
 
@@ -95,6 +98,11 @@ class TransferCalls(RowCalls):
     async def get_quote(self, payer: AccountReference, payee: AccountReference) -> Quote:
         request = Request("GET", "/v1/quote", query={"from": payer, "to": payee})
         return await self._transport.send(request, Quote)
+
+
+def _is_mergeable(value: object) -> bool:
+    """A value of another type, or an oversized one, would fail the other calls of its batch."""
+    return isinstance(value, Transfer | Split) and len(json.encode(value)) <= ROW_BYTES_MAX
 
 
 def _get_transfer_path(payer: AccountReference, id: UUID) -> str:
