@@ -179,15 +179,24 @@ pub fn read_unconfirmed_rows(
 
 /// A spreadsheet replaces the 16th digit of a number with 0, which can give another account's id.
 fn find_rounded_ids(rows: &[Row]) -> Option<Problem> {
-    let mut long_ids = rows.iter().filter_map(|row| match row.payee {
+    let long_ids = rows.iter().filter_map(|row| match row.payee {
         Payee::Account(id) if id >= 10_u64.pow(15) => Some((row.line, id)),
         _ => None,
     });
-    let (line, id) = long_ids.clone().next()?;
-    let cause = "ends with 0, like every account id of 16 digits in the file, so a spreadsheet may \
-                 have rounded them; if they are right, pass --trust-columns";
-    let is_rounded = long_ids.all(|(_, id)| id % 10 == 0);
-    is_rounded.then(|| Problem::for_cell(line, ACCOUNT, &id.to_string(), cause))
+    let suspect_ids = long_ids.clone().filter(|(_, id)| id % 10 == 0);
+    let (line, id) = suspect_ids.clone().next()?;
+    let (id_count, suspect_count) = (long_ids.count(), suspect_ids.count());
+    // One id in 5 ends with 0 if the payees' shards and the shard count are even. The bound is 4
+    // standard deviations above that.
+    let chance_count_max = 0.2 * id_count as f64 + 1.6 * (id_count as f64).sqrt();
+    (2 * suspect_count >= id_count || suspect_count as f64 > chance_count_max).then(|| {
+        let cause = format!(
+            "ends with 0, like {suspect_count} of the file's {id_count} account ids of 16 digits, \
+             so a spreadsheet may have rounded them; add an external_id column, or if they are \
+             right, pass --trust-columns"
+        );
+        Problem::for_cell(line, ACCOUNT, &id.to_string(), cause)
+    })
 }
 
 /// A results file has its own headers, whatever the options of the file that it came from.

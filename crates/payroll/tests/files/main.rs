@@ -2,6 +2,7 @@
 
 mod damage;
 mod limits;
+mod long_ids;
 mod ordinary;
 mod skipped_rows;
 mod text;

@@ -111,7 +111,7 @@ struct Source {
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
     /// Accept an amount that could be joined with the next cell, as in 100,40, and long account
-    /// ids that all end with 0
+    /// ids that often end with 0
     #[arg(long)]
     trust_columns: bool,
     /// Write the result of every row to this CSV file
