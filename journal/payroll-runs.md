@@ -66,3 +66,16 @@ that only bounds the cost of storing the payments first. Ten million rows took 7
 With reservations ignored on purpose, only 2 of 200 simulator seeds noticed, since few payers run short while a run is pending. That is too few for a stable test, so the ledger's tests cover the rule.
 
 A scheduled run of 1 million rows survived the wipe and the rebuild of each of its three replicas in turn, and was then paid.
+
+## What a second model's tests found
+
+Concurrent commits, cancels, pages and files, killed gateways, a lossy recovery and a restore paid nobody twice. The faults were in what was reported, and in one cancel.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| After a recovery, `GET` counted 1,827 rows as paid when 2,444 were | A restored debit has no run | The node looks the draft's rows up. Matching debits on the shard fails if the run was lost too |
+| A file that paid 1 of the 3 rows of a cancelled draft made it `complete`, and the other rows `payee_already_paid` | The latest run was taken for the draft's | The same lookup, whenever the ended run is another's |
+| A paid batch was `cancelled` with no paid row | A discarded draft hid it | A new run drops such a draft, which otherwise shows the record's payments |
+| A second commit was `complete` while its payees' shard was down | Its run forgot the earlier one's uncredited rows | It inherits their sequences |
+| A row whose `external_id` got its account later was `payee_already_paid`, and one with a scheduled retry was `rejected` | Both were guessed from the missing record | The claims and the run decide |
+| Ctrl-C in a duplicate command ended the first with unpaid rows, and a duplicate undid `payroll cancel` | Both cancels had one cause | A command resumes after `interrupted`, and stops after `request`. Not cancelling at all would leave a killed command's run paying |

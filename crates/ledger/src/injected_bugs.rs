@@ -35,6 +35,8 @@ pub enum InjectedBug {
     PayeeClaimIgnored,
     /// A payroll run completes whichever file its batch was last opened with.
     CompletionOfAnyFile,
+    /// A debit may spend what a payroll run has reserved.
+    ReservationIgnored,
     /// A recovered shard pays pending payroll rows without a release.
     ReleaseNotRequired,
     /// A recovered shard serves at once, from the state that survived.

@@ -62,18 +62,34 @@ impl Payroll {
                     self.replace_state(RowState::Pending, outcome.get_unsettled_state());
                     return Ok(None);
                 }
+                if outcome.is_cancelled_by(CancelCause::Request) {
+                    return Ok(None);
+                }
                 continue;
             }
             let start = RunStart { max_fee: options.max_fee, ..RunStart::default() };
             let start = self.store_run(start, options.overrides).await?;
             let run_id = start.id;
             self.replace_state(RowState::Pending, IN_RUN);
-            let refusal = match self.batch_client.start_run(start).await? {
+            let started = self.batch_client.start_run(start).await;
+            if let Err(ClientError::Timeout { reason, .. }) = started {
+                self.replace_state(IN_RUN, RowState::Sent(TransferResult::Unknown { reason }));
+            }
+            let refusal = match started? {
                 Ok(status) => {
                     let outcome = self
                         .follow_run(run_id, status.run, options, is_stopping, &on_progress)
                         .await?;
-                    return self.load_results(&outcome).await.map(|()| None);
+                    self.load_results(&outcome).await?;
+                    if !outcome.is_cancelled_by(CancelCause::Interrupted)
+                        || outcome.is_stalled
+                        || is_stopping.load(Ordering::Relaxed)
+                    {
+                        return Ok(None);
+                    }
+                    // A concurrent command has followed the run, and was stopped.
+                    self.reload_pending_rows().await?;
+                    continue;
                 }
                 Err(refusal) => refusal,
             };
@@ -228,6 +244,10 @@ impl Payroll {
 }
 
 impl RunOutcome {
+    fn is_cancelled_by(&self, cause: CancelCause) -> bool {
+        self.run.as_ref().is_some_and(|run| run.state == RunState::Cancelled(cause))
+    }
+
     /// Returns the state of a row that the run has left without a record.
     fn get_unsettled_state(&self) -> RowState {
         match &self.run {

@@ -35,6 +35,8 @@ pub struct Payroll {
     pub(crate) client: Client,
     pub(crate) batch_client: PayrollClient,
     pub(crate) payer: Account,
+    /// What the payer's spending limits left, before `latest_run` was read.
+    remaining_limit: Amount,
     pub(crate) currency: Currency,
     pub(crate) entries: Vec<Entry>,
     skipped_rows: Vec<SkippedRow>,
@@ -121,6 +123,7 @@ impl Payroll {
     ) -> Result<Self, ClientError> {
         let mut batch_client = client.create_payroll_client(payer.id, batch_name);
         let mut page = batch_client.start_session().await?;
+        let remaining_limit = batch_client.get_remaining_limit().await?;
         let (latest_run, version_error) = match batch_client.get_status().await {
             Err(error @ ClientError::Request(RequestError::VersionInactive { .. })) => {
                 (None, Some(error))
@@ -181,6 +184,7 @@ impl Payroll {
             client,
             batch_client,
             payer,
+            remaining_limit,
             currency,
             entries,
             skipped_rows,
@@ -338,6 +342,15 @@ impl Payroll {
         }
         if *frozen && outstanding > 0 {
             return Some(Problem::for_file(format!("the payer, account {id}, is frozen")));
+        }
+        let remaining_limit = self.remaining_limit.saturating_add(own_reserved);
+        if remaining_limit < available && outstanding > remaining_limit.into() {
+            return Some(Problem::for_file(format!(
+                "limit exceeded: the pending rows total {}, but the spending limits of account \
+                 {id} leave {}",
+                currency.format_amount(outstanding),
+                currency.format_amount(remaining_limit)
+            )));
         }
         (outstanding > available.into()).then(|| {
             let reserved = match held {

@@ -10,20 +10,22 @@ use bursa_protocol::wire::{RequestFrame, ResponseFrame};
 use bursa_protocol::*;
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 const DAY_MS: u64 = PAYROLL_REPEAT_INTERVAL_MS;
 
 /// The real time, which is also that of the last payment of the recorded batch.
 const NOW_UNIX_MS: u64 = 20_000 * DAY_MS;
 
-/// Has a completed batch `jan`, no row of a file and no external id. It never answers the start
-/// of a run.
+/// Has a completed batch `jan`, no row of a file and no external id. It starts no run.
 #[derive(Clone)]
 struct MockShard {
     unix_ms: u64,
     recent_since_unix_ms: u64,
     /// Whether it answers the upload of a run's payments.
     stores_payments: bool,
+    /// Until then, the start of a run gets no response. Afterwards it is shed.
+    silent_until: Instant,
     /// The external ids that were looked up.
     resolved_ids: Arc<Mutex<Vec<String>>>,
     /// The payer's statement.
@@ -39,6 +41,7 @@ impl MockShard {
             unix_ms: NOW_UNIX_MS,
             recent_since_unix_ms,
             stores_payments: true,
+            silent_until: Instant::now(),
             resolved_ids: Arc::default(),
             debits: Vec::new(),
             update_page: Arc::new(|_| {}),
@@ -67,6 +70,9 @@ impl MockShard {
             Operation::Ledger(LedgerOperation::GetAccounts { accounts }) => Some(
                 Response::Accounts(accounts.into_iter().map(create_account).map(Some).collect()),
             ),
+            Operation::Ledger(LedgerOperation::GetLimits { accounts }) => {
+                Some(Response::Limits(vec![None; accounts.len()]))
+            }
             Operation::GetShardStatus => Some(Response::ShardStatus(Box::new(ShardStatus {
                 shard: 0,
                 leader: 0,
@@ -99,7 +105,8 @@ impl MockShard {
                 _ => None,
             },
             Operation::Ledger(LedgerOperation::PayrollRun(request)) => match request.action {
-                RunAction::Start(_) => None,
+                RunAction::Start(_) => (Instant::now() >= self.silent_until)
+                    .then_some(Response::Failed(RequestError::Shed { retry_after_ms: 100 })),
                 RunAction::StorePayments { .. } if !self.stores_payments => None,
                 _ => Some(Response::Payroll(PayrollResponse::Status(Box::default()))),
             },
@@ -170,14 +177,21 @@ fn create_map() -> Arc<ClusterMap> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_row_is_reported_as_unknown_only_if_its_run_may_have_started() {
-    for (stores_payments, status) in [(false, "pending"), (true, "unknown")] {
-        let shard = MockShard { stores_payments, ..MockShard::new() };
+async fn a_row_is_reported_as_unknown_only_once_its_start_is_sent_and_as_overloaded_if_that_was_shed()
+ {
+    for (stores_payments, silence, expected) in [
+        (false, Duration::ZERO, ("pending", None)),
+        (true, Duration::ZERO, ("unknown", Some("overloaded"))),
+        (true, DEFAULT_TIMEOUT, ("unknown", Some("timeout"))),
+    ] {
+        let silent_until = Instant::now() + silence;
+        let shard = MockShard { stores_payments, silent_until, ..MockShard::new() };
         let mut payroll = shard.load_payroll("reference,account,amount\na,1,1.00\n").await;
         let (stall_timeout, overrides) = (3 * DEFAULT_TIMEOUT, Overrides::default());
         let options = PaymentOptions { max_fee: 0, stall_timeout, overrides };
         payroll.pay_rows(options, &false.into(), |_| {}).await.unwrap_err();
-        assert_eq!(payroll.get_entries()[0].get_result().status, status);
+        let result = payroll.get_entries()[0].get_result();
+        assert_eq!((result.status, result.reason), expected);
     }
 }
 

@@ -213,6 +213,7 @@ pub enum PayrollResponse {
         pages: Vec<(u32, DraftPage)>,
         next_index: Option<u32>,
     },
+    CancelledRuns(Vec<CancelledRun>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

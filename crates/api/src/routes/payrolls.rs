@@ -5,7 +5,7 @@ mod refusals;
 mod views;
 
 use bursa_client::Timestamp;
-use bursa_payroll::{Draft, DraftRow, Overrides, Payee};
+use bursa_payroll::{BatchProgress, Draft, DraftRow, Overrides, Payee};
 use bursa_protocol::{
     BATCH_LENGTH_MAX, DRAFT_ROW_COUNT_MAX, DraftTerms, PAYROLL_NAME_BYTES_MAX,
     PAYROLL_PAGE_COUNT_MAX, parse_digits,
@@ -144,8 +144,8 @@ struct CommitQuery {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 struct RowQuery {
-    /// The `next_cursor` of the previous page.
-    #[param(pattern = "^[0-9]{1,18}$")]
+    /// The `next_cursor` of the previous page. Absent or empty for the first page.
+    #[param(pattern = "^[0-9]{0,18}$")]
     cursor: Option<String>,
     /// Defaults to 1,000.
     #[param(minimum = 1, maximum = 16384)]
@@ -173,6 +173,18 @@ fn check_range(field: &str, subject: &str, value: u64, value_max: u64) -> Result
     }
 }
 
+async fn create_exact_view(
+    batch: String,
+    draft: Draft,
+    mut progress: BatchProgress,
+) -> PayrollResult {
+    if progress.needs_recount {
+        let recount = async move || draft.recount_rows(progress).await;
+        progress = run_job(BATCH_LENGTH_MAX as u64, recount).await??;
+    }
+    Ok(PayrollView::create_json(batch, progress))
+}
+
 /// Open a payroll's draft
 ///
 /// A draft keeps its pages when its terms change, and expires a day after its last change. Repeating
@@ -193,8 +205,9 @@ async fn open_payroll(
         execute_at_ms: body.execute_at.map(Timestamp::ceil_to_unix_ms),
         max_fee: body.max_fee.0,
     };
-    let progress = path.create_draft(&access.client)?.open(terms, replace).await?;
-    Ok(PayrollView::create_json(path.batch, progress))
+    let draft = path.create_draft(&access.client)?;
+    let progress = draft.open(terms, replace).await?;
+    create_exact_view(path.batch, draft, progress).await
 }
 
 /// Upload a page of a payroll's rows
@@ -268,13 +281,15 @@ async fn commit_payroll(
     security(("token" = ["read"])), params(PayrollPath),
     responses((status = OK, description = "The payroll.", body = PayrollView)))]
 async fn get_payroll(access: ReadAccess, Path(path): Path<PayrollPath>) -> PayrollResult {
-    let progress = path.create_draft(&access.client)?.get_progress().await?;
-    Ok(PayrollView::create_json(path.batch, progress))
+    let draft = path.create_draft(&access.client)?;
+    let progress = draft.get_progress().await?;
+    create_exact_view(path.batch, draft, progress).await
 }
 
 /// Get the results of a payroll's rows
 ///
-/// They are in the order of their pages, and are kept for 7 days after the payroll has ended.
+/// They are in the order of their pages, and are kept for 7 days after the payroll has ended. A
+/// batch whose rows came from a file or have expired gets 409.
 #[utoipa::path(get, path = "/v1/accounts/{id}/payrolls/{batch}/rows", tag = "payroll",
     security(("token" = ["read"])), params(PayrollPath, RowQuery),
     responses((status = OK, description = "One page of results.", body = RowPage)))]
@@ -283,7 +298,7 @@ async fn get_payroll_rows(
     Path(path): Path<PayrollPath>,
     Query(RowQuery { cursor, limit }): Query<RowQuery>,
 ) -> Result<axum::Json<RowPage>, Refusal> {
-    let cursor = cursor.map_or(Some(0), |text| parse_digits(&text));
+    let cursor = cursor.filter(|text| !text.is_empty()).map_or(Some(0), |text| parse_digits(&text));
     let cursor = cursor.ok_or_else(|| Problem::invalid("cursor", "it is not a next_cursor"))?;
     let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
     check_range("limit", "the count", limit.into(), BATCH_LENGTH_MAX as u64)?;
@@ -299,6 +314,7 @@ async fn get_payroll_rows(
     security(("token" = ["transfer"])), params(PayrollPath),
     responses((status = OK, description = "The payroll, with its final counts.", body = PayrollView)))]
 async fn cancel_payroll(access: TransferAccess, Path(path): Path<PayrollPath>) -> PayrollResult {
-    let progress = path.create_draft(&access.client)?.cancel().await?;
-    Ok(PayrollView::create_json(path.batch, progress))
+    let draft = path.create_draft(&access.client)?;
+    let progress = draft.cancel().await?;
+    create_exact_view(path.batch, draft, progress).await
 }

@@ -188,12 +188,21 @@ fn assert_past_times(cluster: &TestCluster) {
     assert!(rows.contains(&format!("\n0,0,,,{balance},default,\n")), "{rows}");
 }
 
-/// Runs the fixture's payroll file again first. Its exit code depends on the fixture's age.
 fn assert_fixture_with_payroll(cluster: &TestCluster) {
     cluster.directory.write_file("pay.csv", PAYROLL_FILE);
     cluster.run_json("payroll status pay.csv --from 2 --batch january", 0);
-    cluster.run_command("payroll run pay.csv --from 2 --batch january");
     assert_fixture(cluster, &[PAYROLL_TRANSFER]);
+}
+
+/// Runs the fixture's payroll file again, before and after the upgrade is finalized.
+fn assert_rerun_pays_nobody(cluster: &TestCluster) {
+    let get_balances = || [2, 4].map(|account| cluster.get_balance(account));
+    let (rerun, expected) = ("payroll run pay.csv --from 2 --batch january", get_balances());
+    cluster.run_command(rerun).assert_code(1).assert_contains("finalize-upgrade");
+    cluster.run_command("cluster finalize-upgrade --timeout 60s").assert_code(0);
+    // Its exit code depends on the fixture's age.
+    cluster.run_command(rerun).assert_contains("0 paid now, 1 already paid");
+    assert_eq!(get_balances(), expected);
 }
 
 #[test]
@@ -214,6 +223,9 @@ fn a_format_1_cluster_opens_whole_and_rebuilds_a_wiped_node() {
     cluster.run_command("status --wait 60s").assert_code(0);
     cluster.nodes.kill_node(1).unwrap();
     assert_fixture_with_payroll(&cluster);
+    cluster.nodes.start_node(1).unwrap();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_rerun_pays_nobody(&cluster);
 }
 
 /// Every other kill is also a reboot.
@@ -237,6 +249,7 @@ fn assert_upgrade_survives_kills(name: &str, node_count: usize) {
     let cluster = TestCluster::launch(directory);
     cluster.run_command("status --wait 60s").assert_code(0);
     assert_fixture_with_payroll(&cluster);
+    assert_rerun_pays_nobody(&cluster);
 }
 
 #[test]
@@ -274,6 +287,7 @@ fn assert_fixture_with_batch(name: &str) {
     let batch = cluster.run_json("payroll show --from 2 --batch january", 0);
     assert_eq!([&batch["status"], &batch["paid"]["amount"]], ["complete", "7"]);
     assert_fixture_with_payroll(&cluster);
+    assert_rerun_pays_nobody(&cluster);
 }
 
 #[test]

@@ -4,8 +4,8 @@ use bursa_protocol::*;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{CONCURRENT_CHUNK_COUNT, PayrollClient};
-use crate::ClientError;
 use crate::error::match_response;
+use crate::{Client, ClientError};
 
 /// The outer error leaves the outcome open. The inner one says that nothing has changed.
 pub type RunResult<T> = Result<Result<T, RunRefusal>, ClientError>;
@@ -18,7 +18,42 @@ pub struct DraftPages {
     pub next_index: Option<u32>,
 }
 
+impl Client {
+    /// Returns the batches of `shard` that a recovery or a restore has cancelled, and that have not
+    /// been run or committed since. The shard keeps them for 7 days.
+    pub async fn list_recovery_cancels(
+        &self,
+        shard: ShardId,
+    ) -> Result<Vec<CancelledRun>, ClientError> {
+        let payroll_client = self.create_payroll_client(get_fee_account(shard), "");
+        let mut runs: Vec<CancelledRun> = Vec::new();
+        loop {
+            let after = runs.last().map(|run| (run.payer, run.batch_name.clone()));
+            let page = match payroll_client.call_run(RunAction::ListRecoveryCancels { after }).await
+            {
+                Err(ClientError::Request(RequestError::VersionInactive { .. })) => Vec::new(),
+                response => {
+                    match_response!(response?, PayrollResponse::CancelledRuns(page) => page)?
+                }
+            };
+            if page.is_empty() {
+                return Ok(runs);
+            }
+            runs.extend(page);
+        }
+    }
+}
+
 impl PayrollClient {
+    /// Returns what the payer's spending limits leave. Only the payer's shard is asked.
+    pub async fn get_remaining_limit(&self) -> Result<Amount, ClientError> {
+        let operation = ops::limits::GetLimits { accounts: vec![self.payer] };
+        match self.client.call(self.client.get_shard(self.payer), operation).await {
+            Err(ClientError::Request(RequestError::VersionInactive { .. })) => Ok(Amount::MAX),
+            limits => Ok(limits?.pop().flatten().map_or(Amount::MAX, |it| it.get_remaining())),
+        }
+    }
+
     pub async fn get_status(&self) -> Result<PayrollStatus, ClientError> {
         self.call_unrefused(RunAction::GetStatus).await
     }

@@ -99,7 +99,9 @@ impl<'a> BalanceRules<'a> {
         let transfer = &context.attempt.transfer;
         let mut balance_index = balances.load_balance(transfer.from);
         let (captured, debt) = (context.get_captured_funds(), self.ledger.get_debt(transfer.from));
-        let unavailable = debt + balances.reservations.get_sum(transfer.from);
+        let is_ignored = is_injected(InjectedBug::ReservationIgnored) && captured == 0;
+        let unavailable =
+            debt + if is_ignored { 0 } else { balances.reservations.get_sum(transfer.from) };
         let get_funds = |balance: Amount| balance.saturating_sub(unavailable) + captured;
         if balances.lacks_credits
             && get_funds(balances.overlay[balance_index])

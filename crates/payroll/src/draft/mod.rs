@@ -3,22 +3,23 @@
 
 mod pages;
 mod progress;
+mod results;
 
 use std::time::SystemTime;
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, DraftStage, DraftSummary, DraftTerms, PAYROLL_REPEAT_INTERVAL_MS,
-    PayrollStatus, RejectReason, RequestError, RowTotal, RunRefusal, RunStart, RunState,
-    RunSummary, TransferId,
+    AccountId, DraftStage, DraftSummary, DraftTerms, PAYROLL_REPEAT_INTERVAL_MS, PayrollStatus,
+    RequestError, RowTotal, RunId, RunRefusal, RunStart, RunState, RunSummary,
 };
 
 pub use self::pages::{DraftRow, InvalidRow};
 use self::pages::{decode_page, encode_page};
 pub use self::progress::{BatchProgress, BatchState};
+pub use self::results::DraftRowResult;
 use crate::file::find_duplicates;
 use crate::payroll::get_unix_ms;
-use crate::{Overrides, Payroll, PayrollFile, Problem, Row, RowResult, RowState};
+use crate::{Overrides, Payroll, PayrollFile, Problem, Row};
 
 /// A handle to one batch of one payer. Every call is safe to repeat.
 #[derive(Clone)]
@@ -39,21 +40,14 @@ pub enum DraftError {
     Refused(#[from] RunRefusal),
     #[error("the batch was cancelled")]
     Cancelled,
+    #[error(
+        "the ledger does not have this batch's rows, since they came from a file or have expired; \
+         `bursa payroll status FILE` reads their results"
+    )]
+    RowsUnavailable,
     /// The commit pays nobody. A problem's line counts the draft's rows from 1.
     #[error("{}", .0[0])]
     Problems(Vec<Problem>),
-}
-
-/// A row of a draft with its current result.
-#[derive(Clone, Debug)]
-pub struct DraftRowResult {
-    pub row: DraftRow,
-    /// Absent if the row's external id has no account.
-    pub account: Option<AccountId>,
-    /// Of the row's latest transfer, or of its first if none was sent.
-    pub id: TransferId,
-    /// Its status is `cancelled` if the row is unpaid and its run was cancelled.
-    pub result: RowResult,
 }
 
 impl Draft {
@@ -72,7 +66,7 @@ impl Draft {
         create_progress(self.batch_client.open_draft(terms, replaces_committed).await??)
     }
 
-    /// Replaces the page `index` with up to [`BATCH_LENGTH_MAX`] rows.
+    /// Replaces the page `index` with up to [`bursa_protocol::BATCH_LENGTH_MAX`] rows.
     pub async fn store_page(
         &self,
         index: u32,
@@ -128,12 +122,12 @@ impl Draft {
         if draft.uploaded.row_count > row_count_max {
             return Err(RunRefusal::DraftChanged.into());
         }
-        let error = match self.start_run(draft, overrides).await {
+        let get_run_id = |status: &PayrollStatus| status.run.as_ref().map(|run| run.start.id);
+        let error = match self.start_run(draft, get_run_id(&status), overrides).await {
             Err(error @ (DraftError::Refused(_) | DraftError::Problems(_))) => error,
             result => return create_progress(result?),
         };
         // A concurrent copy of this call may have committed the draft, and so caused the refusal.
-        let get_run_id = |status: &PayrollStatus| status.run.as_ref().map(|run| run.start.id);
         let latest = self.batch_client.get_status().await?;
         match latest.run.iter().any(|run| is_own(&run))
             && get_run_id(&latest) != get_run_id(&status)
@@ -143,54 +137,20 @@ impl Draft {
         }
     }
 
-    /// Returns up to `limit` rows from `cursor` on, which starts at 0, and the cursor of the next.
-    pub async fn read_results(
-        &self,
-        cursor: u64,
-        limit: usize,
-    ) -> Result<(Vec<DraftRowResult>, Option<u64>), DraftError> {
-        const PAGE_STRIDE: u64 = BATCH_LENGTH_MAX as u64;
-        // Before the lookups, so that a row which is paid meanwhile is never reported as rejected.
-        let progress = self.get_progress().await?;
-        let first_index = u32::try_from(cursor / PAGE_STRIDE).unwrap_or(u32::MAX);
-        let row_count = cursor % PAGE_STRIDE + limit as u64;
-        let read = self.batch_client.read_draft_pages(first_index, row_count).await??;
-        let mut rows = Vec::new();
-        for (index, page) in &read.pages {
-            let cursors = u64::from(*index) * PAGE_STRIDE..;
-            rows.extend(
-                cursors.zip(decode_page(page)?).filter(|(position, _)| *position >= cursor),
-            );
-        }
-        let next_page_cursor = read.next_index.map(|index| u64::from(index) * PAGE_STRIDE);
-        let next_cursor = rows.get(limit).map(|(position, _)| *position).or(next_page_cursor);
-        rows.truncate(limit);
-        let payroll =
-            self.load_payroll(rows.into_iter().map(|(line, row)| row.into_row(line)).collect());
-        let results = payroll.await?.entries.into_iter().map(|entry| {
-            let mut result = entry.get_result();
-            match (entry.state, progress.state) {
-                (RowState::Pending, BatchState::Cancelled(_)) => result.status = "cancelled",
-                (RowState::Pending, BatchState::Complete) => {
-                    let reason = result.reason.unwrap_or(RejectReason::PayeeAlreadyPaid.get_name());
-                    (result.status, result.reason) = ("rejected", Some(reason));
-                }
-                _ => {}
-            }
-            DraftRowResult { account: entry.account, id: entry.id, result, row: entry.row.into() }
-        });
-        Ok((results.collect(), next_cursor))
-    }
-
     async fn start_run(
         &self,
         draft: DraftSummary,
+        previous_id: Option<RunId>,
         overrides: Overrides,
     ) -> Result<PayrollStatus, DraftError> {
         let rows = self.read_rows(draft).await?;
         require_none(find_duplicates(&rows))?;
         let mut payroll = self.load_payroll(rows).await?;
-        if payroll.latest_run.as_ref().is_some_and(RunSummary::is_unfinished) {
+        // Another run after that of a concurrent commit would replace its counts and its fees.
+        let is_concurrent = |run: &RunSummary| {
+            run.start.draft_version == Some(draft.version) && Some(run.start.id) != previous_id
+        };
+        if payroll.latest_run.iter().any(|run| run.is_unfinished() || is_concurrent(run)) {
             return Err(RunRefusal::OtherRun.into());
         }
         payroll.claim_restored_debits().await?;

@@ -36,6 +36,15 @@ pub struct BatchProgress {
     pub committed_unix_ms: Option<u64>,
     /// Why a row last had to wait, while the batch is paying.
     pub retry_reason: Option<RetryReason>,
+    /// Whether only [`super::Draft::recount_rows`] gives the counts of the committed draft. A recovery
+    /// restores debits without their run, and the run of a file may have other rows.
+    pub needs_recount: bool,
+}
+
+/// Returns the batch's latest run, if it pays the present draft.
+pub(super) fn get_draft_run(status: &PayrollStatus) -> Option<&RunSummary> {
+    let version = status.draft?.version;
+    status.run.as_ref().filter(|run| run.start.draft_version == Some(version))
 }
 
 impl BatchState {
@@ -53,32 +62,52 @@ impl BatchState {
 impl BatchProgress {
     /// Returns `None` if the shard knows nothing of the batch.
     pub fn from_status(status: &PayrollStatus) -> Option<Self> {
-        let is_uncommitted = |draft: &DraftSummary| match draft.stage {
-            DraftStage::Open => true,
-            // A run that has started since then is the later news.
-            DraftStage::Discarded => !status.run.as_ref().is_some_and(RunSummary::is_unfinished),
-            DraftStage::Committed | DraftStage::Cancelled => false,
+        let mut progress = match (status.draft, &status.run) {
+            (
+                Some(draft @ DraftSummary { stage: DraftStage::Open | DraftStage::Discarded, .. }),
+                _,
+            ) => {
+                return Some(Self::from_draft(draft, status.batch.as_ref()));
+            }
+            (_, Some(run)) => Self::from_run(run),
+            (_, None) => return status.batch.as_ref().map(Self::from_record),
         };
-        (status.draft.filter(is_uncommitted).map(Self::from_draft))
-            .or_else(|| status.run.as_ref().map(Self::from_run))
-            .or_else(|| status.batch.as_ref().map(Self::from_record))
+        progress.needs_recount = match progress.state {
+            _ if status.draft.is_none() => false,
+            BatchState::Draft | BatchState::Scheduled | BatchState::Paying => false,
+            BatchState::Cancelled(Some(CancelCause::Recovery)) => true,
+            BatchState::Complete | BatchState::Cancelled(_) => get_draft_run(status).is_none(),
+        };
+        Some(progress)
     }
 
-    fn from_draft(DraftSummary { terms, stage, uploaded, .. }: DraftSummary) -> Self {
-        Self {
-            state: match stage {
-                DraftStage::Open => BatchState::Draft,
-                _ => BatchState::Cancelled(Some(CancelCause::Request)),
-            },
+    fn from_draft(draft: DraftSummary, record: Option<&PayrollBatch>) -> Self {
+        let DraftSummary { terms, stage, uploaded, .. } = draft;
+        let progress = Self {
             expected: RowTotal { row_count: terms.row_count, amount: terms.expected_total.into() },
             uploaded,
             pending: uploaded,
             execute_at_ms: terms.execute_at_ms,
             ..Self::default()
+        };
+        if stage == DraftStage::Open {
+            return progress;
+        }
+        // The draft has no pages left, but a file or an earlier draft may have paid rows.
+        let paid = record.map(|record| Self::from_record(record).paid).unwrap_or_default();
+        let state = BatchState::Cancelled(Some(CancelCause::Request));
+        Self { state, uploaded: paid, paid, already_paid_count: paid.row_count, ..progress }
+    }
+
+    /// Returns why the batch was cancelled, or why a row last had to wait.
+    pub fn get_reason_name(&self) -> Option<&'static str> {
+        match self.state {
+            BatchState::Cancelled(cause) => cause.map(CancelCause::get_name),
+            _ => self.retry_reason.map(RetryReason::get_name),
         }
     }
 
-    fn from_run(run: &RunSummary) -> Self {
+    pub fn from_run(run: &RunSummary) -> Self {
         let state = match run.state {
             RunState::Scheduled => BatchState::Scheduled,
             RunState::Complete if run.is_credited => BatchState::Complete,
@@ -106,6 +135,7 @@ impl BatchProgress {
             execute_at_ms: run.start.execute_at_ms,
             committed_unix_ms: Some(run.started_unix_ms),
             retry_reason: run.retry_reason.filter(|_| run.state == RunState::Paying),
+            needs_recount: false,
         }
     }
 

@@ -24,6 +24,7 @@ fn authorize_request(token: &TokenInfo, request: &RunRequest) -> Result<(), Requ
     )?;
     match &request.action {
         RunAction::StorePayments { transfers, .. } => token.authorize_transfers(transfers),
+        RunAction::ListRecoveryCancels { .. } => token.require_whole_cluster(Scope::Read),
         _ => Ok(()),
     }
 }
@@ -46,6 +47,9 @@ fn estimate_cost(action: &RunAction) -> RequestCost {
         }
         RunAction::StorePayments { transfers, .. } => {
             RequestCost::for_list(transfers.len(), 2 * size_of::<Transfer>(), 0)
+        }
+        RunAction::ListRecoveryCancels { .. } => {
+            RequestCost::for_page(PAYROLL_PAGE_LENGTH_MAX, 2 * PAYROLL_NAME_BYTES_MAX)
         }
         _ => RequestCost::for_page(1, 2 * PAYROLL_NAME_BYTES_MAX),
     }

@@ -64,6 +64,19 @@ pub enum RunAction {
     Cancel {
         run_id: Option<RunId>,
     },
+    /// Lists the batches of all the shard's payers whose latest run a recovery has cancelled, from
+    /// the one that follows `after`. Answered with `CancelledRuns`, which is empty after the last.
+    ListRecoveryCancels {
+        after: Option<(AccountId, String)>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CancelledRun {
+    pub payer: AccountId,
+    pub batch_name: String,
+    /// In Unix milliseconds.
+    pub execute_at_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -175,10 +188,13 @@ pub enum RunState {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum CancelCause {
+    /// The whole batch was cancelled.
     Request,
     /// A recovery or a restore may have lost the run's cancel, or the rejections of its rows.
     Recovery,
     PayerClosed,
+    /// A command that paid or followed the run has stopped. Any other command resumes the batch.
+    Interrupted,
 }
 
 /// Why a request has changed neither the draft nor the run.
@@ -214,7 +230,10 @@ pub enum RunRefusal {
 
 impl RunAction {
     pub const fn is_write(&self) -> bool {
-        !matches!(self, Self::GetStatus | Self::ReadDraftPages { .. })
+        !matches!(
+            self,
+            Self::GetStatus | Self::ReadDraftPages { .. } | Self::ListRecoveryCancels { .. }
+        )
     }
 }
 
@@ -260,6 +279,7 @@ impl CancelCause {
             Self::Request => "request",
             Self::Recovery => "recovery",
             Self::PayerClosed => "payer_closed",
+            Self::Interrupted => "interrupted",
         }
     }
 }

@@ -120,6 +120,7 @@ impl Checker {
             if !is_continuous || previous.event_count != event_count {
                 self.check_accounts(node, shard, ledger, event_count)?;
             }
+            self.check_reservations(shard, ledger, event_count)?;
             self.check_replica_status(node, replica)?;
             if !is_continuous {
                 self.backlogs.remove(&(node, shard));

@@ -125,6 +125,11 @@ fn a_payroll_batch_that_pays_a_payee_twice() {
 }
 
 #[test]
+fn a_debit_that_spends_the_reservation_of_a_payroll() {
+    assert_detected(Some(InjectedBug::ReservationIgnored), None, &["P3", "payroll"]);
+}
+
+#[test]
 fn a_payroll_run_that_completes_another_file() {
     assert_detected(Some(InjectedBug::CompletionOfAnyFile), None, &["payroll"]);
 }

@@ -68,7 +68,9 @@ impl From<DraftError> for Refusal {
             DraftError::Refused(RunRefusal::Committed) | DraftError::Cancelled => {
                 create_conflict(format!("{error}; once it has ended, PUT it with replace=true"))
             }
-            DraftError::Refused(_) => create_conflict(error.to_string()),
+            DraftError::Refused(_) | DraftError::RowsUnavailable => {
+                create_conflict(error.to_string())
+            }
             DraftError::Problems(problems) => {
                 return Self::Commit(describe_problems(problems).into());
             }

@@ -2,7 +2,6 @@
 
 use bursa_client::format_time;
 use bursa_payroll::{BatchProgress, BatchState, DraftRowResult};
-use bursa_protocol::{CancelCause, RetryReason};
 use serde::Serialize;
 use utoipa::ToSchema;
 use uuid::Uuid;
@@ -44,8 +43,8 @@ pub(super) struct PayrollView {
     execute_at: Option<String>,
     #[schema(required, format = DateTime)]
     committed_at: Option<String>,
-    /// While `paying`, why a row last had to wait. When `cancelled`, one of `request`, `recovery`
-    /// and `payer_closed`.
+    /// While `paying`, why a row last had to wait. When `cancelled`, one of `request`, `recovery`,
+    /// `payer_closed` and `interrupted`, if it is known.
     #[schema(required)]
     reason: Option<&'static str>,
 }
@@ -82,12 +81,12 @@ struct RowView {
 
 impl PayrollView {
     pub fn create_json(batch: String, progress: BatchProgress) -> axum::Json<Self> {
-        let (state, cause) = match progress.state {
-            BatchState::Draft => (PayrollState::Draft, None),
-            BatchState::Scheduled => (PayrollState::Scheduled, None),
-            BatchState::Paying => (PayrollState::Paying, None),
-            BatchState::Complete => (PayrollState::Complete, None),
-            BatchState::Cancelled(cause) => (PayrollState::Cancelled, cause),
+        let state = match progress.state {
+            BatchState::Draft => PayrollState::Draft,
+            BatchState::Scheduled => PayrollState::Scheduled,
+            BatchState::Paying => PayrollState::Paying,
+            BatchState::Complete => PayrollState::Complete,
+            BatchState::Cancelled(_) => PayrollState::Cancelled,
         };
         let create_decimal = |amount: u128| Decimal(amount.try_into().unwrap_or(i128::MAX));
         axum::Json(Self {
@@ -107,9 +106,7 @@ impl PayrollView {
             fees: create_decimal(progress.fees),
             execute_at: progress.execute_at_ms.map(format_time),
             committed_at: progress.committed_unix_ms.map(format_time),
-            reason: cause
-                .map(CancelCause::get_name)
-                .or(progress.retry_reason.map(RetryReason::get_name)),
+            reason: progress.get_reason_name(),
         })
     }
 }

@@ -1,11 +1,12 @@
 //! `release-payroll`.
 
 use anyhow::ensure;
-use bursa_protocol::ShardId;
+use bursa_protocol::{CancelledRun, ShardId};
 use futures::future::try_join_all;
 use serde_json::json;
 
-use crate::context::Context;
+use crate::context::{Context, format_time};
+use crate::table::format_table;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -25,12 +26,38 @@ pub async fn release_payroll(
     if shards.is_empty() {
         shards.extend(0..shard_count);
     }
-    let release_shard =
-        async |shard| anyhow::Ok(context.client.release_payroll(shard).await?.then_some(shard));
-    let released = try_join_all(shards.into_iter().map(release_shard)).await?;
-    let released = Vec::from_iter(released.into_iter().flatten());
-    Ok(context.print_result(&json!({"released_shards": released}), || match released.len() {
+    let release_shard = async |shard| {
+        let released = context.client.release_payroll(shard).await?.then_some(shard);
+        anyhow::Ok((released, context.client.list_recovery_cancels(shard).await?))
+    };
+    let (released, cancelled): (Vec<_>, Vec<_>) =
+        try_join_all(shards.into_iter().map(release_shard)).await?.into_iter().unzip();
+    let (released, cancelled) =
+        (Vec::from_iter(released.into_iter().flatten()), cancelled.concat());
+    let create_json = |run: &CancelledRun| {
+        let execute_at = run.execute_at_ms.map(format_time);
+        json!({"payer": run.payer, "name": run.batch_name, "execute_at": execute_at})
+    };
+    let cancelled_json = Vec::from_iter(cancelled.iter().map(create_json));
+    let json = json!({"released_shards": released, "cancelled_batches": cancelled_json});
+    Ok(context.print_result(&json, || format_release(&released, &cancelled))?)
+}
+
+fn format_release(released: &[ShardId], cancelled: &[CancelledRun]) -> String {
+    let summary = match released.len() {
         0 => "No shard needed a release.".into(),
         _ => format!("Released payroll on shards {released:?}. A run now pays every pending row."),
-    })?)
+    };
+    if cancelled.is_empty() {
+        return summary;
+    }
+    let rows = cancelled.iter().map(|run| {
+        let execute_at = run.execute_at_ms.map_or("-".into(), format_time);
+        [run.payer.to_string(), format!("{:?}", run.batch_name), execute_at]
+    });
+    format!(
+        "{summary}\nThe recovery has cancelled these payrolls. Tell their payers to commit or run \
+         them again.\n{}",
+        format_table(["payer", "batch", "execute at"], rows)
+    )
 }

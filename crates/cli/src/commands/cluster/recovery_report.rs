@@ -23,7 +23,8 @@ const LISTED_COUNT_MAX: usize = 20;
 const NEXT_STEPS: &str = "Next:
   1. Start each lost node empty or with --recover, or remove it. Two that start with their disks stop the shard.
   2. Pay what is missing with `bursa resend`, and run `bursa audit`.
-  3. Repeat the lost cancels, and run `bursa cluster release-payroll`. Pending payroll rows are refused until then.";
+  3. Repeat the lost cancels, and run `bursa cluster release-payroll`. Pending payroll rows are refused until then.
+     Every scheduled or paying payroll of the shard is cancelled, and that command lists them.";
 
 #[derive(clap::Args)]
 pub struct ReportArguments {

@@ -1,7 +1,9 @@
 //! `payroll list` and `payroll show`, which need no file.
 
-use bursa_payroll::{BatchProgress, are_similar_names};
-use bursa_protocol::{AccountId, PayrollBatch};
+use bursa_client::ClientError;
+use bursa_payroll::{BatchProgress, BatchState, Draft, DraftError, are_similar_names};
+use bursa_protocol::{AccountId, PayrollBatch, RequestError, RunRefusal};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
 use crate::account_argument::{AccountArgument, create_not_found};
@@ -9,12 +11,18 @@ use crate::context::{Context, format_time};
 use crate::exit::{Exit, NotFound};
 use crate::table::{format_fields, format_table};
 
+const CONCURRENT_READ_COUNT: usize = 32;
+
 pub async fn list_batches(context: &mut Context, from: &AccountArgument) -> anyhow::Result<Exit> {
     let payer = resolve_payer(context, from).await?;
     let mut batches = context.client.list_payroll_batches(payer).await?;
     batches.sort_by_key(get_start_time);
-    let json = json!({"batches": Vec::from_iter(batches.iter().map(create_batch_json))});
-    let rows = batches.iter().map(|batch| {
+    let runs = stream::iter(&batches).map(|batch| read_run(context, payer, &batch.name));
+    let runs: Vec<_> = runs.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+    let batches = batches.iter().zip(runs);
+    let json = batches.clone().map(|(batch, run)| create_batch_json(batch, run));
+    let json = json!({"batches": Vec::from_iter(json)});
+    let rows = batches.map(|(batch, run)| {
         [
             format!("{:?}", batch.name),
             format_time(get_start_time(batch)),
@@ -23,9 +31,10 @@ pub async fn list_batches(context: &mut Context, from: &AccountArgument) -> anyh
             context.format_amount(batch.content.total),
             batch.paid.count.to_string(),
             context.format_amount(batch.paid.total),
+            format_run(run),
         ]
     });
-    let header = ["batch", "started", "status", "rows", "total", "paid rows", "paid"];
+    let header = ["batch", "started", "status", "rows", "total", "paid rows", "paid", "latest run"];
     context.print_result(&json, || format_table(header, rows))?;
     Ok(Exit::Done)
 }
@@ -44,10 +53,12 @@ pub async fn show_batch(
             batches.iter().find(is_similar).map(|batch| format!(" (unlike {:?})", batch.name));
         return Err(NotFound(format!("batch {name:?}{}", hint.unwrap_or_default())).into());
     };
+    let run = read_run(context, payer, name).await?;
     let format_payment_time = |unix_ms| get_payment_time(batch, unix_ms).unwrap_or("-".into());
     let fields = [
         ("batch", format!("{:?}", batch.name)),
         ("status", get_status_name(batch).into()),
+        ("latest run", format_run(run)),
         ("recorded", format_time(batch.recorded_unix_ms)),
         ("rows", batch.content.row_count.to_string()),
         ("total", context.format_amount(batch.content.total)),
@@ -57,7 +68,7 @@ pub async fn show_batch(
         ("first paid", format_payment_time(batch.paid.first_unix_ms)),
         ("last paid", format_payment_time(batch.paid.last_unix_ms)),
     ];
-    context.print_result(&create_batch_json(batch), || format_fields(fields))?;
+    context.print_result(&create_batch_json(batch, run), || format_fields(fields))?;
     Ok(Exit::Done)
 }
 
@@ -67,9 +78,16 @@ pub async fn cancel_batch(
     name: &str,
 ) -> anyhow::Result<Exit> {
     let payer = resolve_payer(context, from).await?;
-    let status = context.client.create_payroll_client(payer, name).cancel_run(None).await?;
-    let BatchProgress { state, paid, cancelled, .. } =
-        BatchProgress::from_status(&status).ok_or_else(|| NotFound(format!("batch {name:?}")))?;
+    let draft = Draft::new(&context.client, payer, name);
+    let progress = match draft.cancel().await {
+        Ok(progress) if progress.needs_recount => draft.recount_rows(progress).await,
+        progress => progress,
+    };
+    let BatchProgress { state, paid, cancelled, .. } = progress.map_err(|error| match error {
+        DraftError::Client(error) => anyhow::Error::from(error),
+        DraftError::Refused(RunRefusal::NoDraft) => NotFound(format!("batch {name:?}")).into(),
+        error => error.into(),
+    })?;
     let json = json!({
         "name": name,
         "state": state.get_name(),
@@ -91,8 +109,40 @@ async fn resolve_payer(context: &mut Context, from: &AccountArgument) -> anyhow:
     Ok(context.client.get_account(payer).await?.ok_or_else(|| create_not_found(payer))?.id)
 }
 
-fn create_batch_json(batch: &PayrollBatch) -> Value {
+/// Returns the batch's latest run, if the shard has one.
+async fn read_run(
+    context: &Context,
+    payer: AccountId,
+    name: &str,
+) -> Result<Option<BatchProgress>, ClientError> {
+    match context.client.create_payroll_client(payer, name).get_status().await {
+        Err(ClientError::Request(RequestError::VersionInactive { .. })) => Ok(None),
+        status => Ok(status?.run.as_ref().map(BatchProgress::from_run)),
+    }
+}
+
+fn format_run(run: Option<BatchProgress>) -> String {
+    let Some(run) = run else { return "-".into() };
+    match (run.state, run.execute_at_ms, run.get_reason_name()) {
+        (BatchState::Scheduled, Some(unix_ms), _) => {
+            format!("scheduled for {}", format_time(unix_ms))
+        }
+        (state, _, Some(reason)) => format!("{} ({reason})", state.get_name()),
+        (state, ..) => state.get_name().into(),
+    }
+}
+
+fn create_batch_json(batch: &PayrollBatch, run: Option<BatchProgress>) -> Value {
+    let run = run.map(|run| {
+        json!({
+            "state": run.state.get_name(),
+            "reason": run.get_reason_name(),
+            "execute_at": run.execute_at_ms.map(format_time),
+            "reserved": run.reserved.to_string(),
+        })
+    });
     json!({
+        "latest_run": run,
         "name": batch.name,
         "status": get_status_name(batch),
         "recorded_at": format_time(batch.recorded_unix_ms),

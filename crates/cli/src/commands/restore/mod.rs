@@ -216,7 +216,8 @@ impl Report<'_> {
                  The new admin token is in {}\n\
                  Start each node as in: bursa node --data-dir {}\n\
                  Before any client connects, pay what came after the cut with `bursa resend`.\n\
-                 Then repeat the lost cancels, and run `bursa cluster release-payroll`.",
+                 Then repeat the lost cancels, and run `bursa cluster release-payroll`.\n\
+                 Every scheduled or paying payroll is cancelled, and that command lists them.",
                 hosts.len(),
                 currency.format_signed_amount(audit.supply),
                 currency.format_amount(audit.in_flight),

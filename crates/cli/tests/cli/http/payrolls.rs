@@ -6,11 +6,14 @@ use bursa_protocol::{AccountId, Amount};
 
 use super::*;
 use crate::payroll_batches::{
-    JANUARY, JANUARY_BALANCES, JANUARY_RETYPED, get_balances, recover_without_release, run_payroll,
-    start_cluster, start_upgraded_cluster,
+    JANUARY, JANUARY_BALANCES, JANUARY_RETYPED, get_balances, recover_without_release,
+    rewind_shard, run_payroll, start_cluster, start_upgraded_cluster,
 };
+use crate::support::TestDirectory;
 
 const PATH: &str = "/v1/accounts/0/payrolls";
+
+const EXECUTE_AT: &str = "2099-01-01T00:00:00.000Z";
 
 /// What `start_cluster` gives account 0.
 const FUNDS: Amount = 100_000_000;
@@ -57,6 +60,22 @@ impl Api {
 
     fn upload_rows(&self, name: &str, rows: &[Value]) {
         self.upload_draft(name, create_terms(rows), rows);
+    }
+
+    /// Commits `rows` for [`EXECUTE_AT`].
+    fn schedule_rows(&self, name: &str, rows: &[Value], query: &str) {
+        let mut terms = create_terms(rows);
+        terms["execute_at"] = EXECUTE_AT.into();
+        self.upload_draft(name, terms, rows);
+        assert_eq!(self.commit_draft(name, query)["state"], "scheduled");
+    }
+
+    fn get_payroll(&self, name: &str) -> Value {
+        self.get_json(&format!("{PATH}/{name}"))
+    }
+
+    fn cancel_payroll(&self, name: &str) -> Value {
+        self.fetch_json(&format!("POST {PATH}/{name}/cancel"), Value::Null)
     }
 
     #[track_caller]
@@ -333,6 +352,7 @@ fn a_partial_payroll_reports_each_row_and_retries_only_on_request() {
     cluster.run_json("mint --to 0 --amount 2000000", 0);
     cluster.block_on(cluster.client.create_accounts(vec!["ann".into()])).unwrap();
     assert_eq!(api.commit_draft("jan", "")["paid_count"], 1);
+    assert_eq!(api.read_statuses("jan"), ["credited", "insufficient_funds", "unknown_external_id"]);
     api.commit_draft("jan", "retry_rejected=true");
     assert_eq!(api.wait_for_completion("jan")["paid_count"], 3);
     assert_eq!(api.read_statuses("jan"), ["credited"; 3]);
@@ -356,6 +376,103 @@ fn a_payroll_that_a_recovery_has_lost_waits_for_the_release_and_pays_no_row_twic
     assert_eq!(get_balances(&cluster), [10_000, 0, 30_000, 0]);
     cluster.run_command("cluster release-payroll").assert_code(0);
     pay_january(&cluster);
+    assert_eq!(get_balances(&cluster), JANUARY_BALANCES);
+}
+
+#[test]
+fn a_recovery_reports_the_payrolls_that_it_cancels_and_counts_their_restored_debits() {
+    let flags = "--shards 2 --accounts 400 --block-interval-ms 100 --receipt-quota 1";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    cluster.run_json("mint --to 0 --amount 1000000", 0);
+    let api = Api::new(&cluster, cluster.get_leader(1) as usize);
+    api.schedule_rows("later", &[create_row("a", 2, 5)], "");
+    // The quota stretches the run over 200 blocks, so that the recovery lands inside it.
+    let rows = Vec::from_iter((1..400).step_by(2).map(|it| create_row(&format!("E{it}"), it, 1)));
+    api.upload_rows("jan", &rows);
+    api.commit_draft("jan", "");
+    rewind_shard(&mut cluster, |cluster| {
+        let balance = cluster.get_balance(0);
+        wait_until("more rows are credited", || {
+            get_balances::<399>(cluster).iter().sum::<Amount>() > FUNDS - balance
+        });
+    });
+
+    let api = Api::new(&cluster, cluster.get_leader(1) as usize);
+    let (payroll, paid_count) = (api.get_payroll("jan"), FUNDS - cluster.get_balance(0));
+    assert_eq!([&payroll["state"], &payroll["reason"]], ["cancelled", "recovery"]);
+    assert_eq!(
+        [&payroll["paid_count"], &payroll["cancelled_count"]],
+        [paid_count, 200 - paid_count]
+    );
+    let batch = cluster.run_json("payroll show --from 0 --batch later", 0);
+    assert_eq!(batch["latest_run"]["reason"], "recovery");
+    let later = json!({"payer": 0, "name": "later", "execute_at": EXECUTE_AT});
+    let release = || cluster.run_json("cluster release-payroll", 0)["cancelled_batches"].take();
+    assert_eq!(release(), json!([{"payer": 0, "name": "jan", "execute_at": null}, later]));
+    assert_eq!(api.commit_draft("jan", "")["already_paid_count"], paid_count);
+    assert_eq!(release(), json!([later]));
+}
+
+#[test]
+fn a_file_that_pays_part_of_a_cancelled_payroll_does_not_complete_it() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    api.schedule_rows("jan", &parse_rows(JANUARY), "");
+    cluster.run_command("payroll list --from 0").assert_contains("scheduled for 2099");
+    api.cancel_payroll("jan");
+    run_payroll(&cluster, "run", "jan", "E-1,1,100\n").assert_code(0);
+    let payroll = api.get_payroll("jan");
+    assert_eq!(payroll["state"], "cancelled");
+    assert_eq!(["row_count", "paid_count", "cancelled_count"].map(|it| &payroll[it]), [3, 1, 2]);
+    assert_eq!(api.read_statuses("jan"), ["credited", "cancelled", "cancelled"]);
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    assert_eq!(api.wait_for_completion("jan")["paid_count"], 3);
+}
+
+#[test]
+fn a_discarded_draft_hides_no_payment_of_its_batch() {
+    let cluster = start_cluster("");
+    let (api, rows) = (Api::new(&cluster, 0), parse_rows(JANUARY));
+    api.upload_rows("jan", &rows);
+    assert_eq!(api.cancel_payroll("jan")["paid_count"], 0);
+    run_payroll(&cluster, "run", "jan", JANUARY).assert_code(0);
+    assert_eq!(api.get_payroll("jan")["state"], "complete");
+    api.assert_problem(&format!("GET {PATH}/jan/rows"), Value::Null, 409, Some("batch"));
+
+    api.upload_rows("jan", &rows);
+    assert_eq!(api.get_json(&format!("{PATH}/jan/rows?cursor="))["rows"][2]["status"], "credited");
+    assert_eq!(api.cancel_payroll("jan")["paid_count"], 3);
+    api.assert_problem(&format!("GET {PATH}/jan/rows"), Value::Null, 409, Some("batch"));
+}
+
+#[test]
+fn a_rejected_row_is_pending_while_its_retry_is_scheduled() {
+    let cluster = start_cluster("");
+    let (api, rows) = (Api::new(&cluster, 0), [create_row("a", 1, 2 * FUNDS)]);
+    api.upload_rows("jan", &rows);
+    api.commit_draft("jan", "allow_partial=true");
+    assert_eq!(api.wait_for_completion("jan")["rejected_count"], 1);
+    cluster.run_json("mint --to 0 --amount 1000000", 0);
+    api.fetch_json(&format!("PUT {PATH}/jan?replace=true"), create_terms(&rows));
+    api.schedule_rows("jan", &rows, "retry_rejected=true");
+    assert_eq!(api.read_statuses("jan"), ["pending"]);
+}
+
+#[test]
+fn a_spending_limit_refuses_a_payroll_before_its_batch_is_recorded() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    cluster.run_json("limits set 0 --day 599.99", 0);
+    api.upload_rows("jan", &parse_rows(JANUARY));
+    api.assert_commit_refused("jan", "limits of account 0 leave 59999");
+    for action in ["check", "run"] {
+        run_payroll(&cluster, action, "jan", JANUARY)
+            .assert_code(1)
+            .assert_contains("limit exceeded");
+    }
+    assert_eq!(cluster.run_json("payroll list --from 0", 0), json!({"batches": []}));
+    cluster.run_json("limits set 0 --day 600", 0);
+    run_payroll(&cluster, "run", "salaries", JANUARY).assert_code(0);
     assert_eq!(get_balances(&cluster), JANUARY_BALANCES);
 }
 

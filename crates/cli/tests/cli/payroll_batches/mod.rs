@@ -315,7 +315,7 @@ pub fn recover_without_release(
 }
 
 /// Recovers shard 0 from a replica that has its events so far, and misses `send_requests`.
-fn rewind_shard(cluster: &mut TestCluster, send_requests: impl FnOnce(&TestCluster)) {
+pub fn rewind_shard(cluster: &mut TestCluster, send_requests: impl FnOnce(&TestCluster)) {
     cluster.run_command("status --wait 60s").assert_code(0);
     let height = cluster.block_on(cluster.client.get_shard_status(0)).unwrap().summary.height;
     let nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();

@@ -1,5 +1,9 @@
 //! Rows that become pending after their batch has recorded their file.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bursa_protocol::{CancelCause, RunState};
+
 use super::*;
 
 const CORRECTED: &str = "E-1,1,110\nE-2,2,210\nE-3,3,310\n";
@@ -201,6 +205,34 @@ fn a_rerun_that_opens_after_a_concurrent_retry_keeps_the_batch_complete_only_for
         let batch = cluster.run_json("payroll show --from 0 --batch jan", 0);
         assert_eq!(batch["status"], expected_status);
     }
+}
+
+#[test]
+fn a_run_resumes_after_a_duplicate_command_is_stopped_but_not_after_a_cancel() {
+    // The quota stretches the run over 100 blocks or more, so that both cancels land inside it.
+    let cluster = start_cluster("--receipt-quota 5");
+    let rows = create_rows("E", 1..=2000);
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+    let mut command = cluster.directory.create_command("payroll run pay.csv --from 0 --batch jan");
+    let mut first = command.stdout(Stdio::null()).spawn().unwrap();
+    let batch_client = cluster.client.create_payroll_client(0, "jan");
+    let get_run = || cluster.block_on(batch_client.get_status()).unwrap().run;
+    wait_until("the run has started", || get_run().is_some());
+    let (first_id, is_stopping) = (get_run().unwrap().start.id, false.into());
+    let options =
+        PaymentOptions { max_fee: 0, stall_timeout: TIMEOUT, overrides: Overrides::default() };
+    let mut duplicate = load_payroll(&cluster, "jan", &rows);
+    let stop = |_| AtomicBool::store(&is_stopping, true, Ordering::Relaxed);
+    assert_eq!(cluster.block_on(duplicate.pay_rows(options, &is_stopping, stop)), Ok(None));
+    wait_until("the first command has resumed", || get_run().unwrap().start.id != first_id);
+
+    let (second_id, mut duplicate) =
+        (get_run().unwrap().start.id, load_payroll(&cluster, "jan", &rows));
+    let cancel = |_| drop(cluster.run_json("payroll cancel --from 0 --batch jan", 0));
+    assert_eq!(cluster.block_on(duplicate.pay_rows(options, &false.into(), cancel)), Ok(None));
+    assert_eq!(first.wait().unwrap().code(), Some(1));
+    let run = get_run().unwrap();
+    assert_eq!((run.start.id, run.state), (second_id, RunState::Cancelled(CancelCause::Request)));
 }
 
 pub fn pay_open_batch(cluster: &TestCluster, payroll: &mut Payroll, allows_repeated_payee: bool) {

@@ -211,13 +211,17 @@ impl Payout {
         };
         let (pages, mut pending) = (Vec::from_iter(upload.pages.into_values()), RowSet::default());
         list_segments(&pages).for_each(|(_, rows)| _ = pending.0.insert_range(rows));
-        let run = self.run.insert(Run { summary, pages, pending, last_sequences: BTreeMap::new() });
+        // The new run counts the rows of the previous one as paid, so it must await their credits.
+        let last_sequences = self.run.take().map(|run| run.last_sequences).unwrap_or_default();
+        let run = self.run.insert(Run { summary, pages, pending, last_sequences });
         if run.pending.0.is_empty() {
             run.end(RunState::Complete, unix_ms);
         }
         if start.draft_version.is_some() {
             self.draft.as_mut().ok_or("has no draft")?.stage = DraftStage::Committed;
         }
+        // A discarded draft would hide the run from the batch's state.
+        self.draft.take_if(|draft| draft.stage == DraftStage::Discarded);
         Ok(())
     }
 

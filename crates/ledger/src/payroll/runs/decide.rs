@@ -29,7 +29,9 @@ enum Failure {
 /// Returns the request's weight against the request queue limits. The caller checks the payer's shard.
 pub fn validate_request(request: &RunRequest) -> Result<usize, String> {
     let name_bytes = request.batch_name.len();
-    check_range("the byte length of the batch name", name_bytes, 1..=PAYROLL_NAME_BYTES_MAX)?;
+    let needs_name = !matches!(request.action, RunAction::ListRecoveryCancels { .. });
+    let name_range = needs_name.into()..=PAYROLL_NAME_BYTES_MAX;
+    check_range("the byte length of the batch name", name_bytes, name_range)?;
     let check_index =
         |index: u32| check_range("page", index as usize, 0..=PAYROLL_PAGE_COUNT_MAX as usize - 1);
     let page_bytes = match &request.action {
@@ -54,6 +56,9 @@ pub fn validate_request(request: &RunRequest) -> Result<usize, String> {
             check_index(*index)?;
             check_range("the length of transfers", transfers.len(), 1..=BATCH_LENGTH_MAX)?;
             size_of_val(&transfers[..])
+        }
+        RunAction::ListRecoveryCancels { after: Some((_, name)) } => {
+            check_range("the byte length of after", name.len(), 0..=PAYROLL_NAME_BYTES_MAX)?
         }
         _ => 0,
     };
@@ -89,6 +94,10 @@ pub fn plan_request(
         RunAction::GetStatus => Ok(()),
         RunAction::ReadDraftPages { first_index, row_count } => {
             return Query::Payroll(read_draft_pages(payout, first_index, row_count));
+        }
+        RunAction::ListRecoveryCancels { after } => {
+            let runs = ledger.payroll.runs.list_recovery_cancels(after);
+            return Query::Payroll(PayrollResponse::CancelledRuns(runs));
         }
         RunAction::OpenDraft { terms, replaces_committed } => {
             planner.open_draft(terms, replaces_committed)
@@ -305,7 +314,8 @@ impl Planner<'_, '_> {
             None => *self.payout != Payout::default(),
         };
         if has_effect {
-            self.add_update(RunUpdate::Cancel { run_id, cause: CancelCause::Request });
+            let cause = run_id.map_or(CancelCause::Request, |_| CancelCause::Interrupted);
+            self.add_update(RunUpdate::Cancel { run_id, cause });
         }
     }
 

@@ -1,6 +1,7 @@
 //! The draft and the latest run of each batch.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
@@ -55,7 +56,8 @@ pub struct Run {
     /// This and `pending` are empty once the run has ended.
     pub pages: Vec<PaymentPage>,
     pub pending: RowSet,
-    /// By destination, the highest sequence of a paid row that was not credited at once.
+    /// By destination, the highest sequence of a row that this or an earlier run of the batch has
+    /// paid, and that was not credited at once.
     pub last_sequences: BTreeMap<ShardId, u64>,
 }
 
@@ -80,6 +82,20 @@ impl PayrollRuns {
 
     pub(super) fn iter_unfinished(&self) -> impl Iterator<Item = (&BatchKey, &Run)> {
         self.unfinished.iter().filter_map(|key| Some((key, self.get_run(key)?)))
+    }
+
+    /// Returns one page. See [`RunAction::ListRecoveryCancels`].
+    pub(super) fn list_recovery_cancels(&self, after: Option<BatchKey>) -> Vec<CancelledRun> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let runs = self.payouts.range((start, Bound::Unbounded)).filter_map(|(key, payout)| {
+            let RunSummary { state, start, .. } = &payout.run.as_ref()?.summary;
+            (*state == RunState::Cancelled(CancelCause::Recovery)).then(|| CancelledRun {
+                payer: key.0,
+                batch_name: key.1.clone(),
+                execute_at_ms: start.execute_at_ms,
+            })
+        });
+        runs.take(PAYROLL_PAGE_LENGTH_MAX as usize).collect()
     }
 
     pub fn find_expired(&self, cutoffs: Cutoffs) -> impl Iterator<Item = &BatchKey> {
@@ -159,7 +175,7 @@ impl Ledger {
         !self.payroll.runs.unfinished.is_empty()
     }
 
-    pub(crate) fn get_payroll_status(&self, key: &BatchKey) -> PayrollStatus {
+    pub fn get_payroll_status(&self, key: &BatchKey) -> PayrollStatus {
         let payout = self.payroll.runs.payouts.get(key);
         let is_credited = |(&destination, &sequence): (&ShardId, &u64)| {
             sequence < self.outgoing[destination as usize].acknowledged.sequence

@@ -360,3 +360,19 @@ fn a_run_uses_the_spending_limit_at_its_start_and_then_pays_every_row() {
     cluster.run_blocks(20);
     assert_eq!(cluster.get_balance(PAYER), BALANCE - 20);
 }
+
+#[test]
+fn a_later_run_is_credited_only_once_the_rows_of_the_earlier_one_are() {
+    let mut cluster = activate_runs(Cluster::new(2, 1000));
+    cluster.store_run("jan", 1, &[1], 10);
+    cluster.stop_leader(1, false);
+    cluster.start_run("jan", create_start(1)).unwrap();
+    cluster.run_blocks(1);
+    assert_eq!(cluster.get_run("jan").paid.row_count, 1);
+    let start = RunStart { previous_id: Some(1), page_count: 0, ..create_start(2) };
+    assert_eq!(cluster.start_run("jan", start), Ok(RunState::Complete));
+    assert!(!cluster.get_run("jan").is_credited);
+    cluster.start_leader(1);
+    cluster.run_blocks(20);
+    assert!(cluster.get_run("jan").is_credited);
+}

@@ -1,9 +1,11 @@
 //! Checks the runs that shards pay: their counts are true, and a reserved row is never unfunded.
 
-use bursa_ledger::RequestId;
+use std::collections::BTreeMap;
+
+use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
-    Event, LedgerOperation, Operation, RecordKind, RejectReason, RunAction, RunState, RunSummary,
-    Transfer,
+    AccountId, Amount, Event, LedgerOperation, Operation, RecordKind, RejectReason, RunAction,
+    RunState, RunSummary, ShardId, Transfer,
 };
 
 use super::{Checker, OpenRequest, RowId};
@@ -33,6 +35,34 @@ impl Checker {
             }
             _ => {}
         }
+    }
+
+    /// Checks that each payer's `held` in `ledger` is exactly its holds and the pending rows of its
+    /// runs. The model has only a bound, since no event shows a reservation.
+    pub(in crate::checker) fn check_reservations(
+        &self,
+        shard: ShardId,
+        ledger: &Ledger,
+        version: usize,
+    ) -> Verdict {
+        let mut sums = BTreeMap::<AccountId, Amount>::new();
+        for (number, batch) in &self.payroll.batches {
+            if batch.run_rows.is_empty() || self.model.get_shard(batch.payer) != shard {
+                continue;
+            }
+            let sum = sums.entry(batch.payer).or_default();
+            let run = ledger.get_payroll_status(&(batch.payer, number.to_string())).run;
+            let Some(run) = run.filter(RunSummary::is_unfinished) else { continue };
+            let is_reserved = run.has_reservation || run.start.allows_partial;
+            require!(is_reserved, "payroll", "{run:?} has no reservation");
+            *sum += if run.has_reservation { run.pending.amount as Amount } else { 0 };
+        }
+        for (payer, sum) in sums {
+            let held = ledger.get_account(payer).map(|account| account.held);
+            let expected = self.model.get_account_at(payer, version).map(|state| state.held + sum);
+            require!(held == expected, "payroll", "{payer} holds {held:?}, not {expected:?}");
+        }
+        Ok(())
     }
 
     pub(super) fn check_reserved_row(&self, row: RowId, Event { record, .. }: &Event) -> Verdict {

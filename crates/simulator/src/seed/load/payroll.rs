@@ -210,6 +210,12 @@ impl Run {
                 });
             }
             (Some(Release), Response::Payroll(Done)) => return Some(self.create_lookup()),
+            (None, Response::Accounts(accounts)) => {
+                return self.create_overdraft(accounts[0].as_ref()?);
+            }
+            (None, Response::Transfers(_)) => {
+                return Some(self.create_run_request(RunAction::GetStatus));
+            }
             (_, Response::TransferStatuses(statuses)) => {
                 self.load_states(statuses);
                 if let Mode::Resend(_) = self.mode {

@@ -1,8 +1,8 @@
 //! The steps of a run whose rows the shard reserves and pays.
 
 use bursa_protocol::{
-    LedgerOperation, Operation, PayrollAction, PayrollResponse, Response, RowTotal, RunAction,
-    RunRequest, RunStart, Transfer,
+    Account, LedgerOperation, Operation, PayrollAction, PayrollResponse, Response, RowTotal,
+    RunAction, RunRequest, RunStart, Transfer, TransferId, Wait,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -68,6 +68,11 @@ impl Run {
                     ..run.start.clone()
                 }))
             }
+            // Few payers run short by chance while a run is pending.
+            RunAction::Start(_) if status.run.as_ref().is_some_and(|it| it.get_reserved() > 0) => {
+                let accounts = vec![self.batch.payer];
+                return Some(Operation::Ledger(LedgerOperation::GetAccounts { accounts }));
+            }
             _ if run.poll_count > 0 => {
                 run.poll_count -= 1;
                 RunAction::GetStatus
@@ -79,6 +84,15 @@ impl Run {
             _ => return None,
         };
         Some(self.create_run_request(next_action))
+    }
+
+    /// Returns a transfer that needs one unit of the reservation, unless `payer` has changed.
+    pub(super) fn create_overdraft(&self, payer: &Account) -> Option<Operation> {
+        let id =
+            TransferId::from_u64_pair(0x4000, 1 << 63 | self.shard_run.as_ref()?.start.id as u64);
+        let (to, amount) = (self.batch.rows[0].1, payer.get_available() + 1);
+        let transfers = vec![Transfer { id, from: payer.id, to, amount, max_fee: 0 }];
+        Some(Operation::Ledger(LedgerOperation::Transfer { transfers, wait: Wait::Saved }))
     }
 
     pub(super) fn create_run_request(&self, action: RunAction) -> Operation {

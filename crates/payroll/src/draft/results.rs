@@ -1,0 +1,148 @@
+//! The results of a draft's rows, from lookups of their ids.
+
+use bursa_protocol::{
+    AccountId, BATCH_LENGTH_MAX, DraftStage, RejectReason, RowTotal, RunRefusal, RunState,
+    TransferId, TransferResult,
+};
+use foldhash::HashSet;
+
+use super::pages::decode_page;
+use super::progress::get_draft_run;
+use super::{BatchProgress, BatchState, Draft, DraftError, DraftRow};
+use crate::{Entry, RowResult, RowState};
+
+/// A row's page times this, plus its offset in the page, is its cursor.
+const PAGE_STRIDE: u64 = BATCH_LENGTH_MAX as u64;
+
+/// A row of a draft with its current result.
+#[derive(Clone, Debug)]
+pub struct DraftRowResult {
+    pub row: DraftRow,
+    /// Absent if the row's external id has no account.
+    pub account: Option<AccountId>,
+    /// Of the row's latest transfer, or of its first if none was sent.
+    pub id: TransferId,
+    /// Its status is `cancelled` if the row is unpaid and its run was cancelled.
+    pub result: RowResult,
+}
+
+impl Draft {
+    /// Returns up to `limit` rows from `cursor` on, which starts at 0, and the cursor of the next.
+    pub async fn read_results(
+        &self,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<(Vec<DraftRowResult>, Option<u64>), DraftError> {
+        // Before the lookups, so that a row which is paid meanwhile is never reported as rejected.
+        let status = self.batch_client.get_status().await?;
+        let has_payments = status.batch.as_ref().is_some_and(|batch| batch.paid.count > 0);
+        let draft = match status.draft {
+            None if status.batch.is_none() => return Err(RunRefusal::NoDraft.into()),
+            Some(draft) if draft.stage != DraftStage::Discarded || !has_payments => draft,
+            _ => return Err(DraftError::RowsUnavailable),
+        };
+        let (rows, next_cursor) = self.read_row_range(cursor, limit).await?;
+        let rows = rows.into_iter().map(|(line, row)| row.into_row(line)).collect();
+        let entries = self.load_payroll(rows).await?.entries;
+
+        let own_run = get_draft_run(&status);
+        let is_complete = own_run.is_some_and(|run| run.state == RunState::Complete);
+        let has_ended = draft.stage != DraftStage::Open
+            && !status.run.as_ref().is_some_and(|run| run.is_unfinished());
+        // `retry_rejected` implies `pays_pending`, and such a run has yet to send the next ids.
+        let may_retry = own_run.is_some_and(|run| run.is_unfinished() && run.start.pays_pending);
+        let claimed = match is_complete {
+            true => self.find_claimed_payees(&entries).await?,
+            false => HashSet::default(),
+        };
+        let results = entries.into_iter().map(|entry| {
+            let mut result = entry.get_result();
+            match entry.state {
+                // These two rejections leave no record. An account may have got the id since then.
+                RowState::Pending if is_complete => {
+                    let is_claimed = entry.row.payee.get_external_id().is_none()
+                        || entry.account.is_some_and(|account| claimed.contains(&account));
+                    let reason = match is_claimed {
+                        true => RejectReason::PayeeAlreadyPaid.get_name(),
+                        false => "unknown_external_id",
+                    };
+                    (result.status, result.reason) = ("rejected", Some(reason));
+                }
+                RowState::Pending if has_ended => result.status = "cancelled",
+                RowState::Sent(TransferResult::Rejected { .. }) if may_retry => {
+                    (result.status, result.reason) = ("pending", None);
+                }
+                _ => {}
+            }
+            DraftRowResult { account: entry.account, id: entry.id, result, row: entry.row.into() }
+        });
+        Ok((results.collect(), next_cursor))
+    }
+
+    /// Returns `progress` with the counts of the rows' results. See [`BatchProgress::needs_recount`].
+    pub async fn recount_rows(&self, progress: BatchProgress) -> Result<BatchProgress, DraftError> {
+        let [mut paid, mut rejected, mut cancelled] = [RowTotal::default(); 3];
+        let (mut fees, mut next_cursor) = (0, Some(0));
+        while let Some(cursor) = next_cursor {
+            let results;
+            (results, next_cursor) = self.read_results(cursor, BATCH_LENGTH_MAX).await?;
+            for DraftRowResult { row, result, .. } in results {
+                fees += u128::from(result.fee.unwrap_or(0));
+                match result.status {
+                    _ if result.fee.is_some() => paid.add_row(row.amount),
+                    "rejected" => rejected.add_row(row.amount),
+                    _ => cancelled.add_row(row.amount),
+                }
+            }
+        }
+        let state = match progress.state {
+            BatchState::Complete if cancelled.row_count > 0 => BatchState::Cancelled(None),
+            state => state,
+        };
+        let total = [paid, rejected, cancelled].into_iter().sum();
+        Ok(BatchProgress {
+            state,
+            expected: total,
+            uploaded: total,
+            paid,
+            rejected,
+            cancelled,
+            already_paid_count: progress.already_paid_count.min(paid.row_count),
+            fees,
+            needs_recount: false,
+            ..progress
+        })
+    }
+
+    /// Returns up to `limit` rows, each with its cursor, and the cursor of the next.
+    async fn read_row_range(
+        &self,
+        cursor: u64,
+        limit: usize,
+    ) -> Result<(Vec<(u64, DraftRow)>, Option<u64>), DraftError> {
+        let first_index = u32::try_from(cursor / PAGE_STRIDE).unwrap_or(u32::MAX);
+        let row_count = cursor % PAGE_STRIDE + limit as u64;
+        let read = self.batch_client.read_draft_pages(first_index, row_count).await??;
+        let mut rows = Vec::new();
+        for (index, page) in &read.pages {
+            let cursors = u64::from(*index) * PAGE_STRIDE..;
+            rows.extend(
+                cursors.zip(decode_page(page)?).filter(|(position, _)| *position >= cursor),
+            );
+        }
+        let next_page_cursor = read.next_index.map(|index| u64::from(index) * PAGE_STRIDE);
+        let next_cursor = rows.get(limit).map(|(position, _)| *position).or(next_page_cursor);
+        rows.truncate(limit);
+        Ok((rows, next_cursor))
+    }
+
+    /// Returns the payees of the rows without a record that the batch has paid.
+    async fn find_claimed_payees(
+        &self,
+        entries: &[Entry],
+    ) -> Result<HashSet<AccountId>, DraftError> {
+        let pending = entries.iter().filter(|entry| entry.state == RowState::Pending);
+        let payees = Vec::from_iter(pending.filter_map(|entry| entry.account));
+        Ok(HashSet::from_iter(self.batch_client.find_claims(&payees, true).await?))
+    }
+}
