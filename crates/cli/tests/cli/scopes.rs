@@ -230,6 +230,7 @@ fn list_payroll_run_cases() -> Vec<(LedgerOperation, &'static str)> {
         let page = DraftPage { total: RowTotal::default(), rows: Default::default() };
         let actions = [
             (GetStatus, read),
+            (ListRecoveryCancels { after: None }, READ_ALL),
             (ReadDraftPages { first_index: 0, row_count: 1 }, read),
             (OpenDraft { terms: DraftTerms::default(), replaces_committed: false }, write),
             (StoreDraftPage { index: 0, page }, write),
