@@ -26,5 +26,9 @@ sends the second request only to nodes that still have the first mark, so a volu
 | Any node does not answer, has state, or has heard from one that has | That may be the ledger |
 | `bootstrapped` exists, and no node has the first mark | All volumes were lost. `restore` writes the file too, since its state must be copied |
 | The nodes' `cluster.json` differ, or nodes were added | The replicas would differ, or the cluster has run |
+| A `node-K/state` beside `ca.key` has run | The nodes were given another `--state-dir` by mistake |
 
-A cluster that started from copied states has no such file. If it loses every disk, `bootstrap` gives it an empty ledger, as asked.
+A cluster that started from copied states has no such file, unless its operator creates it. If every volume is unmounted, `bootstrap` then gives it a second ledger under the same id.
+In a test, shards stopped for conflicting commits once the old volumes returned in turn. A flag of `init` would close that, but a plain `init` must serve both ways of starting.
+
+The first version deleted every file of the volume. With `--state-dir bursa-data`, that included `ca.key`. It now deletes only the files that it writes, and history counts as state.

@@ -82,7 +82,9 @@ pub use io::{Completion, Effect, Input, Job};
 pub use job_class::{JobClass, ReadFlow};
 pub use lane::Lane;
 pub use message::{PACKET_BYTES_MAX, PEER_PROTOCOL_VERSION, Packet};
-pub use node::{Node, check_stored_genesis, create_state, has_started_with_state};
+pub use node::{
+    Node, check_stored_genesis, create_state, has_started_with_state, remove_first_state,
+};
 pub use options::{NodeConfig, NodeOptions, OpenStore, Routing, ScrubOptions};
 pub use raft_types::get_recovery_epoch;
 pub use retained::{RetainedHistory, is_retained_file, list_retained_histories};

@@ -30,7 +30,7 @@ use bursa_protocol::{
 use bursa_storage::{HistoryView, StorageError};
 
 use self::file_writer::NodeFileWriter;
-pub use self::genesis::{check_stored_genesis, has_started_with_state};
+pub use self::genesis::{check_stored_genesis, has_started_with_state, remove_first_state};
 use self::history::HistoryState;
 use self::map_gossip::MapGossip;
 pub use self::open::{check_continuity, create_state};

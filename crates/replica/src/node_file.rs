@@ -14,7 +14,7 @@ use bursa_storage::{
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-const NODE_FILE: &str = "node";
+pub const NODE_FILE: &str = "node";
 
 /// Format 1 recorded the inode number and change time of this file, which it wrote once.
 const FORMAT_1_IDENTITY_FILE: &str = "identity";

@@ -5,14 +5,18 @@
 
 use std::io;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bursa_protocol::{ClusterMap, NodeId};
-use bursa_storage::{Disk, RuntimeStore, StorageError, read_file, write_file};
+use bursa_replica::has_started_with_state;
+use bursa_storage::{Disk, OsDisk, RuntimeStore, StorageError, read_file, write_file};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+
+use crate::setup::{get_node_directory, get_state_directory};
 
 /// Holds the code of the node's stage, from `Prepared` until the first state is complete.
 const STAGE_FILE: &str = "bootstrap";
@@ -45,7 +49,7 @@ impl BootstrapStage {
 impl Bootstrap {
     /// `is_empty` is the core's verdict on `disk`.
     pub fn open(disk: Arc<dyn Disk>, is_empty: bool) -> anyhow::Result<Self> {
-        let stage = match is_empty {
+        let stage = match is_empty && !has_started_with_state(&*disk)? {
             true => read_stage(&*disk)?,
             false => BootstrapStage::Started,
         };
@@ -116,6 +120,20 @@ fn read_stage(disk: &dyn Disk) -> Result<BootstrapStage, StorageError> {
     }
 }
 
+/// Returns a `node-K/state` in `data_directory` that has run. A node with `--state-dir` does not report it.
+pub fn find_started_state(
+    data_directory: &Path,
+    nodes: &[NodeId],
+) -> Result<Option<PathBuf>, StorageError> {
+    for &node in nodes {
+        let path = get_state_directory(&get_node_directory(data_directory, node));
+        if path.exists() && has_started_with_state(&OsDisk::open(&path)?)? {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
+}
+
 /// Replaces the files of the empty node with a first state, if the operator has asked for that.
 /// Returns whether it did. An interrupted call is repeated at the next start.
 pub fn create_requested_state(
@@ -128,12 +146,10 @@ pub fn create_requested_state(
         return Ok(false);
     }
     // Files that were copied in since the request are a ledger that must not be replaced.
-    let has_history = bursa_replica::has_started_with_state(&**disk)?;
+    let has_history = has_started_with_state(&**disk)?;
     if !has_history {
         tracing::info!("creating the first state");
-        for name in disk.list_files()?.iter().filter(|name| *name != STAGE_FILE) {
-            disk.remove_file(name)?;
-        }
+        bursa_replica::remove_first_state(&**disk)?;
         if let Some(store) = runtime_store {
             // It describes the WAL that is gone, so the new one would pass for a rollback.
             store.write_at(

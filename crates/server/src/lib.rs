@@ -21,7 +21,7 @@ mod supervisor;
 mod tls;
 mod usage;
 
-pub use bootstrap::BootstrapStage;
+pub use bootstrap::{BootstrapStage, find_started_state};
 pub use bursa_replica::Routing;
 pub use heap::prefault_heap;
 pub use local_cluster::{ClusterUsage, LocalCluster};

@@ -182,7 +182,8 @@ impl Process {
         let worker_count = self.get_worker_count();
         if !core.is_map_confirmed() {
             tracing::info!(
-                "there is no state: waiting for a peer that has any, or for `bursa cluster bootstrap`"
+                "there is no state: waiting for a peer that has any. If none has, check that the volumes \
+                 are mounted. Only a cluster that has never run needs `bursa cluster bootstrap`"
             );
         }
         let continuity = core.get_continuity();

@@ -3,16 +3,33 @@
 use std::io;
 
 use bursa_protocol::ClusterMap;
-use bursa_storage::{Disk, StorageError, read_file};
+use bursa_storage::{Disk, StorageError, parse_segment_name, read_file, remove_temporary_files};
 
 use super::open::MAP_FILE;
-use crate::node_file::NodeFile;
+use crate::node_file::{NODE_FILE, NodeFile};
+use crate::retained::is_retained_file;
+use crate::snapshot_name::parse_snapshot_name;
 use crate::stored_map::decode_map_file;
 
-/// Whether a process has run on `disk`, and had the cluster's map. An erased node stores none.
+/// Whether `disk` has history, or a process has run on it with the cluster's map. An erased node stores no map.
 pub fn has_started_with_state(disk: &dyn Disk) -> Result<bool, StorageError> {
-    Ok(NodeFile::read(disk)?.is_some_and(|file| file.boot_generation > 0)
-        && disk.list_files()?.iter().any(|name| name == MAP_FILE))
+    let has_started = NodeFile::read(disk)?.is_some_and(|file| file.boot_generation > 0);
+    Ok(disk.list_files()?.iter().any(|name| {
+        has_started && name == MAP_FILE
+            || parse_segment_name(name).is_some()
+            || is_retained_file(name)
+    }))
+}
+
+/// Removes what an empty node or an interrupted [`super::create_state`] wrote, except the WAL, which that
+/// replaces. Other programs' files stay.
+pub fn remove_first_state(disk: &dyn Disk) -> Result<(), StorageError> {
+    for name in disk.list_files()? {
+        if name == NODE_FILE || name == MAP_FILE || parse_snapshot_name(&name).is_some() {
+            disk.remove_file(&name)?;
+        }
+    }
+    remove_temporary_files(disk)
 }
 
 /// Precedes [`super::Node::open`], which judges an unreadable map and that of another cluster.

@@ -89,6 +89,16 @@ impl Authority {
         let company = Self::from_pem(chain_pem.into(), key_pem, tls_names.clone())?;
         let (own, name) = (&company.chain[0], get_authority_name(cluster_id));
         let path_length_max = own.path_length_max.context("--ca-certificate is not a CA's")?;
+        // The TLS library ignores a root's path length, but OpenSSL enforces it.
+        let added_count = u32::from(own.common_name != name);
+        for (below_count, parent) in (added_count + 1..).zip(&company.chain[1..]) {
+            ensure!(
+                parent.path_length_max.is_none_or(|length| length >= below_count),
+                "the path length of the CA {:?} must be at least {below_count}. Pass a CA with the \
+                 common name {name:?} that is within it",
+                parent.common_name
+            );
+        }
         // The text may have held the key too, which must not reach ca.pem.
         let chain_pem = format_certificates(&company.chain);
         if own.common_name == name {

@@ -131,18 +131,17 @@ impl CaRotation {
                 key_pem: join_files(&old.key_pem, &new.key_pem),
             };
             let directory = get_node_directory(&self.data_directory, node);
-            replace_file(&directory.join(KEY_FILE), &credentials.key_pem, SECRET_MODE)?;
-            replace_file(
-                &directory.join(CA_CERTIFICATE_FILE),
-                &credentials.ca_certificate_pem,
-                PUBLIC_MODE,
-            )?;
-            replace_file(
-                &directory.join(CERTIFICATE_FILE),
-                &credentials.certificate_pem,
-                PUBLIC_MODE,
-            )?;
-            sync_directory(&directory)?;
+            // A node may have been removed since the first step. A member stays pending.
+            if directory.exists() {
+                for (name, text, mode) in [
+                    (KEY_FILE, &credentials.key_pem, SECRET_MODE),
+                    (CA_CERTIFICATE_FILE, &credentials.ca_certificate_pem, PUBLIC_MODE),
+                    (CERTIFICATE_FILE, &credentials.certificate_pem, PUBLIC_MODE),
+                ] {
+                    replace_file(&directory.join(name), text, mode)?;
+                }
+                sync_directory(&directory)?;
+            }
             digests.insert(node, credentials.compute_digest());
             ca_pem = credentials.ca_certificate_pem;
         }

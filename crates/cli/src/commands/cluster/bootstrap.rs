@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context as _, ensure};
 use bursa_protocol::{ClusterMap, ClusterVersion, NodeId};
-use bursa_server::{BootstrapStage, OperatorKey, has_bootstrap_record, write_bootstrap_record};
+use bursa_server::{
+    BootstrapStage, OperatorKey, find_started_state, has_bootstrap_record, write_bootstrap_record,
+};
 use futures::future::try_join_all;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -28,6 +30,10 @@ pub async fn bootstrap_cluster(options: &ClientOptions, directory: &Path) -> any
     let mut stages = advance_nodes(&nodes, BootstrapStage::Empty).await?;
     if !has_bootstrap_record(directory) {
         require_no_state(&stages)?;
+        if let Some(path) = find_started_state(directory, &nodes)? {
+            let path = path.display();
+            return Err(Refusal(format!("{path} has state. Start its node with that state")).into());
+        }
         let fetch_map = async |node| key.fetch_node_map(node).await;
         let maps = ask_nodes(&nodes, options.timeout, fetch_map).await?;
         for (node, map) in (0..).zip(&maps) {

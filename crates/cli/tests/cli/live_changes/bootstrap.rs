@@ -96,6 +96,31 @@ fn one_node_with_state_refuses_the_bootstrap() {
 }
 
 #[test]
+fn a_state_that_has_run_beside_the_ca_key_refuses_the_bootstrap_of_other_volumes() {
+    let mut cluster = TestCluster::start(&create_init_flags());
+    (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    let _nodes = start_nodes(&cluster.directory);
+    cluster.run_command(BOOTSTRAP).assert_code(1).assert_contains("node-0/state has state");
+}
+
+#[test]
+fn a_volume_keeps_other_files_and_one_with_history_refuses_the_bootstrap() {
+    let directory = create_directory_without_state(1);
+    fs::create_dir(get_volume(&directory, 0)).unwrap();
+    directory.write_file("volume-0/notes.txt", "text");
+    directory.write_file("volume-0/retained-0-0", "");
+    let mut nodes = start_nodes(&directory);
+    directory.run_command(BOOTSTRAP).assert_code(1).assert_contains("node 0 has state");
+    nodes.kill_node(0).unwrap();
+    fs::remove_file(get_volume(&directory, 0).join("retained-0-0")).unwrap();
+    nodes.start_node(0).unwrap();
+    directory.run_command(BOOTSTRAP).assert_code(0);
+    let cluster = TestCluster::launch_with(directory, |_| Ok(nodes));
+    start_load(&cluster).assert_no_failure(&cluster);
+    assert_eq!(cluster.directory.read_file("volume-0/notes.txt"), "text");
+}
+
+#[test]
 fn an_interrupted_bootstrap_is_finished_by_a_repeat() {
     for started_count in 0..3 {
         let directory = create_directory_without_state(3);

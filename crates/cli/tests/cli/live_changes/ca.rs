@@ -114,6 +114,20 @@ fn each_step_waits_for_the_nodes_whose_files_are_copied_in_any_order() {
     load.assert_no_failure(&cluster);
 }
 
+#[test]
+fn a_rotation_ends_after_a_node_is_removed_and_its_directory_deleted() {
+    let mut cluster = start_cluster();
+    cluster.add_node();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.run_command(ROTATE).assert_code(3).assert_contains("--clients-updated");
+    cluster.nodes.kill_node(3).unwrap();
+    cluster.run_command("cluster remove-node 3 --timeout 60s").assert_code(0);
+    fs::remove_dir_all(get_node_directory(&cluster.directory.get_data_directory(), 3)).unwrap();
+    cluster.run_command(&format!("{ROTATE} --clients-updated")).assert_code(0);
+    let ca_pem = cluster.directory.read_file("bursa-data/ca.pem");
+    assert_eq!(list_trusted_nodes(&cluster, &ca_pem), [0, 1, 2]);
+}
+
 struct CompanyCa {
     issuer: Issuer<'static, KeyPair>,
     chain_pem: String,
@@ -155,6 +169,12 @@ fn a_company_ca_signs_the_cluster_s_and_its_other_certificates_admit_no_peer() {
             .assert_code(2)
             .assert_contains(message);
     }
+    let one_level = IsCa::Ca(BasicConstraints::Constrained(1));
+    let limited_root = CompanyCa::create("Example Limited", one_level, 3000, None);
+    CompanyCa::create("Example Issuer", any_depth, 3000, Some(&limited_root))
+        .write_files(&cluster.directory);
+    let output = cluster.run_command(&format!("{ROTATE} {COMPANY_FLAGS}")).assert_code(2);
+    output.assert_contains("must be at least 2");
     cluster.directory.write_file("company.pem", &root.chain_pem);
     cluster
         .run_command(&format!("{ROTATE} {COMPANY_FLAGS}"))
