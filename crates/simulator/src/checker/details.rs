@@ -173,7 +173,12 @@ impl Checker {
                 return Ok(true);
             }
             &Response::Cancelled(result) if !legs.is_empty() => result,
-            Response::TransferStatus(Some(status)) if !legs.is_empty() => status.result,
+            // The legs may be those of a capture that was committed during the lookup.
+            Response::TransferStatus(Some(status))
+                if !legs.is_empty() && !self.is_open_hold_status(request, status) =>
+            {
+                status.result
+            }
             _ => return Ok(false),
         };
         match legs.iter().copied().collect::<Option<Vec<_>>>() {
