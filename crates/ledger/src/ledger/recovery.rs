@@ -502,6 +502,10 @@ impl Ledger {
         records: &mut RecordBatch,
     ) -> Result {
         self.prepare_receipt(receipt, [self.shard, destination], records)?;
+        // Under a new account id, a resend would be another transaction, and pay this debit again.
+        if let Some(first_payer) = details.first_payer {
+            self.recreate_account(first_payer, records)?;
+        }
         let sequence = self.outgoing[destination as usize].get_next_send();
         let debit = receipt.to_record(RecordKind::Debit, sequence);
         // The id of a later payer's record says nothing of that payer's holds.

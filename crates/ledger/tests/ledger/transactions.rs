@@ -286,6 +286,24 @@ fn a_partly_restored_transaction_is_incomplete_until_a_funded_resend() {
 }
 
 #[test]
+fn a_restored_payment_recreates_the_lost_account_that_owns_its_id() {
+    let mut cluster = create_cluster(100);
+    let backup = cluster.shards[0].clone();
+    let mut keys = (0..).map(|number| format!("bonus-{number}"));
+    let external_ids = Vec::from_iter(keys.find(|key| get_external_id_shard(key, 3) == 0));
+    let first_payer = match cluster.execute(0, LedgerOperation::CreateAccounts { external_ids }) {
+        Response::AccountsCreated(accounts) => accounts[0].id,
+        response => panic!("{response:?}"),
+    };
+    let row = create_transaction(1, &[(&[(first_payer, NO_MAX), (3, NO_MAX)], 1, 20)]);
+    assert_eq!(execute_row(&mut cluster, None, &row), "credited");
+    rewind_shard(&mut cluster, backup);
+    assert!(cluster.get_ledger(0).get_account(first_payer).is_some());
+    assert_eq!(execute_row(&mut cluster, None, &row), "credited");
+    assert_eq!(get_changes(&cluster, [3, 1]), [-20, 20]);
+}
+
+#[test]
 fn a_resend_pays_the_rest_of_a_posting_whose_first_sources_were_restored() {
     let mut partial_count = 0;
     // A quota of 2 credits the three payments in two blocks, and the shard is lost at each tick of those.
