@@ -94,7 +94,9 @@ impl From<ClientError> for Problem {
                 return Self::not_found("id", error);
             }
             ClientError::Request(RequestError::Close(cause)) => match cause {
-                CloseError::AccountFrozen(_) => StatusCode::FORBIDDEN,
+                CloseError::AccountFrozen(_) | CloseError::AccountLimited(_) => {
+                    StatusCode::FORBIDDEN
+                }
                 CloseError::SweepTargetUnknown(_) => return Self::not_found("sweep_to", error),
                 CloseError::SweepTargetClosed(_) | CloseError::SweepTargetConflict { .. } => {
                     return Self::for_field(StatusCode::CONFLICT, "sweep_to", error);

@@ -79,10 +79,11 @@ impl Client {
             self.call_step(self.get_shard(account), operation, log).await
         };
         // A freeze that comes after an admin's request must still stop the sweep, so the permission
-        // is requested only for an account that is frozen now.
-        let frozen_error = ClientError::Request(CloseError::AccountFrozen(account).into());
+        // is requested only for an account that is frozen or has a spending limit now.
+        let admin_errors = [CloseError::AccountFrozen, CloseError::AccountLimited]
+            .map(|create_error| ClientError::Request(create_error(account).into()));
         let result = match send_request(false).await {
-            Err(error) if error == frozen_error => match send_request(true).await {
+            Err(error) if admin_errors.contains(&error) => match send_request(true).await {
                 Err(ClientError::Request(RequestError::Forbidden { .. })) => Err(error),
                 result => result,
             },

@@ -22,7 +22,7 @@ pub enum AccountStatus {
 pub struct CloseRequest {
     pub account: AccountId,
     pub sweep_to: AccountId,
-    /// Needs the `admin` scope.
+    /// Needs the `admin` scope. It also allows the closure of an account that has a spending limit.
     pub may_sweep_frozen: bool,
 }
 
@@ -67,6 +67,8 @@ pub enum CloseError {
     SweepTargetConflict { account: AccountId, sweep_to: AccountId },
     #[error("the shard is closing {CLOSING_ACCOUNTS_MAX} accounts already; retry later")]
     TooManyClosures,
+    #[error("account {0} has a spending limit, so only an admin token may close it")]
+    AccountLimited(AccountId),
 }
 
 impl AccountStatus {

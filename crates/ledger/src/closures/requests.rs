@@ -73,8 +73,12 @@ fn is_new_request(planner: &Planner, request: CloseRequest) -> Result<bool, Requ
         return Ok(false);
     }
     let closing_count = closures.unfinished.len() + planner.closing.len();
+    let limits = ledger.spending_limits.get(account).map(|it| it.limits).unwrap_or_default();
     if !request.may_sweep_frozen && planner.is_frozen(account) {
         Err(CloseError::AccountFrozen(account).into())
+    } else if !request.may_sweep_frozen && limits != DebitLimits::default() {
+        // A sweep takes the whole balance, and whatever arrives later, regardless of the limits.
+        Err(CloseError::AccountLimited(account).into())
     } else if is_closed(sweep_to) {
         Err(CloseError::SweepTargetClosed(sweep_to).into())
     } else if status == AccountStatus::Open && closing_count >= CLOSING_ACCOUNTS_MAX {

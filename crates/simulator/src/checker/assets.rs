@@ -54,6 +54,10 @@ pub fn find_implied_balance(account: AccountId) -> Option<Amount> {
 }
 
 impl LimitChecker {
+    pub fn may_have_limit(&self, account: AccountId) -> bool {
+        self.limits.contains_key(&account)
+    }
+
     pub fn record_request(&mut self, operation: &Operation) {
         if let Operation::Ledger(LedgerOperation::SetLimits { account, limits, .. }) = operation {
             let bounds = self.limits.entry(*account).or_default();

@@ -192,6 +192,7 @@ impl Checker {
                 .get_records(account)
                 .any(|record| (record.kind, record.to) == (RecordKind::AccountClosing, sweep_to)),
             CloseError::TooManyClosures => false,
+            CloseError::AccountLimited(account) => self.limits.may_have_limit(account),
         };
         require!(is_justified, "closure", "nothing justifies {error:?}");
         self.counters.add("paths/refused closures", 1);

@@ -106,8 +106,9 @@ fn only_an_admin_sweeps_a_frozen_account_and_the_log_names_its_token() {
     assert_eq!((closure.status, cluster.get_balance(3)), (AccountStatus::Closed, 2 * BALANCE));
     wait_until("the log names the token", || {
         let log = std::fs::read_to_string(cluster.nodes.get_log_path(0)).unwrap();
-        log.lines()
-            .any(|line| line.contains("compliance") && line.contains("close frozen account 2"))
+        log.lines().any(|line| {
+            line.contains("compliance") && line.contains("close frozen or limited account 2")
+        })
     });
 }
 

@@ -176,3 +176,19 @@ fn a_seizure_passes_a_freeze_and_a_limit_but_takes_no_held_money() {
     assert_eq!(cluster.get_balance(0), BALANCE - 1000);
     assert_eq!(get_limits(&mut cluster).debit_limits[0].used, 100);
 }
+
+#[test]
+fn only_an_admin_closes_an_account_that_has_a_limit() {
+    let close_account = |cluster: &mut Cluster, may_sweep_frozen| {
+        let request = CloseRequest { account: 0, sweep_to: 2, may_sweep_frozen };
+        cluster.execute(0, LedgerOperation::CloseAccount { request, freeze_version: 0 })
+    };
+    let mut cluster = create_limited_cluster(None, Some(10));
+    let expected = Response::Failed(CloseError::AccountLimited(0).into());
+    assert_eq!(close_account(&mut cluster, false), expected);
+    assert!(matches!(close_account(&mut cluster, true), Response::Closure(Some(_))));
+
+    let mut cluster = create_limited_cluster(Some(10), None);
+    cluster.execute(0, create_request(1, None, None));
+    assert!(matches!(close_account(&mut cluster, false), Response::Closure(Some(_))));
+}

@@ -21,7 +21,7 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
             request: CloseRequest { account, sweep_to, may_sweep_frozen },
             ..
         } => {
-            let state = if may_sweep_frozen { "frozen " } else { "" };
+            let state = if may_sweep_frozen { "frozen or limited " } else { "" };
             Some(format!("close {state}account {account} and sweep it to account {sweep_to}"))
         }
         LedgerOperation::SetLimits { account, limits: DebitLimits([day, month]), .. } => {
