@@ -40,15 +40,13 @@ pub enum ResendOutcome {
     Postponed,
 }
 
-/// How a transfer with a payroll id, or a capture with details, is resent.
+/// How a transfer with a payroll id is resent.
 #[derive(Clone, Copy)]
 pub enum RowPlan<'a> {
     /// As a row of this batch.
     Pay(&'a PayrollClient),
     /// Only replayed. Otherwise it is [`ResendOutcome::Unidentified`].
     Replay,
-    /// As the capture of the hold with its id. If that is lost, as an ordinary transfer.
-    Capture,
     /// Not at all.
     Report(ResendOutcome),
 }
@@ -224,8 +222,7 @@ impl Resender<'_> {
                 && !is_system_account(from)
                 && details.sources.is_empty()
                 && details.refund_of.is_none()
-                && (details.is_empty()
-                    || matches!(self.row_plans.get(&index), Some(RowPlan::Capture)));
+                && (details.is_empty() || details.is_capture);
             let capture = Capture { id, from, amount: Some(amount), max_fee };
             may_be_capture.then(|| {
                 (index, capture.to_detailed_row(details.legs.clone()).with_memo(details.get_memo()))
@@ -298,6 +295,7 @@ impl Resender<'_> {
                 Some(parties) if parties.iter().any(|it| it.status != AccountStatus::Open) => {
                     RejectReason::AccountClosed
                 }
+                Some(_) if self.transfers[index].details.is_seizure => continue,
                 Some(_) if payments.iter().any(|it| accounts[&it.from].frozen) => {
                     RejectReason::AccountFrozen
                 }

@@ -35,6 +35,9 @@ pub fn add_details(json: &mut Value, details: &Details) {
     if details.is_partial {
         json["is_partial"] = json!(true);
     }
+    if details.is_seizure {
+        json["is_seizure"] = json!(true);
+    }
     if let Some(id) = details.refund_of {
         json["refund_of"] = json!(id);
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, Amount, ShardId, ShardStatus, TransferId, TransferResult, TransferStatus,
+    have_same_asset,
 };
 use futures::future::try_join_all;
 
@@ -25,10 +26,18 @@ pub struct Trace {
 }
 
 impl Trace {
-    /// Returns the transfer's amount, or the total of its legs.
+    /// Returns the transfer's amount, or the total of those legs that have the asset of the first.
     pub fn get_amount(&self) -> Amount {
-        let leg_amounts = self.legs.iter().map(Self::get_amount);
-        leg_amounts.reduce(Amount::saturating_add).unwrap_or(self.status.event.record.amount)
+        let first = self.status.event.record;
+        let legs = self.legs.iter().map(|leg| leg.status.event.record);
+        let amounts = legs.filter(|leg| have_same_asset(leg.to, first.to)).map(|leg| leg.amount);
+        amounts.reduce(Amount::saturating_add).unwrap_or(first.amount)
+    }
+
+    /// Returns an account of the asset of the result's fee, which is that of the first cross-shard leg.
+    pub fn get_fee_payer(&self) -> AccountId {
+        let remote = self.legs.iter().find(|leg| leg.source_shard != leg.destination_shard);
+        remote.unwrap_or(self).status.event.record.from
     }
 }
 

@@ -5,7 +5,9 @@ pub(crate) mod extended_encoding;
 use serde::{Deserialize, Serialize};
 
 use crate::bounded::decode_list;
-use crate::{AccountId, Amount, Details, LegPosition, Memo, Reference, Transfer, TransferId};
+use crate::{
+    AccountId, Amount, Details, LegPosition, Memo, Reference, Transfer, TransferId, have_same_asset,
+};
 
 pub const LEG_COUNT_MAX: usize = 16;
 
@@ -31,6 +33,9 @@ pub struct TransferDetails {
     /// Needs an admin token. See [`Details::is_seizure`].
     #[serde(skip)]
     pub is_seizure: bool,
+    /// The transfer replaces a capture whose hold is lost. See [`Details::is_capture`].
+    #[serde(skip)]
+    pub is_capture: bool,
 }
 
 /// An account that a posting draws on.
@@ -57,8 +62,8 @@ pub struct Leg {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct DetailedTransfer {
-    /// With legs, `from` is the first payer, `to` the first payee, and `amount` and `max_fee` cover
-    /// all legs.
+    /// With legs, `from` is the first payer, `to` the first payee, `amount` the total in that
+    /// payee's asset, and `max_fee` covers all legs.
     pub transfer: Transfer,
     pub details: TransferDetails,
 }
@@ -70,7 +75,7 @@ impl TransferDetails {
 
     /// Whether they need cluster version 8.
     pub const fn is_extended(&self) -> bool {
-        self.code.is_some() || !self.sources.is_empty() || self.is_seizure
+        self.code.is_some() || !self.sources.is_empty() || self.is_seizure || self.is_capture
     }
 
     pub const fn get_memo(&self) -> Memo {
@@ -87,8 +92,9 @@ impl TransferDetails {
     pub fn get_record_details(&self, leg_index: usize) -> Details {
         let position = LegPosition { index: leg_index as u8, count: self.legs.len() as u8 };
         let leg = (!self.legs.is_empty()).then_some(position);
-        let Self { refund_of, is_seizure, .. } = *self;
-        Details { refund_of, leg, is_seizure, ..Details::NONE }.with_memo(self.get_memo())
+        let Self { refund_of, is_seizure, is_capture, .. } = *self;
+        Details { refund_of, leg, is_seizure, is_capture, ..Details::NONE }
+            .with_memo(self.get_memo())
     }
 
     /// Returns each source of each leg in order, after the index of its leg.
@@ -113,8 +119,13 @@ impl TransferDetails {
         if self.is_seizure && (leg_count > 0 || self.refund_of.is_some()) {
             return Err(format!("seizure {id} can have neither legs nor refund_of"));
         }
+        if self.is_capture
+            && (self.is_seizure || self.refund_of.is_some() || !self.sources.is_empty())
+        {
+            return Err(format!("capture {id} can have no sources, refund_of or is_seizure"));
+        }
         self.validate_sources(transfer).map_err(|error| format!("transaction {id} {error}"))?;
-        match summarize_legs(&self.legs) {
+        match self.summarize_legs() {
             None => Ok(()),
             Some(_) if leg_count > LEG_COUNT_MAX => {
                 Err(format!("transfer {id} has {leg_count} legs, expected at most {LEG_COUNT_MAX}"))
@@ -127,6 +138,15 @@ impl TransferDetails {
             }
             Some(_) => Ok(()),
         }
+    }
+
+    /// Returns the first payee and the total. A total that saturates is an invalid amount. Only
+    /// several payers can pay in several assets, and then the total is that of the first leg's asset.
+    fn summarize_legs(&self) -> Option<Leg> {
+        let to = self.legs.first()?.to;
+        let is_counted = |leg: &&Leg| self.sources.is_empty() || have_same_asset(leg.to, to);
+        let amounts = self.legs.iter().filter(is_counted).map(|leg| leg.amount);
+        Some(Leg { to, amount: amounts.fold(0, Amount::saturating_add) })
     }
 
     fn validate_sources(&self, transfer: &Transfer) -> Result<(), String> {
@@ -174,8 +194,8 @@ impl DetailedTransfer {
         legs: Vec<Leg>,
         max_fee: Amount,
     ) -> Option<Self> {
-        let Leg { to, amount } = summarize_legs(&legs)?;
         let details = TransferDetails { legs, ..TransferDetails::default() };
+        let Leg { to, amount } = details.summarize_legs()?;
         Some(Self { transfer: Transfer { id, from, to, amount, max_fee }, details })
     }
 
@@ -197,6 +217,7 @@ impl DetailedTransfer {
                 let sources = posting.sources.iter().map(|&source| (index, source));
                 transaction.details.sources.extend(sources);
             }
+            transaction.transfer.amount = transaction.details.summarize_legs()?.amount;
         }
         Some(transaction)
     }
@@ -240,10 +261,4 @@ pub fn expand_legs<'a>(
         });
         legs.chain(details.legs.is_empty().then_some(transfer))
     })
-}
-
-/// Returns the first payee and the total. A total that saturates is an invalid amount.
-fn summarize_legs(legs: &[Leg]) -> Option<Leg> {
-    let amount = legs.iter().map(|leg| leg.amount).fold(0, Amount::saturating_add);
-    Some(Leg { to: legs.first()?.to, amount })
 }

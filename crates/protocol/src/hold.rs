@@ -232,7 +232,11 @@ pub fn validate_details(
     let Some(action) = action else { return details.validate(row) };
     validate_hold_rows(action, &[*row])?;
     let is_allowed = match action {
-        _ if details.refund_of.is_some() || details.is_seizure || !details.sources.is_empty() => {
+        _ if details.refund_of.is_some()
+            || details.is_seizure
+            || details.is_capture
+            || !details.sources.is_empty() =>
+        {
             false
         }
         HoldAction::Create => details.legs.is_empty(),

@@ -43,6 +43,11 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
         let subject = format!("transfer {id} from account {}", format_account(from));
         NoOutcome(subject, format_cancel_command(from, id))
     })?;
+    // The legs of a transaction may have other assets than its first payer.
+    context.client.load_assets(trace.legs.iter().map(|leg| leg.status.event.record.from)).await?;
+    if !trace.legs.is_empty() {
+        context.select_account(&AccountArgument::Id(trace.get_fee_payer())).await?;
+    }
     let (json, fields) = describe_trace(&context, &trace);
     context.print_result(&json, || format_fields(fields))?;
     Ok(Exit::Done)
@@ -66,7 +71,7 @@ fn describe_trace(context: &Context, trace: &Trace) -> (Value, Vec<(&'static str
     let mut fields = vec![
         ("from", format!("{} (shard {})", format_account(from), trace.source_shard)),
         ("to", format!("{} (shard {})", format_account(record.to), trace.destination_shard)),
-        ("amount", context.format_amount(trace.get_amount())),
+        ("amount", context.format_account_amount(from, trace.get_amount())),
         ("recorded", format!("{} (block {})", format_time(stamp.unix_ms), stamp.height)),
         ("result", format_result(context, &trace.status.result)),
         ("stage", trace.stage.get_name().into()),
@@ -86,10 +91,8 @@ fn describe_trace(context: &Context, trace: &Trace) -> (Value, Vec<(&'static str
         json["legs"] = trace.legs.iter().map(|leg| describe_trace(context, leg).0).collect();
         fields.retain(|(name, _)| *name != "to");
         fields.extend(trace.legs.iter().map(|leg| {
-            let (payee, amount) = (
-                format_account(leg.status.event.record.to),
-                context.format_amount(leg.get_amount()),
-            );
+            let Record { from, to, amount, .. } = leg.status.event.record;
+            let (payee, amount) = (format_account(to), context.format_account_amount(from, amount));
             (
                 "leg",
                 format!(

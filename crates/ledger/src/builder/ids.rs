@@ -60,7 +60,7 @@ impl PrefetchedId {
 /// Whether `transfer` is a resend of the transfer that `settled` records under the same id.
 pub fn has_same_fields(settled: &DetailedRecord, transfer: &Transfer, details: &Details) -> bool {
     (settled.record.to, settled.record.amount) == (transfer.to, transfer.amount)
-        && settled.details.get_client_fields() == *details
+        && settled.details.get_client_fields() == details.get_client_fields()
         && !settled.record.kind.is_hold()
 }
 

@@ -39,6 +39,7 @@ struct TransferRow {
     first_payer: Option<AccountId>,
     is_partial: Option<String>,
     is_capture: Option<String>,
+    is_seizure: Option<String>,
 }
 
 #[derive(Default)]
@@ -62,7 +63,7 @@ struct AccountRow {
     house_shard: Option<ShardId>,
 }
 
-const OPTIONAL_COLUMNS: [&str; 12] = [
+const OPTIONAL_COLUMNS: [&str; 13] = [
     "kind",
     "reference",
     "refund_of",
@@ -75,6 +76,7 @@ const OPTIONAL_COLUMNS: [&str; 12] = [
     "first_payer",
     "is_partial",
     "is_capture",
+    "is_seizure",
 ];
 
 /// The `statement.csv` of the HTTP API has these, besides all that `resend` requires.
@@ -130,6 +132,13 @@ pub fn read_transfers(
                     }
                 }
                 if parse_flag("is_capture", &row.is_capture)? {
+                    ensure!(
+                        details.refund_of.is_none()
+                            && details.first_payer.is_none()
+                            && !details.is_partial
+                            && !details.is_seizure,
+                        "a capture cannot have refund_of, first_payer, is_partial or is_seizure"
+                    );
                     listed.captures.insert((from, id));
                 }
                 list.push((Transfer { id, from, to, amount, max_fee }, details));
@@ -244,7 +253,21 @@ fn parse_details(row: &TransferRow) -> anyhow::Result<Details> {
         leg.is_some() || first_payer.is_none() && !is_partial,
         "first_payer and is_partial need leg_index"
     );
-    Ok(Details { reference, refund_of, leg, code, first_payer, is_partial, ..Details::NONE })
+    let is_seizure = parse_flag("is_seizure", &row.is_seizure)?;
+    ensure!(
+        !is_seizure || leg.is_none() && refund_of.is_none(),
+        "a seizure cannot have leg_index or refund_of"
+    );
+    Ok(Details {
+        reference,
+        refund_of,
+        leg,
+        code,
+        first_payer,
+        is_partial,
+        is_seizure,
+        ..Details::NONE
+    })
 }
 
 /// Groups `rows` by first payer and id, in order of appearance and without repetitions.
@@ -282,7 +305,8 @@ fn group_rows(
 fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
     let (first @ Transfer { id, from, max_fee, .. }, details) = rows[0];
     let Some(leg) = details.leg else {
-        let transfer = DetailedTransfer::from(first).with_refund_of(details.refund_of);
+        let mut transfer = DetailedTransfer::from(first).with_refund_of(details.refund_of);
+        transfer.details.is_seizure = details.is_seizure;
         return Some(transfer.with_memo(details.get_memo()));
     };
     rows.sort_by_key(|(_, details)| (details.leg.map(|leg| leg.index), !details.is_partial));

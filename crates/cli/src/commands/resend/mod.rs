@@ -1,11 +1,11 @@
 mod files;
 mod payroll_rows;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::bail;
-use bursa_backup::{ResendOutcome, RowPlan, resend_transfers};
+use bursa_backup::{ResendOutcome, resend_transfers};
 use bursa_client::Client;
 use bursa_protocol::{
     AccountId, AccountKey, DetailedTransfer, NewAccount, RejectReason, Transfer, TransferId,
@@ -58,7 +58,7 @@ const ADVICE: [(&str, &str); 4] = [
 #[derive(clap::Args)]
 pub struct Arguments {
     /// CSV files with the columns id, from, to and amount (in major units), oldest row first.
-    /// The columns reference, code, refund_of, leg_index, leg_count, first_payer, is_partial and is_capture are optional. A version 8 id
+    /// The columns reference, code, refund_of, leg_index, leg_count, first_payer, is_partial, is_capture and is_seizure are optional. A version 8 id
     /// needs is_payroll=false, or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
@@ -114,6 +114,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let new_ids = BTreeMap::from_iter(renumbered_accounts.iter().map(|it| (it.former_id, it.id)));
     let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
     for DetailedTransfer { transfer, details } in &mut transfers {
+        // As in the ledger, only a capture with other details is marked.
+        details.is_capture =
+            !details.is_empty() && captures.contains(&(transfer.from, transfer.id));
         let payees = details.legs.iter_mut().map(|leg| &mut leg.to);
         let sources = details.sources.iter_mut().map(|(_, source)| &mut source.account);
         payees
@@ -125,15 +128,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let declarations = declarations.into_iter();
     let declarations = declarations.map(|((from, id), it)| ((get_new_id(from), id), it)).collect();
     let planner = RowPlanner::prepare(&context.client, &mut transfers, &declarations).await?;
-    let captures =
-        BTreeSet::from_iter(captures.into_iter().map(|(from, id)| (get_new_id(from), id)));
-    let mut plans = planner.get_plans();
-    for (index, DetailedTransfer { transfer, .. }) in transfers.iter().enumerate() {
-        if captures.contains(&(transfer.from, transfer.id)) {
-            plans.entry(index).or_insert(RowPlan::Capture);
-        }
-    }
-    let outcomes = resend_transfers(&context.client, &transfers, &plans).await?;
+    let outcomes = resend_transfers(&context.client, &transfers, &planner.get_plans()).await?;
     let mut report = Report { renumbered_accounts, ..Report::default() };
     let exits = transfers
         .iter()

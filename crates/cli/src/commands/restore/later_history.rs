@@ -93,6 +93,7 @@ pub fn export_events(
         "first_payer",
         "is_partial",
         "is_capture",
+        "is_seizure",
         "refund_of",
         "leg_index",
         "leg_count",
@@ -115,7 +116,8 @@ pub fn export_events(
         let is_payroll = is_payroll_id(record.id)
             .then_some(!details.is_non_payroll && details.refund_of.is_none() && leg.is_none());
         let fields = (shard, index, time, kind, record.id, from, to, amount, fee, reason);
-        let flags = [details.is_partial, details.is_capture].map(|is_set| is_set.then_some(true));
+        let flags = [details.is_partial, details.is_capture, details.is_seizure]
+            .map(|is_set| is_set.then_some(true));
         let fields = (fields, details.code, details.first_payer, flags);
         Ok(writer.serialize((fields, details.refund_of, leg, leg_count, reference, is_payroll))?)
     })?;

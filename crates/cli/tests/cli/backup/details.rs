@@ -50,6 +50,8 @@ fn transactions_and_captures_survive_the_archive_a_restore_and_a_resend() {
     for id in [early_id, late_id] {
         cluster.run_json(&format!("refund --from 4 --to 0 --refund-of {id} --amount 2"), 0);
     }
+    let seizure = format!("seize --from 3 --to 5 --amount 2 --id {}", create_transfer_id());
+    cluster.run_json(&seizure, 0);
     archive_history(&cluster, 4);
     assert_eq!(cluster.run_json(&create_transaction(early_id), 0)["replayed"], true);
     let get_lines = |cluster: &TestCluster| {
@@ -65,15 +67,20 @@ fn transactions_and_captures_survive_the_archive_a_restore_and_a_resend() {
     let flags = format!("--archive {} --export later.csv", archive.get_url());
     let (restored, _) = restore_cluster(&store, 1, &flags);
     let export = restored.directory.read_file("later.csv");
-    let rows = export.lines().filter(|row| !row.ends_with(",,,,,"));
+    let rows = export.lines().filter(|row| !row.ends_with(",,,,,,"));
     restored.directory.write_file("details.csv", Vec::from_iter(rows).join("\n"));
-    assert_eq!(restored.run_json("resend details.csv", 0)["paid_count"], 5);
+    restored.run_json("account freeze 3", 0);
+    assert_eq!(restored.run_json("resend details.csv", 0)["paid_count"], 6);
+    assert_eq!(restored.run_json("resend details.csv", 0)["replayed_count"], 6);
+    assert_eq!(restored.run_json(&seizure, 0)["replayed"], true);
     assert_eq!(get_lines(&restored), expected_lines);
     for id in [early_id, late_id] {
         assert_eq!(restored.run_json(&create_transaction(id), 0)["replayed"], true);
         assert_refundable(&restored, 4, id, 4);
     }
-    assert_eq!(restored.run_json(&create_capture(hold_id), 0)["replayed"], true);
+    for id in [hold_id, lost_hold_id] {
+        assert_eq!(restored.run_json(&create_capture(id), 0)["replayed"], true);
+    }
     assert_eq!(restored.run_json("hold list 0", 0)["holds"], serde_json::json!([]));
     assert_eq!(restored.run_json(&format!("cancel 2 {late_id}"), 1)["first_payer"], 6);
     restored.assert_audit(ACCOUNT_COUNT * BALANCE);

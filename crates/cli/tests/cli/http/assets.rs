@@ -4,6 +4,7 @@ use bursa_client::create_transfer_id;
 use serde_json::{Value, json};
 
 use super::{Api, INIT_FLAGS, create_transfer, select_fields};
+use crate::support::fixtures::{launch_copy, unpack_fixture};
 use crate::support::{TestCluster, wait_until};
 
 impl Api {
@@ -195,4 +196,58 @@ fn commands_read_and_print_amounts_in_the_asset_of_their_account() {
 
     run(&format!("account close {payee} --sweep-to {payer}"), 0).assert_contains("2.00100001");
     assert_eq!(cluster.run_json("audit", 0)["assets"][2]["balances"], "375000000");
+}
+
+#[test]
+fn a_token_cannot_pass_a_limit_by_closing_its_account() {
+    let (cluster, api) = start_cluster();
+    cluster.run_json("limits set 1 --day 0.01", 0);
+    let token = json!({"name": "owner", "scope": "transfer", "accounts": [1]});
+    let owner = api.with_token(api.fetch_json("POST /v1/tokens", token)["token"].as_str().unwrap());
+    let (route, body) = ("POST /v1/accounts/1/close", json!({"sweep_to": 2}));
+    owner.assert_problem(route, body.clone(), 403, None);
+    assert_eq!(api.get_json("/v1/accounts/1")["status"], "open");
+    assert_eq!(api.fetch_json(&format!("{route}?wait=closing"), body)["sweep_to"], 2);
+}
+
+#[test]
+fn no_total_of_a_transaction_adds_up_two_assets() {
+    let (cluster, api) = start_cluster();
+    let [desk, payee] = [1, 2].map(|shard| api.open_house_account(shard, "JPY", 2_000));
+    let trace_exchange = |yen, code| {
+        let id = create_transfer_id();
+        let postings = format!("--posting 1 5 2.50 --posting {desk} {payee} {yen}");
+        cluster.run_json(&format!("transaction {postings} --id {id}"), code);
+        let trace = api.get_json(&format!("/v1/accounts/1/transfers/{id}/trace"));
+        assert_eq!(trace["amount"], "250");
+        cluster.run_command(&format!("trace 1 {id}")).assert_code(0)
+    };
+    trace_exchange(9_000, 1).assert_contains("insufficient_funds");
+    trace_exchange(1_600, 0)
+        .assert_contains("2.50 to 5")
+        .assert_contains(&format!("1600 to {payee}"))
+        .assert_contains("(fee 0)");
+}
+
+#[test]
+fn an_earlier_ledger_becomes_the_first_asset_and_keeps_its_answers() {
+    let cluster = launch_copy(unpack_fixture("format-6-wallet", 1, "."));
+    let api = Api::new(&cluster, 0);
+    let cursor = api.get_json("/v1/accounts/3/statement?limit=1")["next_cursor"].clone();
+    let path = format!("/v1/accounts/3/statement?cursor={}", cursor.as_str().unwrap());
+    let read_answers = || {
+        let id = api.get_json("/v1/accounts?external_id=closed-0")["id"].clone();
+        [api.get_json(&path)["lines"].clone(), api.get_json("/v1/audit")["supply"].clone(), id]
+    };
+    let expected = read_answers();
+    assert_eq!(expected[0].as_array().unwrap().len(), 2);
+
+    cluster.run_command("cluster finalize-upgrade").assert_code(0);
+    api.fetch_json("POST /v1/assets", json!({"code": "JPY", "decimals": 0}));
+    let yen = api.open_house_account(0, "JPY", 5);
+    assert_eq!(read_answers(), expected);
+    assert_eq!(api.get_json("/v1/accounts?group=closed-0")["accounts"][0]["id"], expected[2]);
+    assert_eq!(api.get_json("/v1/accounts/3")["asset"], "default");
+    assert_eq!(api.submit_for_outcomes(&[create_transfer(0, yen, 1)]), ["asset_mismatch"]);
+    assert_eq!(api.get_json("/v1/audit")["ok"], true);
 }
