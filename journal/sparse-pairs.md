@@ -51,7 +51,9 @@ both leaders and on the pair at six replicas. Messages already share packets. Ro
 One frame per pair of nodes was not built, since encoding and decoding are under a tenth of the time.
 
 At a load average of 150, one run collapsed for good. Every replica took its late commits for a dead shard and delivered all its outboxes twice a second, which kept the commits late.
-A replica now waits 25 µs per outbox and per replica of its node. The next such run completed, with a p50 of 8 s and with receipts that missed the delay bound by a block.
+The first repair made a replica wait 25 µs per outbox and per replica of its node. The next such run completed, with a p50 of 8 s and with receipts that missed the delay bound by a block.
+That also delayed the survivor of a single shard on an idle node: by a computed 13 s with 1,024 outboxes and as many shards on six nodes. With 384 simulated shards, its last credit
+took 1.65 s against a bound of 1.1 s. A replica now waits 25 µs for each outbox of its node's stalled replicas, which is as long when all are stalled. The same test takes 0.45 s.
 A leader still probes each unanswered link in every block, which multiplies the messages once a round trip takes several blocks.
 
 ## Limits

@@ -23,8 +23,8 @@ const DELIVERY_DELAY: Duration = Duration::from_millis(300);
 /// delay the overdue entry, whose commit retransmits them anyway.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Overload can make all replicas of a node deliver at once. With this time per pair and replica, that
-/// takes about a tenth of its core, and so does not prolong the overload.
+/// Overload can make all replicas of a node deliver at once. With this time for each of the node's stalled
+/// outboxes, that takes about a tenth of its core, and so does not prolong the overload.
 const PAIR_DELIVERY_SPACING: Duration = Duration::from_micros(25);
 
 #[derive(Default)]
@@ -48,25 +48,39 @@ impl FollowerDelivery {
             self.last_applied = (applied_index, now);
             self.sender.stop_rounds();
         }
-        let last_contact = replica.consensus.get_last_quorum_contact();
-        let is_isolated = now >= last_contact + DELIVERY_DELAY
-            && replica.consensus.raft.get_applicable_count() == 0;
-        // A leader transmits only after a commit, and heartbeats continue without any.
-        let next_seal = self.last_applied.1 + context.map.ledger.get_block_interval();
-        let is_stalled = replica.consensus.raft.is_leader()
-            && now >= next_seal + DELIVERY_DELAY
-            && !replica.consensus.is_waiting_for_slow_link(SLOW_LINK_TIMEOUT, context);
-        let last_progress = self.last_applied.1.min(last_contact);
-        if let Some(machine) = &replica.machine
-            && replica.consensus.has_applied_new_commit()
-            && (is_isolated || is_stalled)
+        let last_progress = self.last_applied.1.min(replica.consensus.get_last_quorum_contact());
+        let spacing = PAIR_DELIVERY_SPACING * context.stalled_outbox_count;
+        if let Some(ledger) = self.get_stalled_ledger(replica, context)
             && now >= self.next_delivery
-            && now >= self.last_delivery.max(last_progress) + get_spacing(&machine.ledger, context)
+            && now >= self.last_delivery.max(last_progress) + spacing
         {
             (self.last_delivery, self.next_delivery) = (now, now + RETRY_INTERVAL);
-            let messages = self.sender.retransmit(&machine.ledger);
+            let messages = self.sender.retransmit(ledger);
             send_follower_messages(replica, messages);
         }
+    }
+
+    /// Returns the number of destinations that the replica has to deliver to itself.
+    pub fn count_stalled_outboxes(&self, replica: &LocalReplica, context: &NodeContext) -> u32 {
+        self.get_stalled_ledger(replica, context).map_or(0, |it| it.list_outboxes().count() as u32)
+    }
+
+    /// Returns the replica's ledger if its shard does not commit, and it may deliver that ledger's receipts.
+    fn get_stalled_ledger<'a>(
+        &self,
+        replica: &'a LocalReplica,
+        context: &NodeContext,
+    ) -> Option<&'a Ledger> {
+        let (now, consensus) = (context.get_time(), &replica.consensus);
+        let is_isolated = now >= consensus.get_last_quorum_contact() + DELIVERY_DELAY
+            && consensus.raft.get_applicable_count() == 0;
+        // A leader transmits only after a commit, and heartbeats continue without any.
+        let next_seal = self.last_applied.1 + context.map.ledger.get_block_interval();
+        let is_overdue = consensus.raft.is_leader()
+            && now >= next_seal + DELIVERY_DELAY
+            && !consensus.is_waiting_for_slow_link(SLOW_LINK_TIMEOUT, context);
+        let ledger = &replica.machine.as_ref()?.ledger;
+        ((is_isolated || is_overdue) && consensus.has_applied_new_commit()).then_some(ledger)
     }
 
     pub fn record_arrival(
@@ -103,12 +117,6 @@ impl FollowerDelivery {
             }
         }
     }
-}
-
-fn get_spacing(ledger: &Ledger, context: &NodeContext) -> Duration {
-    let replica_count = context.map.placement[0].len() * context.map.placement.len();
-    let replicas_per_node = replica_count.div_ceil(context.map.nodes.len());
-    PAIR_DELIVERY_SPACING * (ledger.list_outboxes().count() * replicas_per_node) as u32
 }
 
 /// The feedback for `source` goes to its leader, so a sending follower needs a report of its own.

@@ -21,6 +21,7 @@ pub struct ExecutorSummary {
     pub is_catching_up: bool,
     pub is_receiving_snapshot: bool,
     pub can_hand_over: bool,
+    pub stalled_outbox_count: u32,
     pub log_bytes: usize,
     pub needed_wal_position: u64,
     /// What the snapshot needs, which a checkpoint advances.
@@ -63,6 +64,7 @@ impl ShardExecutor {
             is_catching_up: replica.is_catching_up(),
             is_receiving_snapshot: replica.catch_up.receiver.is_some(),
             can_hand_over: replica.can_hand_over(),
+            stalled_outbox_count: self.follower_delivery.count_stalled_outboxes(replica, context),
             log_bytes: replica.get_log_bytes(),
             needed_wal_position: replica.get_needed_wal_position(),
             snapshot_wal_position: replica.files.wal_position,

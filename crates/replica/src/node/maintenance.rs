@@ -53,6 +53,7 @@ impl Node {
         health.tick(&self.raft_peers, needs_peers, context);
         context.has_fault = health.get_fault().is_some();
         context.is_avoided = health.is_avoided(context.get_time());
+        context.stalled_outbox_count = summaries.iter().map(|it| it.stalled_outbox_count).sum();
         self.send_health(summaries);
         self.store_map();
         self.file_writer.record_recovery_terms(&self.services);

@@ -155,6 +155,7 @@ impl Node {
             is_shutting_down: false,
             has_fault: false,
             is_avoided: false,
+            stalled_outbox_count: 0,
             limits: SharedLimits::default(),
             options,
             map: map.clone(),

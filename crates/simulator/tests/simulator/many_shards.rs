@@ -1,7 +1,28 @@
 //! What only nodes with many shards do: unloading idle links and skipping idle ticks.
 
-use bursa_simulator::{SeedOverrides, run_seed_with};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bursa_ledger::Limits;
+use bursa_protocol::{RecordKind, TransferResult, Wait};
+use bursa_simulator::{ClusterOptions, SeedOverrides, Stop, run_seed_with};
 use rayon::prelude::*;
+
+use crate::scenario::{BLOCK_INTERVAL, Scenario, create_options, is_committed, is_credited};
+
+/// Above the default `dense_shard_count_max`.
+const SHARD_COUNT: u32 = 384;
+const NODE_COUNT: u32 = 5;
+
+/// Also returns the delay bound.
+fn start_large_scenario() -> (Scenario, Duration) {
+    let mut ledger = create_options(SHARD_COUNT, NODE_COUNT).ledger;
+    ledger.receipt_quota = SHARD_COUNT.into();
+    let options = ClusterOptions::new(ledger, NODE_COUNT, 1);
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(10 * BLOCK_INTERVAL);
+    (scenario, BLOCK_INTERVAL * Limits::new(&ledger).delay_bound_blocks as u32)
+}
 
 #[test]
 fn seeds_with_sparse_state_keep_every_promise() {
@@ -10,4 +31,62 @@ fn seeds_with_sparse_state_keep_every_promise() {
         Some((seed, report.violation?))
     };
     assert_eq!((0..200).into_par_iter().filter_map(run_seed).collect::<Vec<_>>(), []);
+}
+
+#[test]
+fn the_survivor_of_a_source_with_many_destinations_delivers_within_the_bound() {
+    let (mut scenario, bound) = start_large_scenario();
+    let [stopped_nodes @ .., _] = scenario.get_replica_nodes(1);
+    let keeps_majority = |&shard: &u32| {
+        !stopped_nodes.iter().all(|node| scenario.get_replica_nodes(shard).contains(node))
+    };
+    let destinations = Vec::from_iter((0..SHARD_COUNT).filter(keeps_majority));
+    assert!(destinations.len() > 200, "{} destinations", destinations.len());
+    let transfers = Vec::from_iter(
+        destinations.into_iter().map(|to| scenario.create_transfer(1, to.into(), 1)),
+    );
+
+    scenario.cluster.network.drops_pair_messages = true;
+    let results = scenario.submit_transfers(&transfers);
+    assert!(results.iter().all(|result| matches!(result, TransferResult::Saved { .. })));
+    stopped_nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.cluster.network.clear_faults();
+    let delay = scenario.wait_until(|harness| transfers.iter().all(|it| is_credited(harness, it)));
+    assert!(delay <= bound, "the last credit took {delay:?}, but the bound is {bound:?}");
+}
+
+#[test]
+fn the_bound_holds_on_unloaded_pairs_while_nodes_are_killed_and_restarted() {
+    let (mut scenario, bound) = start_large_scenario();
+    let mut transfers = Vec::new();
+    for step in 0..120 {
+        match step % 40 {
+            5 => scenario.cluster.stop_node(step / 40, Stop::Kill),
+            20 => scenario.cluster.start_node(step / 40),
+            _ => {}
+        }
+        for number in 24 * step..24 * (step + 1) {
+            let from = number * 7 % SHARD_COUNT;
+            let to = (from + 1 + number * 101 % (SHARD_COUNT - 1)) % SHARD_COUNT;
+            let transfer = scenario.create_transfer(from.into(), to.into(), 1);
+            scenario.send_transfers(&[transfer], Wait::Saved);
+            transfers.push(transfer);
+        }
+        scenario.advance(BLOCK_INTERVAL / 2);
+    }
+    scenario.advance(bound);
+    // A request to a killed leader is not resent.
+    transfers.retain(|transfer| is_committed(&scenario, transfer));
+    assert!(transfers.len() > 1500, "{} transfers are saved", transfers.len());
+    assert!(transfers.iter().all(|transfer| is_credited(&scenario, transfer)));
+
+    let list_times = |kind| {
+        let events = (0..SHARD_COUNT).flat_map(|shard| scenario.checker.model.get_events(shard));
+        let events = events.filter(|event| event.record.kind == kind);
+        BTreeMap::from_iter(events.map(|event| (event.record.id, event.stamp.unix_ms)))
+    };
+    let (debits, credits) = (list_times(RecordKind::Debit), list_times(RecordKind::Credit));
+    let delays = transfers.iter().map(|it| credits[&it.id].saturating_sub(debits[&it.id]));
+    let delay = Duration::from_millis(delays.max().unwrap());
+    assert!(delay <= bound, "a credit took {delay:?}, but the bound is {bound:?}");
 }
