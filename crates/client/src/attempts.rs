@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    Caller, NodeId, Operation, Request, RequestError, Response, ShardId, UnknownReason,
+    Caller, ClusterVersion, NodeId, Operation, Request, RequestError, Response, ShardId,
+    UnknownReason,
 };
+use futures::future::BoxFuture;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -23,6 +25,7 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(3);
 
 pub struct Attempts<'a> {
+    client: &'a Client,
     router: &'a Arc<Router>,
     caller: Option<Caller>,
     /// That of the call and that of the client. Only writes are recorded.
@@ -66,6 +69,7 @@ impl<'a> Attempts<'a> {
         let router = &client.router;
         client.validate_shard(shard)?;
         Ok(Self {
+            client,
             router,
             caller: client.caller,
             write_logs: [Some(write_log), client.write_log.as_deref()],
@@ -92,6 +96,9 @@ impl<'a> Attempts<'a> {
         if std::mem::replace(&mut self.needs_backoff, true) {
             let delay = self.backoff.take_delay().max(std::mem::take(&mut self.retry_after));
             sleep_until(self.deadline.min(Instant::now() + delay)).await;
+        }
+        if !is_known_to_all_nodes(&operation, self.router) {
+            self.check_version(&operation).await?;
         }
         let node = self.wait_for_leader().await?;
 
@@ -135,6 +142,21 @@ impl<'a> Attempts<'a> {
             Ok(()) => Ok(RequestEnd::Answered),
             Err(error) => self.handle_failure(node, error, is_sent),
         }
+    }
+
+    /// Refuses `operation` while a node may have an older binary, which would call it malformed.
+    fn check_version(&self, operation: &Operation) -> BoxFuture<'static, Result<(), ClientError>> {
+        let (client, required) =
+            (self.client.with_deadline(self.deadline), operation.get_required_version());
+        Box::pin(async move {
+            // A gateway's node has stored the target before any shard activates it.
+            let map =
+                if client.caller.is_some() { client.get_map() } else { client.fetch_map().await? };
+            if required > map.target_cluster_version {
+                required.require_active(map.cluster_version)?;
+            }
+            Ok(())
+        })
     }
 
     fn handle_failure(
@@ -219,4 +241,10 @@ impl<'a> Attempts<'a> {
         let refusal = refusal.map(|(_, text)| text);
         ClientError::Timeout { shard: self.shard, reason: self.unknown_reason, refusal }
     }
+}
+
+/// Whether the cached map shows that every node can decode `operation`.
+pub fn is_known_to_all_nodes(operation: &Operation, router: &Router) -> bool {
+    let required = operation.get_required_version();
+    required == ClusterVersion::FIRST || required <= router.pool.get_map().target_cluster_version
 }

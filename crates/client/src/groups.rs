@@ -1,8 +1,7 @@
 //! Creating and finding the accounts of groups and of later assets.
 
 use bursa_protocol::{
-    Account, AccountGroup, AccountKey, ClusterVersion, CreatedAccount, FIRST_ASSET, NewAccount,
-    get_asset, ops,
+    Account, AccountGroup, AccountKey, CreatedAccount, FIRST_ASSET, NewAccount, get_asset, ops,
 };
 
 use crate::client::check_length;
@@ -76,7 +75,6 @@ impl Client {
     ) -> Result<Vec<Account>, ClientError> {
         group.validate(self.get_shard_count()).map_err(ClientError::from_invalid_argument)?;
         let shard = group.get_shard(self.get_shard_count());
-        ClusterVersion(8).require_active(self.fetch_cluster_version().await?)?;
         self.call(shard, ops::groups::GetGroup { group, external_id }).await
     }
 }

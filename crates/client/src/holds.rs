@@ -1,9 +1,9 @@
 //! Creating, ending and reading holds. Each call is batched and resent like [`Client::transfer`].
 
 use bursa_protocol::{
-    AccountId, Capture, ClusterVersion, DetailedHold, HOLD_PAGE_LENGTH_MAX, Hold, HoldAction,
-    HoldResult, HoldStatus, LedgerOperation, Memo, RequestError, ShardId, Transfer, TransferId,
-    TransferResult, TransferUpdates, Wait, create_void_row, ops, validate_hold_rows,
+    AccountId, Capture, DetailedHold, HOLD_PAGE_LENGTH_MAX, Hold, HoldAction, HoldResult,
+    HoldStatus, LedgerOperation, Memo, RequestError, ShardId, Transfer, TransferId, TransferResult,
+    TransferUpdates, Wait, create_void_row, ops, validate_hold_rows,
 };
 
 use crate::call_driver::run_call;
@@ -89,11 +89,9 @@ impl Client {
         from: AccountId,
         id: TransferId,
     ) -> Result<Option<DetailedHold>, ClientError> {
-        if self.fetch_cluster_version().await? > ClusterVersion::FIRST {
-            match self.call(self.get_shard(from), ops::holds::GetDetailedHold { from, id }).await {
-                Err(ClientError::Request(RequestError::VersionInactive { .. })) => {}
-                result => return result,
-            }
+        match self.call(self.get_shard(from), ops::holds::GetDetailedHold { from, id }).await {
+            Err(ClientError::Request(RequestError::VersionInactive { .. })) => {}
+            result => return result,
         }
         // The shard's holds have no memo before version 8.
         let status = self.get_hold(from, id).await?;
@@ -114,19 +112,8 @@ impl Client {
             )));
         }
         let query = ops::holds::ListHolds { from, first_id, limit: limit + 1 };
-        // An older node could not decode the other reads of the batch either.
-        ClusterVersion(8).require_active(self.fetch_cluster_version().await?)?;
         let mut holds = self.call(self.get_shard(from), query).await?;
         let next = (holds.len() > limit as usize).then(|| holds.pop()).flatten();
         Ok((holds, next.map(|hold| hold.id)))
-    }
-
-    /// A gateway's map follows its node's. Any other client's may be from before an upgrade.
-    pub(crate) async fn fetch_cluster_version(&self) -> Result<ClusterVersion, ClientError> {
-        let cached = self.get_map().cluster_version;
-        match cached == ClusterVersion::LATEST || self.caller.is_some() {
-            true => Ok(cached),
-            false => Ok(self.fetch_map().await?.cluster_version),
-        }
     }
 }

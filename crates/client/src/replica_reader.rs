@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::Pacer;
+use crate::attempts::is_known_to_all_nodes;
 use crate::router::Router;
 
 /// A node drops the reads that it has not answered by then.
@@ -46,6 +47,10 @@ impl ReplicaReader {
         shard: ShardId,
         operation: &Operation,
     ) -> Option<Response> {
+        // An older node could not decode the other reads of the batch either.
+        if !is_known_to_all_nodes(operation, &self.router) {
+            return None;
+        }
         let _open_request = self.pacer.open_request();
         let mut route = ReadRoute::default();
         for _ in 0..READ_ATTEMPT_COUNT_MAX {

@@ -1,6 +1,6 @@
 //! Reading and replacing an account's spending limits.
 
-use bursa_protocol::{AccountId, AccountLimits, ClusterVersion, DebitLimits, RequestError, ops};
+use bursa_protocol::{AccountId, AccountLimits, DebitLimits, RequestError, ops};
 
 use crate::{Client, ClientError};
 
@@ -10,7 +10,6 @@ impl Client {
         &self,
         accounts: Vec<AccountId>,
     ) -> Result<Vec<Option<AccountLimits>>, ClientError> {
-        ClusterVersion(8).require_active(self.fetch_cluster_version().await?)?;
         let run_batch = |shard, accounts: Vec<AccountId>| {
             self.call_list(shard, accounts.len(), ops::limits::GetLimits { accounts })
         };

@@ -143,6 +143,8 @@ impl Upgrade {
             if node == node_count / 2 - 1 {
                 self.kill_and_restart(self.cluster.get_leader(0));
                 self.finish_step("kill");
+                self.assert_payroll_is_checked();
+                self.assert_wallet_requests_are_refused();
             }
         }
         for command in ["set-receipt-quota 9", "set-fee-ceiling 9", "rotate-ca"] {
@@ -152,6 +154,15 @@ impl Upgrade {
         self.assert_versions(OLD_VERSION);
         if binary == Binary::New {
             self.assert_wallet_requests_are_refused();
+        }
+    }
+
+    /// Both binaries lead some of these payers' shards.
+    fn assert_payroll_is_checked(&self) {
+        self.cluster.directory.write_file("check.csv", "reference,account,amount\na,9,0.01\n");
+        for payer in 0..self.binaries.len() {
+            let command = format!("payroll check check.csv --from {payer} --batch jan");
+            self.cluster.run_command(&command).assert_code(0);
         }
     }
 
