@@ -61,7 +61,12 @@ fn the_bound_holds_on_unloaded_pairs_while_nodes_are_killed_and_restarted() {
     let mut transfers = Vec::new();
     for step in 0..120 {
         match step % 40 {
-            5 => scenario.cluster.stop_node(step / 40, Stop::Kill),
+            // The kill then finds receipts in flight.
+            3 => scenario.cluster.network.drops_pair_messages = true,
+            5 => {
+                scenario.cluster.stop_node(step / 40, Stop::Kill);
+                scenario.cluster.network.clear_faults();
+            }
             20 => scenario.cluster.start_node(step / 40),
             _ => {}
         }
@@ -88,5 +93,5 @@ fn the_bound_holds_on_unloaded_pairs_while_nodes_are_killed_and_restarted() {
     let (debits, credits) = (list_times(RecordKind::Debit), list_times(RecordKind::Credit));
     let delays = transfers.iter().map(|it| credits[&it.id].saturating_sub(debits[&it.id]));
     let delay = Duration::from_millis(delays.max().unwrap());
-    assert!(delay <= bound, "a credit took {delay:?}, but the bound is {bound:?}");
+    assert!((BLOCK_INTERVAL..=bound).contains(&delay), "the slowest credit took {delay:?}");
 }
