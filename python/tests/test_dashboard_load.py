@@ -51,7 +51,9 @@ def test_the_dashboard_names_the_hot_accounts(page: Page, cluster: LocalCluster)
         expect(entries).to_be_in_viewport()
     expect(page.locator("#debited")).to_have_text(re.compile("^[1-9]"))
     expect(page.locator(".node").first).to_contain_text(re.compile(r"\d% of \d+ cores?"))
-    page.get_by_role("button", name=str(HOT_PAYEE), exact=True).click()
+    # The same account can be among the heaviest payers too.
+    payees = page.locator("td[data-label='Heaviest payees']")
+    payees.get_by_role("button", name=str(HOT_PAYEE), exact=True).click()
     expect(page.locator("#results h2")).to_contain_text(f"Account {HOT_PAYEE}")
     assert_page_fits_320_pixels(page)
 
