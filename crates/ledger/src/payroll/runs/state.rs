@@ -170,11 +170,6 @@ pub fn get_draft_page_bytes(page: &DraftPage) -> u64 {
 }
 
 impl Ledger {
-    /// Whether a run is scheduled or paying. Both states need the shard's seals.
-    pub fn has_unfinished_payroll(&self) -> bool {
-        !self.payroll.runs.unfinished.is_empty()
-    }
-
     pub fn get_payroll_status(&self, key: &BatchKey) -> PayrollStatus {
         let payout = self.payroll.runs.payouts.get(key);
         let is_credited = |(&destination, &sequence): (&ShardId, &u64)| {
