@@ -56,6 +56,15 @@ That also delayed the survivor of a single shard on an idle node: by a computed 
 took 1.65 s against a bound of 1.1 s. A replica now waits 25 µs for each outbox of its node's stalled replicas, which is as long when all are stalled. The same test takes 0.45 s.
 A leader still probes each unanswered link in every block, which multiplies the messages once a round trip takes several blocks.
 
+Six nodes and the generator were then confined to 4 cores of a busy machine, with 1,024 shards and 80,000 transfers/s for 30 s. Every violation that was listed is of P4, as computed
+from event times. No shard reported more than 1 block from arrival to credit, so the receipts waited before their arrival. Neither spacing prevents that.
+
+| Build | Violations without a fault | With a kill |
+|---|---|---|
+| `c5710b13`, release profile, so less overloaded | 0 | 11 |
+| Spacing by replicas, dev profile | 89 | 878, 1,465 |
+| Spacing by stalled outboxes, dev profile | 2,633 | 0, and one run in which a shard did not answer the generator |
+
 ## Limits
 
 A pair that was ever used keeps about 230 bytes on each replica, and so does one whose destination has created an account. With 4,096 shards that can reach 12 GB in a cluster.
