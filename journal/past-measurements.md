@@ -463,3 +463,4 @@ No node logged a step-down or an unfit link in the payday runs of `af9cd2a` or `
 | The same, in alternation | 0.3.0 | 3 | **Sustained in none**; the worst stream was 84.2 to 90.7% on time. 3.0 to 4.8% were refused. 450,000 to 462,000 per CPU-second, with 71 to 113 elections |
 | Normal day | `5cada46`, of 0.4.0 | 3 | 35,500 to 36,400 per CPU-second, with a p50 of 10.8 to 11.1 ms and a p99 of 28.9 to 29.8 ms |
 | The same, in alternation | 0.3.0 | 3 | 24,300 to 31,900 per CPU-second, with a p50 of 11.8 to 12.9 ms and a p99 of 34.3 to 36.9 ms |
+| Interactive payday | `00eab86b`, of 0.4.0 | 3 each | Sustained in all at 50,000/s with HTTP/1.1 and at 30,000/s with HTTP/2, at 132 to 135 and 215 to 225 µs per request. 0.3.0 sustained 10,000/s in alternation |
