@@ -464,3 +464,7 @@ No node logged a step-down or an unfit link in the payday runs of `af9cd2a` or `
 | Normal day | `5cada46`, of 0.4.0 | 3 | 35,500 to 36,400 per CPU-second, with a p50 of 10.8 to 11.1 ms and a p99 of 28.9 to 29.8 ms |
 | The same, in alternation | 0.3.0 | 3 | 24,300 to 31,900 per CPU-second, with a p50 of 11.8 to 12.9 ms and a p99 of 34.3 to 36.9 ms |
 | Interactive payday | `00eab86b`, of 0.4.0 | 3 each | Sustained in all at 50,000/s with HTTP/1.1 and at 30,000/s with HTTP/2, at 132 to 135 and 215 to 225 µs per request. 0.3.0 sustained 10,000/s in alternation |
+| Payday at 2,400,000/s | `00eab86b`, of 0.4.0 | 3 | **Sustained in none**, against two for 0.3.0. 485,000 to 506,000 per CPU-second, with 24 to 46 elections |
+| Normal day | `00eab86b`, of 0.4.0 | 3 | 40,200 to 43,400 per CPU-second, against 33,300 to 35,100 for 0.3.0 |
+| Interactive payday at 37,500/s with HTTP/2 and 6 million prefilled | `65129287`, of 0.4.0 | 1 each | Sustained with five replicas and two nodes killed (resumed after 116 and 92 ms) or erased (154 and 113 ms), and beside a status storm (99.18% of reads on time) |
+| `payroll run` of 1 million rows, on six nodes | `65129287`, of 0.4.0 | 3 | 3.61 to 3.76 s for the whole command |
