@@ -155,7 +155,8 @@ impl Controller {
             let observation = self.nodes.get(&node).filter(|it| now < it.received + REPORT_TIMEOUT);
             match observation.and_then(|it| it.versions) {
                 Some(NodeVersions { supported, .. }) if target <= supported.max => Ok(()),
-                Some(NodeVersions { supported, .. }) => Err(RequestError::Invalid(format!(
+                // The report may be from before the node's restart, so the client resends.
+                Some(NodeVersions { supported, .. }) => Err(RequestError::Unavailable(format!(
                     "the binary of node {node} supports cluster version {supported}, not {target}"
                 ))),
                 None => Err(RequestError::Unavailable(format!("node {node} has not reported"))),

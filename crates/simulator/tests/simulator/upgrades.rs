@@ -78,7 +78,7 @@ fn finalization_is_refused_while_a_member_is_old_or_silent() {
     let message = format!("the binary of node {node} supports cluster version 7, not 8");
     assert_eq!(
         request_finalization(&mut scenario),
-        Response::Failed(RequestError::Invalid(message))
+        Response::Failed(RequestError::Unavailable(message))
     );
 
     scenario.cluster.replace_binary(node, NEW_BINARY);
