@@ -93,3 +93,58 @@ Three nodes on that machine, 500 ms blocks, the test profile.
 
 When all 1,024 shards close accounts at once, a million pairs exchange messages, here on three core threads. That run repeated an unconfirmed page every
 block; it is now repeated every third. In the example above, without Raft, one thread closes the 401,147 accounts on 64 shards in 4.7 s at best.
+
+## Details as of `6731f75a`
+
+### Closing an account
+
+A shard appends each account that starts closing to a log. At each seal it sends the new part to every other shard, which commits
+it to its own set of closed accounts and reports once its earlier receipts are acknowledged. The closure completes when all have.
+Feedback carries the log's end, so a shard that was rewound copies what it lacks before it pays again. The set is a Roaring bitmap
+behind a bit filter: per replica, at most 5 MB and 8 MiB for 40 million accounts.
+
+### Closing an account
+
+`POST /v1/accounts/41/close` with `{"sweep_to": 7}` closes account 41 for ever, and moves its money to account 7.
+`GET /v1/accounts/41/closure` shows the progress, and is a 404 while the account is open. Both return:
+
+```json
+{"account": 41, "status": "closed", "sweep_to": 7, "swept": "1250", "balance": "0", "held": "0",
+ "pending_shards": [], "blocked_by": null}
+```
+
+| `status`, also of the account | Meaning |
+|---|---|
+| `closing` | The account cannot pay or make a hold. Each shard rejects payments to it from the moment that it has committed the closure. Those that were saved before are credited, and swept. |
+| `closed` | Every shard rejects it, its holds have ended, and `sweep_to` has been credited with `swept`. Its balance is 0 for ever. |
+
+The rejection is `account_closed`. It applies to transfers, mints, holds, captures, refunds and any leg of a split, and is final like any
+other. A resend of an earlier transfer still returns its first result. The holds that a closing account has made can be captured or voided.
+
+A closure takes 2 to 4 blocks, plus those that its last sweep waits for window: one if the pair has no
+base window, and possibly more under congestion. It continues by itself through any failover. The request waits up to 10 s for `closed`, or with
+`?wait=closing` only until the account's shard has committed it. It is safe to resend. A response with `closing` says what is awaited:
+
+| Field | The closure waits for |
+|---|---|
+| `pending_shards` | These shards to confirm it, and their earlier payments to be credited. It needs every shard. |
+| `held` above 0 | The account's holds to end. The request does not wait for that. |
+| `balance` above `held` | The next sweep |
+| `blocked_by`: `account_frozen` | You: the account was frozen meanwhile. Unfreeze it. No repetition of the request overrides that freeze, so neither does a resend. |
+| `blocked_by`: `sweep_target_closed` | You: `sweep_to` began to close meanwhile, as when two accounts sweep to each other. Repeat the request with another, and with an admin token if the account is frozen. `swept` then starts again at 0. |
+
+A sweep is a transfer of the available balance, under an id that the shard chooses, and is on both statements. It happens at the next block,
+and again whenever more money arrives. It pays no fee: under congestion, sweeps go first and take up to half of the pair's window.
+Full disks refuse a new closure, but one that has begun is swept from the disk reserve. A full destination grants each source window for one sweep per block.
+An admin's request sweeps an account that is frozen already, but only to the target that it names, and only during that freeze.
+
+| Status | Cause. Nothing has changed. |
+|---|---|
+| 400 | An account is a system account, or `sweep_to` is the account itself. |
+| 403 | The token may not debit the account, or the account is frozen or has a spending limit, and the token is not an admin's. |
+| 404 | The account or `sweep_to` does not exist. |
+| 409 | `sweep_to` is closing or closed, as far as the account's shard has committed. Or the closure has another target, which can change only while `sweep_target_closed` applies. Or `?freeze_version=` is not the account's. |
+| 503 | Also: the shard is closing 65,536 accounts already. |
+
+A closed account keeps its statement and its external id. Creating that id again returns the same account, with `"status": "closed"`,
+so give a returning customer a new one.

@@ -45,3 +45,19 @@ These were rejected by analysis, and not built:
 - If every voter is wrongly mounted, only their copy gets the history. Dead voters are replaced without a check, so three losses or remounts can lead there.
 - The position of step 1 is in memory, and starts at the replica's snapshot. A crash between a catch-up and its check leaves those objects to the scrubber, which runs on leaders.
 - A drain still waits while the store refuses writes, since the probe is a write.
+
+## Details as of `6731f75a`
+
+### A wrong copy of the store
+
+A copy of the store has the marker too, so a node that is added or remounted may reach the wrong one. No node relies on another's mount:
+
+- Each replica looks for every newly archived object in its own store, and uploads it if it is missing: from its file, or else from a peer's store.
+  So one correctly mounted voter completes the real store, also with what was archived while it was down.
+- After each start, a node writes an object with a new random name, and asks the nodes that share a shard with it to read that. If one cannot,
+  both stay in service, and the cluster is `degraded` with the error `private copy`. Correct the mount.
+- A replica that is to move writes another such object. It keeps its vote until its successor has read that, and its files until a node of the shard has.
+  So a wrong copy blocks a drain. The vote does not wait if the replica is down, its disk is full, or it cannot use its store.
+
+If every voter of a shard reaches a wrong copy, only that copy gets the shard's history. Keep it, mount the real store, and run
+`bursa cluster repair-archive --from COPY_URL --all`.

@@ -36,3 +36,52 @@ A retired marker of 0.3.0 reads as a record that is never followed automatically
 
 If the former store is deleted and every node that knew of the move is lost, nothing names the new store. The nodes then upload nothing until `set-archive` is repeated.
 If a store that was declared lost returns, it has no record, and an export or a recovered map that starts from it misses the move.
+
+## Details as of `6731f75a`
+
+### Moving it
+
+An archive cannot be removed. To move it, copy at least its `markers/` to the new store, and run `set-archive` with the new URL.
+Transfers go on meanwhile.
+
+```sh
+cp -a /mnt/ledger-archive/markers /mnt/new-archive/
+bursa cluster set-archive file:///mnt/new-archive
+```
+
+1. The nodes read every object of the shards' histories and of their retained histories in the new
+   store, and copy those that are missing or damaged from their disks or the old store. If one is intact nowhere, the command names it,
+   exits with 1 and changes nothing.
+2. The old store and then the new one get a *record* of the move, which is never overwritten. Of two concurrent commands, only one can create it.
+3. The cluster map gets the move, and the nodes copy what went to the old store in the meantime.
+
+Delete the old store only after exit code 0, and repeat an interrupted command. A read of an object that the current store lacks tries every former one.
+While a shard is closed or has a halted pair, each shard's leader does the copying, so a file that only a follower has is not copied.
+That also holds for `repair-archive --all`.
+
+| Case | Effect |
+|---|---|
+| The old store cannot be written, or was renamed | The command exits with 1. With `--old-store-lost` it goes on, and only the map and the new store know of the move. If the old store returns, delete it. |
+| Shard 0 is recovered from before the move | The move stays in force if any node knows of it, or the old store has its record. Otherwise the old store is gone, so the nodes upload nothing until you repeat the command. |
+| The store has a record that the map lacks, from an interrupted command or from a clone of the cluster | The nodes upload and evict nothing, and `status` names the URL. Run `set-archive` with it, or with the current URL and, if the other store is gone, `--old-store-lost`. |
+| Version 0.3.0 has moved the archive away from the store | The same |
+
+The nodes and `restore` open the URLs in the records with their own credentials, so let only the cluster write to its stores.
+
+Version 0.2.0 also wrote backups to the archive's store. Keep such a store until another has a backup, and do not copy its `backups/`:
+a store that holds the cluster's backups is refused.
+
+### After the loss of the store
+
+Put an empty volume or bucket at the same URL, and refill it from the newest backup while every node runs:
+
+```sh
+bursa cluster repair-archive --from file:///mnt/backups/bursa --all
+```
+
+The command checks that its machine and every node reach the same store, copies the backup's objects, and has the nodes add the segments
+that they still have. It writes the marker only if the history is then complete, so an unmounted directory does not become an archive
+with gaps. With `--accept-data-loss` it writes the marker anyway, and the missing objects count as damaged. A backup holds no retained history.
+
+If the URL cannot be kept, copy the backup's `segments/` and `manifests/` to the new store and move to it with `--old-store-lost`. The first attempt
+names the marker that it needs, which may have any non-empty contents. This works only if no object is missing.

@@ -72,3 +72,67 @@ mount point into a valid archive. A store that fails only segments passes both p
 S3 repeats the request in some errors, session token included. Replacing the known secrets in the text was rejected, since it misses
 encoded and truncated forms. A message is now built from the status and a fixed list of codes. `LocalFileSystem` has no option for
 permissions, and the umask belongs to the whole process, so the crate writes files itself and reads them through the library.
+
+## Details as of `6731f75a`
+
+### When it fails
+
+| Fault | Effect |
+|---|---|
+| Down or slow | Transfers continue, and history stays on the nodes' disks. A resend whose first attempt is only in the archive gets `unknown`. So does a new version 7 id that is older than the memory index and within the time range of an archived segment. An id from a right clock never is, because a segment is uploaded only once its range has passed. A read that needs it gets 503, or exit code 4. Other transfers of the same or of a merged batch wait about 250 ms, and other requests not at all. |
+| Full | The same, but reads work, and archived segments are evicted. A drain of a node with segment files waits. |
+| An object is damaged or missing | The requests that need its damaged pages fail in the same way, and the cluster is not `healthy`. Uploads go on. The object is uploaded again from a replica's file, a former store or a peer's store, and a node of the manifest is rebuilt from its children. Otherwise run `bursa cluster repair-archive --from BACKUP_URL`. |
+
+Each shard's leader reads all of its objects back in turn, at 2 MiB/s per node
+(`archive_scrub_mib_per_second`). `repair-archive` replaces the objects that the nodes report, up to 64 per
+shard at a time. With `--all` it checks every object that the other store has. The nodes then read the whole history in the archive, and it exits with 1 if an object is missing or damaged. A
+replica tells the others of an object that it cannot repair, and remembers it across a restart. `bursa status` names the
+error or the object, and monitoring lists the metrics and alerts.
+
+Each node reads the marker and looks for a new record every 2 s, and writes an object every fifth time. Above 20 nodes the interval is 0.1 s per node. A failure
+of that, of an upload or of a segment's read is reported until the same request succeeds, and the cluster is `degraded` meanwhile.
+
+Amazon's 500, 503 and 409 responses are retried four times. A ranged read times out after 4 s, and a download after 30 s without a
+byte. An upload, or the read of a whole file, has 30 s and another second per 16 KiB. A node has at most 32 reads waiting for the archive, and refuses more as overloaded.
+
+### How it works
+
+1. The leader uploads a verified segment, and proposes its digest to the shard's log.
+2. Once that is committed, each replica checks that its store has the object. One that is over its limit reads the object back, checks its
+   SHA-256, and deletes its own file.
+3. A read that reaches a deleted segment is run again on threads of its own, and fetches only the pages that it needs.
+
+A replica that leaves its shard also reads back the object of each archived segment that it has, and repairs it, before it deletes its
+files. So `drain-node` waits while the archive is down. One that has lost its state does so for every intact segment file. One that is
+rebuilt in place deletes its former files as in step 2.
+
+A new replica fetches no archived segment. If the shard has ids that are not version 7, it reads their
+index pages from the archive, which takes longer as the history grows.
+
+| Object | Contents |
+|---|---|
+| `segments/SSSS/NNNNNNNN-DIGEST/SHA256` | The payload of segment N of shard S |
+| `manifests/SSSS/FIRST-LAST/SHA256` | The manifest's node for those segments |
+| `markers/ID` | Identifies the store. If 0.3.0 moved the archive away, it has the lines `This Bursa archive has moved.`, `From: URL` and `To: URL`. |
+| `clusters/CLUSTER/moves/N` | The record of move N, with the lines `Map version: VERSION`, `From: URL` and `To: URL`. The highest N names the store that gets the uploads. |
+| `clusters/CLUSTER/completions/N` | Shows that this store is the destination of move N, and needs no former one |
+| `probes/NODE` | Shows that the node can write |
+| `probes/NONCE/SHA256` | Showed one command, or one node, that the nodes share the store. It may be deleted afterwards. |
+
+No object is deleted, and no marker or record is overwritten. An object that is named by its SHA-256 is replaced only
+if it does not match that. So a recovered or restored cluster can write another segment N to the
+same store.
+
+The manifest is a tree with 16 children per node. A node describes its children, with the range of their
+version 7 ids, and has an exact index from each account to the children that changed it. Memory and
+snapshots hold only the roots, at most 16 per level, and the local segments. A version 7 id is found
+with one read per level, and a statement reads only the segments that have its lines. A child that is damaged when its
+parent is built is left out of the index, and every statement searches it.
+
+### Costs
+
+Sizing has the archive's growth. An account's newest 32 lines stay in the local statement index, which reads
+each segment before it is evicted. Older lines cost about five requests each, and up to 16 per level of the manifest.
+So a page that reads the archive ends once it has 1,000 lines and has read 512 blocks, whatever its `limit`.
+`cargo bench -p bursa-archive -- URL SEGMENT_LENGTH SEGMENT_COUNT` builds one shard's history in a store, with nothing left on the
+local disk, and times the whole statement of quiet accounts.

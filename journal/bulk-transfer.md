@@ -62,3 +62,28 @@ is right. They do not show a gain, and the target has to be measured on separate
 
 The 61.6% run was already behind before the fault, and stayed so for 20 s after the last promotion. I take that for the machine's load, and
 ran the second pair at the same time to share it.
+
+## Details as of `6731f75a`
+
+### Catching up
+
+A replica that is behind must not slow down the commits of the others. Each lane has its own connections:
+
+| Lane | Carries | Thread |
+|---|---|---|
+| Control | Heartbeats, votes, acknowledgements | The core's |
+| Data | New entries and receipts | The core's |
+| Large | Appends of 128 KiB or more, and those that follow them in flight | Bulk |
+| Backlog | Committed entries for a follower that lacks over 8 MiB, four appends at a time | Bulk |
+| Bulk | Segments and snapshots, on four connections per peer | Bulk |
+
+- **Another follower serves the segments,** six per shard at a time, and they are verified against the leader's digests. The leader
+  sends those that the follower lacks, and the state. A download that has taken over 2 s continues with the shard's new
+  segments and then asks for a newer snapshot, so the leader has few entries left to send.
+- **One budget per node** paces catch-up, repair, a follower's index build and the backlog of uploads. Its rate starts at 128 MiB/s,
+  and doubles every 0.9 s while it is used up. It halves every 0.3 s, down to 32 MiB/s, while a leader on the node or on a peer takes
+  150 ms longer to commit than at its best in the last minute.
+- **Growth is free.** What a shard writes meanwhile is not charged, so the backlog shrinks at that rate under any load. A follower that
+  its shard's commits wait for is not paced at all.
+- **A leadership returns** once the node has had no replica catching up for 3 s, its own commits are not slow, and that replica has applied
+  all but 8 MiB of the log.

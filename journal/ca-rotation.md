@@ -19,3 +19,28 @@ The options that were not chosen were judged from their design, and not measured
 The plan file holds every text that will be written, so a repeated command writes the same bytes, and copies that the operator has made stay valid.
 
 Peers check no expiry: their trust anchor is the cluster's CA, and node certificates last until 9999. An expired company CA therefore stops clients, but cannot split the cluster.
+
+## Details as of `6731f75a`
+
+### Replace the CA
+
+Run this where `init` ran, and repeat it until it exits with 0 instead of 3. It also replaces every node's key. No node restarts.
+
+```sh
+bursa cluster rotate-ca                                                  # a new self-signed CA
+bursa cluster rotate-ca --ca-certificate chain.pem --ca-key company.key  # below your own CA
+```
+
+| Step | Then |
+|---|---|
+| 1. All trust both CAs | Have every client load the new `ca.pem`, and pass `--clients-updated`. That is not needed without client TLS, or if the root stays the same |
+| 2. Nodes present new certificates | |
+| 3. The old CA is dropped | Give clients the final `ca.pem`. If a key has leaked, restart the nodes in turn, since open connections stay |
+
+Each step rewrites `ca.pem`, `node.key` and `node.pem` in every `node-K`, and waits until all nodes have loaded theirs. Copy them in any order. `add-node` is refused meanwhile. Remove a node that will not return, and copy the current files to one that is restored from an image.
+
+`chain.pem` starts with your CA's certificate and ends with the root. That CA signs a new one for the cluster, and its key is not stored. One that may not sign CAs must have the common name
+`Bursa cluster CLUSTER_ID`, and becomes the cluster's. A CA whose name repeats an attribute, as in `DC=example,DC=com`, is refused: have it issue one with that common name. Name constraints must allow `bursa.invalid` and the hosts.
+
+Peers trust only the cluster's CA, so an expired chain stops clients but not replication. Clients trust the whole chain, and so every earlier cluster CA below it. After a leak, rotate to a self-signed CA
+or another root, with a new key. `ca.key` can sign for any name that your CA's constraints allow.

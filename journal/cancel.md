@@ -41,3 +41,29 @@ where a recent version 7 id needed about a day of it. The cancel itself is commi
 The same mistake was in periods: a statement could not say that it was partial. `is_final` is now read from the shard's committed time before the
 page. Two cases needed care. An unknown account reveals no time, and may be created before the page is read. And a newest-first reader that began before
 the period's end never sees the later lines, so its cursor carries the first page's value. The Python client's extra `as_of` request is gone.
+
+## Details as of `6731f75a`
+
+### Cancel
+
+`POST /v1/accounts/{id}/transfers/{uuid}/cancel` takes no body and returns a result. If the id already has an
+outcome, that is the result: a saved transfer is not reversed. Otherwise the id becomes `rejected` with the reason
+`cancelled`, and no delayed attempt can land afterwards. Cancelling an id of the issuer needs a `mint` token that is not
+limited to accounts, and of a fee account `admin`.
+
+If the payer does not exist, the answer is 404. While the shard's disks are full, it is 503. Neither stores or settles
+anything: an attempt may still land, for example once the account has been created.
+
+Ids are scoped to the payer, so `{id}` must be the payer, which for a mint is `issuer`. `cancelled` means that `{id}` will never pay that id.
+If `{id}` is the payee of a transfer or an open hold with that id, the answer is 409 and names the payer; the transfer stays paid, and the hold open.
+A payment by `{id}` with the same id is cancelled all the same.
+
+With `?as_payer=true` you assert that `{id}` is the payer, and the cancel takes one commit of that shard. **Pass it whenever `{id}` comes from the
+transfer that you sent.** The Rust and Python clients do so for the transfers that they have reported as `unknown` or `retry_later`.
+
+Without it, the node commits the cancel first, and answers `cancelled` only after it has searched every shard's outbox and open holds, and the whole
+statement of `{id}`. If a shard or the archive is down, or the search takes over 10 s, the answer is a 503 with the `field` `as_payer`. `{id}` will then never
+pay the id, but may be its payee. A retry at the same node, or with the same Rust client, continues the search. After another 503, a lookup shows whether the id is cancelled.
+In the command line and in Rust, the 10 s are the timeout. The command line keeps no progress.
+
+A cancel binds only `{id}`: another payer's transfer with that id can still land, even one to `{id}`. For a `mint` token, the 409 for the id of a burn names neither its payer nor its amount.

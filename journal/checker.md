@@ -77,3 +77,30 @@ With the client, TLS and sockets, the generator used 37 CPU-seconds for 46.8 mil
 `crates/workload/tests/checker` runs a minimal correct ledger, corrupts its history, final state or
 answers in one way, and requires the matching evidence. On real nodes, a test sends one transfer
 behind the benchmark's back and requires exit code 1.
+
+## Details as of `6731f75a`
+
+### What is checked
+
+The checker shares no logic with the ledger. It replays each shard's events from a baseline that it
+reads before the load. Nothing is sampled.
+
+| Promise | Check |
+|---|---|
+| P1 | Each id has at most one record, which a client sent and which matches every answer. An id that was reported as settled has one. Resends are marked as replayed and never regress. Each pair's credits equal its debits. The replayed state justifies each rejection. No replica stopped or diverged |
+| P2 | Sequences have no gap or repeat at either end of a pair, and end at the shard's counters |
+| P3 | No replayed balance is negative, each equals the final one, their total is unchanged, and the cluster's audit passes |
+| P4 | No block exceeds the quota or the delay bound, and nothing stays in flight. On a local cluster, the bound is also checked from event timestamps, allowing 2 s for a receipt to arrive, or until 10 s after a fault ends. A source that misses a block in that time is allowed that much longer, up to 5 s, since a debit is stamped before its commit |
+| P5 | No fee exceeds `max_fee` or the ceiling, local transfers pay none, and a transfer whose every send was refused or shed has no record |
+
+**Reads must be linearizable per shard,** and one that is not violates P1. Each answer must be that of a prefix of the shard's history which holds:
+
+- every event that any client was told of before the read was sent, by a transfer's answer or by a status;
+- the prefix of every read of that shard that had been answered by then;
+- no transfer that was scheduled after the answer.
+
+A page is compared in every field of every line, and `saved` must not follow `credited`. An interactive run therefore replays the
+whole history, requires a record of each prefilled transfer, and reads every final balance.
+
+The generator keeps 4 bytes per transfer, 24 more once it is saved or rejected, and 24 per answered read. It touches that
+memory before the load; in a batch workload, the 24 bytes for at most 268 million transfers.

@@ -105,3 +105,78 @@ have 100 open requests per node, besides long polls and probes. A probe that tim
 
 `JSON.parse` rounds the ids of system accounts, and an exact parser is slower. TypeScript uses the exact one only for a text with 16 digits in a row, and then converts the fields
 that a table from the OpenAPI document names.
+
+## Details as of `6731f75a`
+
+### Rust client: resends
+
+- A transfer with an unknown outcome is resent under its id until the timeout, and is then `Unknown`.
+  After a resend, `replayed` can be true although you sent the transfer once.
+- `Unknown` with `Overloaded` means that every attempt of this call was shed, so the call
+  has saved nothing and never will. After any other attempt the reason is `Timeout` or `NoLeader`.
+- Other calls then fail with `ClientError::Timeout`. If the shard was refusing them, as one that a recovery has closed does, its
+  `refusal` and its message have the shard's explanation.
+- `RetryLater` is never resent for you, since waiting or raising `max_fee` is your decision.
+- If a resend gets `RetryLater` while an earlier attempt of the same call went unanswered, the result
+  is `Unknown`, because that attempt could still land. Apply the same rule across your own calls, or
+  settle the id with `cancel`, which takes the payer.
+- For the last 65,536 transfers and holds that a call with a list has returned as `Unknown` or `RetryLater`, `cancel` takes one commit, as `cancel_as_payer` always does.
+  For any other id it searches every shard and the whole statement, and fails with `NotPayer` for the payee. A `mint` token gets `IssuerIsPayee`
+  for a burn. After `PayeeCheckIncomplete`, a retry continues that search.
+- `Saved` never goes back to `Unknown`. With `Wait::Credited`, it is the result if the credit outlasts
+  the timeout.
+- `ClientError::Request` (a refused token, say) means that the call has changed nothing and never will. If the refusal follows an
+  attempt that may have taken effect, on any shard, transfers keep their known results and the others are `Unknown`. Other writes
+  then fail with `ClientError::OutcomeUnknown`. A `WriteLog`, passed to `with_write_log`, applies that rule across calls.
+- Every write has an id or a precondition. `update_map` names the map's version, and advances it even if
+  nothing else changes. It commits its change at most once, and fails with `OutcomeUnknown` if a later update may have undone it.
+  `set_frozen` and the calls that close an account first read its `freeze_version`; their `_at_version`
+  forms take it from you. A recovery names the end of the replica's log, and backups and retained histories have ids.
+
+### Failover
+
+| Event | What the client does |
+|---|---|
+| `NotLeader` with a hint | Resends to that node at once |
+| A connection closes | Its requests wait while one search per shard probes the replicas with an empty read, every 5 ms at first. Each is resent once, to the node that answers as leader. |
+| A request is open for 250 ms | Probes the leader, and 150 ms later the other replicas. The request moves only if another node answers as leader, so a slow credit causes no resend. |
+| No replica leads for 500 ms | Fetches the cluster map from a random node, in case the shard has moved |
+| A node refuses a read as overloaded | Backs off with jitter, from 4 to 250 ms |
+| A connection owes a response for 10 s, or is idle for 60 s | Closes it |
+
+Nodes are reached at the addresses in the cluster map. If `endpoints` has one URL per node, a URL that
+differs from the map takes precedence, which suits port forwarding. `Client::with_connector` accepts any
+other transport.
+
+### Python client: resends
+
+A `Transfer` gets its id when it is constructed, so sending the same object again never pays twice. To be safe across a
+crash of your own process, store the id before you send, and pass it back as `Transfer(..., id=stored_id)`.
+
+The client uses one node until a request fails or a result is `unknown`, and then the next. It resends after a connection error, a 5xx or an
+`unknown` result, until `timeout` seconds have passed. If a result has `retry_after_ms`, it waits at least that long.
+Once a request has been open for 0.5 s, the client also checks `/readyz`, and leaves a silent or unready node for a better one.
+
+An attempt ends after 12 s without a response. A feed page of slow shards can take up to 30 s, so a feed request's last attempt, and any that starts after 24 s,
+gets `timeout` seconds, at most 32. It may overrun the request's `timeout` by up to `wait_seconds`, which is infinite in `follow_feed`. With the default `timeout`,
+`follow_feed` therefore raises after 54 s if every node is silent. On slow shards, a request without a wait, such as the first with `cursor="latest"`, needs `timeout=60`.
+`run_audit` first checks that the node responds, and then waits for the rest of `timeout`, at most 62 s.
+
+| `result.status` | Meaning | What to do |
+|---|---|---|
+| `saved`, `credited` | Paid exactly once; `result.is_paid` is true | Nothing |
+| `rejected` | Never paid under this id; see `result.reason` | Fix the cause and use a new id |
+| `retry_later` | No attempt of this call saved anything | Send the same id after `retry_after_ms`, with a `max_fee` of at least `current_fee` |
+| `unknown` with the reason `overloaded` | Every attempt of this call was shed, and saved nothing | Send the same id after `retry_after_ms` |
+| Any other `unknown` | The timeout passed, and the transfer may still land | Send it again, or call `cancel_transfer` |
+
+Once an attempt's response is lost, a later `retry_later` does not prove that nothing will be saved. The client then keeps
+resending, and reports `unknown` if it gets no final outcome.
+
+| Exception | Meaning |
+|---|---|
+| `ApiError` | A node refused the request. It has `status`, `detail` and `field`. The call has changed nothing. |
+| `UnavailableError` | No answer within `timeout`, or a refusal after an attempt or a batch that may have taken effect. Methods that move money return `unknown` instead, except `cancel_transfer`. |
+
+Both derive from `BursaError`. `create_token` and `revoke_token` are not resent once they may have reached a node.
+They, `freeze_account`, `unfreeze_account` and `close_account` first read a version, so that a delayed copy changes nothing.

@@ -75,3 +75,27 @@ bystander's p99 in ms, without and with the load. No case had an error, and the 
 | StatementReaders | 8.2 to 10.2 | 9.6 to 10.6 | 346 |
 | BinaryReaders | 5.1 to 7.3 | 5.4 to 7.9 | 181 |
 | OversizedLists | 6.0 to 6.7 | 6.6 to 8.7 | 128 |
+
+## Details as of `6731f75a`
+
+### Limits per node
+
+| Resource | Limit | At the limit |
+|---|---|---|
+| Client connections | Half of the open file limit, less 2 + `client_threads` per node, and at most 8,192 | A newcomer replaces the oldest connection that has shown no token, or else the longest idle one of the token with the most connections |
+| Peer connections before their handshake | An eighth of it, and at most 1,024 | A newcomer replaces the oldest |
+| Memory for requests, from their first byte until the reply is sent | 192 MiB for HTTP, and 192 MiB for the binary protocol | Large requests get 503 or `overloaded` |
+| Memory for pages of history and other large reads | The same again | Large pages wait, in turns by token |
+| Memory for admitted transfers, until their last result is sent | 1/32 of the node's memory, and at least 192 MiB | Large batches get `overloaded` |
+| Open requests of one binary connection | 65,536 | The connection is not read |
+| A client that sends a request or reads a reply at under 256 KiB/s | 1 s, while either memory is short | It is disconnected |
+| Transfers without a first answer | What the shard answers within 500 ms | `overloaded` |
+| Reads, while transfers arrive | about a fifth of the core's time | They wait, and then get `overloaded` |
+| A client that does not read | 10 s (binary), 30 s (HTTP) | It is disconnected |
+| An idle HTTP connection | 60 to 120 s after its last request began | It is closed once its requests are answered |
+| Queueing delay of a client thread | 10 to 40 ms for reads, and 60 ms for writes | 503 |
+
+A connection must leave 64 times its own memory free, up to a quarter of the limit, so heavy clients always leave room
+for light ones. The limits count bodies: an open HTTP request takes about 7 KB more, so many single transfers to a shard without a leader can take ten times the limit.
+Pages of history are read and encoded by threads of a lower priority, in turns by connection and shard.
+The node raises its open file limit to the hard limit, and logs the resulting `client_connection_limit` at start.

@@ -117,3 +117,34 @@ The client holds about 0.7 s of a saturated shard's work, which is several times
 This is arithmetic, not a measurement. A transfer is about 130 bytes of JSON, and its result about 110, whether it is credited or shed. Replication adds 90. So where links
 are the limit, refusing a transfer costs about three quarters of serving it. A 5 s surge to 2.6 times two thirds of the capacity leaves 3.7 s of work, and
 the spare third takes 11 s to serve it. Refusing each transfer four times, as these clients ask for, would take longer still.
+
+## Details as of `6731f75a`
+
+### Overload
+
+When a shard gets more than it can take, transfers are shed, by the client or by the node. A call
+resends them after `retry_after_ms` until its timeout, so a program that submits and waits only
+becomes slower. A service with its own callers should pass the overload on instead:
+
+```rust
+let client = client.with_overload_timeout(Duration::ZERO);
+let TransferOutcomes { results, retry_after_ms } = client.submit_transfers(transfers, Wait::Saved).await?;
+```
+
+Each shard has its own limits, which all clones of a client share:
+
+| Limit | Rule |
+|---|---|
+| Window | The transfers that are sent and not yet in a log entry: what the shard answers within 400 ms of queueing, from 16,384 to 524,288. It starts at 65,536, and also shrinks when the node sheds |
+| Queue | Batches wait for the window in order, for at most 1 s. A batch is copied only when it is sent |
+| Transfers held | At most 1,572,864 in the window and the queue. This falls to 3 windows once the window is full, and to 1.75 under a lasting overload |
+| Payers | A payer may hold twice the room that is free, so the heaviest are shed first and a light one gets through |
+| Resends | While over half of the room is taken, one resend per 10 new transfers. A resend after a change of leader keeps its room |
+| Calls that wait | While the open calls have over 2,097,152 transfers, a new call reports its shed transfers at once |
+
+A batch of 1,024 transfers or more uses one of four further connections to the node, chosen by its shard.
+Shards take turns on a connection, 32 KiB or one request at a time. Each request carries the time
+that its call will still wait, and a node sheds it if it cannot answer by then.
+
+A load generator can mark its own resends with `stream_submission`, and ask `copy_admission` which
+payers would be shed before it creates their transfers.

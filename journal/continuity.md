@@ -85,3 +85,41 @@ Per node and commit, from `strace` over 1,000 sequential transfers to one shard.
 | One sync, one node | 1.02 | 1.02 | 0 | 0.04 | 2 |
 
 The machine was loaded, so these runs say nothing about latency. `markers.rs` fell from 202 lines to a reader of about 75. The runtime record, its file and the recovery of an unrecorded end add more than that.
+
+## Details as of `6731f75a`
+
+### Restores
+
+No file can prove that a disk is current, since an image restores it too. So a node keeps a *runtime record* on tmpfs, in its
+runtime directory. The record has the boot id, the WAL's nonce, end and fingerprint, and the last commit of each shard that
+the node has led. It is written before any acknowledgement or answer, and needs no disk space.
+
+The line `node started` logs the verdict as `continuity`:
+
+| Verdict | When | The replicas |
+|---|---|---|
+| `Continued` | The process could lock the record, and the WAL has its nonce and its end | Keep their votes, so any majority serves |
+| `Unproven` | There is no record, as after a reboot, or the WAL has run on another machine since | Vote only once the other voters have verified them |
+| `Stale` | The WAL lacks the record's end or is missing. Without a matching record, also if `node` is missing, is ahead of the WAL or has another inode number or birth time than it records | The same. A majority of stale replicas waits for the operator |
+
+Any start but a `Continued` one replaces the nonce, and later starts get no better verdict until an append has followed. A current copy of `state/` at the same path of
+the same running machine is `Continued`. An older snapshot under a current WAL is used only
+if the WAL still holds everything after it. Restored files are synced at start.
+
+Formats 2 to 6 had the files `marker-0` and `marker-1` instead. The first start reads and deletes them, and is `Stale` if they show a copy.
+
+### The runtime directory
+
+A node tells a restart from a reboot by its runtime record, a file of about 10 KiB. The first of these holds it:
+
+| Directory | Notes |
+|---|---|
+| `BURSA_RUNTIME_DIR` | The systemd unit sets `/run/bursa`, and keeps it with `RuntimeDirectoryPreserve=yes` |
+| `runtime_directory` in `node.toml` | |
+| `/run/bursa-UID`, or else `/dev/shm/bursa-UID` | Only if it is on tmpfs, belongs to the node's user, and is not writable by everyone |
+
+A configured directory must be an absolute path with those permissions, or the node does not start. It should be on tmpfs. Elsewhere the node warns, and the directory must lie outside
+the node's own and never be restored together with it. Nodes may share one. A start deletes the records of node directories that are gone, once they are an hour old.
+
+Without a record a node is as safe, but each start counts as a reboot. So mount a tmpfs that outlives the container into each container, and keep the path of the node's directory the same.
+To simulate a reboot, empty the directory while the node is stopped.

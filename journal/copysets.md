@@ -42,3 +42,20 @@ and a dead node was rebuilt in 1.3 s against 1.4 s (one run each). A rebuild of 
 - **A ring for 1,024 shards on 1,000 nodes.** Nodes had 2 to 4 replicas instead of 3 to 4, and no fewer peers. `init` leaves copysets off there.
 
 Turning copysets on copies 1,709 of 3,072 replicas, so it is a setting in the map, and an upgrade does not set it.
+
+## Details as of `6731f75a`
+
+### Copysets
+
+With copysets, a node shares its shards with about 8 others, or 12 with five replicas, however large the cluster. `init` and `restore` turn them
+on unless the nodes would have that few peers anyway. An upgrade leaves them off, since `bursa cluster set-copysets on` moves over half of a large cluster's replicas.
+
+| 64 nodes, 1,024 shards, 3 replicas | Off | On | On, 3 zones |
+|---|---|---|---|
+| Raft peers per node | 63 | 8 | 8 to 9 |
+| Pairs of nodes whose failure stops shards | 100% | 13% | 13% |
+| Shards that such a pair stops: mean; most | 1.5; 3 | 12; 15 | 12; 18 |
+| Most replicas that one node receives in a rebuild | 1 | 4 | 8 |
+| Replicas copied to add one node; to remove one | 47; 47 | 85; 76 | 118; 208 |
+
+`cargo run -p bursa-placement --example copysets` computes these.

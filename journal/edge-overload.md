@@ -92,3 +92,23 @@ The overlays at `--scale 0.5` on `b1037e09`, [shortened](http-stack.md#problem) 
 
 In the storms, the other token's reads had a p50 of 30 ms and a p99 of 125 to 155. The threads waited for cores, which the lowest delay of an interval does not show, and reads counted as slow only when
 most were. One in eight now suffices. That was not measured on the idle machine.
+
+## Details as of `6731f75a`
+
+### At the HTTP edge
+
+Each client thread samples its queueing delay every 10 ms, and takes the lowest of each 50 ms. It also keeps each token's usual rate of
+reads and of writes, averaged over about 4 s. Under overload it answers 503, in this order:
+
+| Refused | When |
+|---|---|
+| Reads beyond 1.5 times their token's usual rate, down to equal rates, the busiest token first | Several tokens read, and the delay is over 10 ms or over an eighth of the reads take 25 ms longer than usual |
+| The other reads, in proportion to the usual rates | The delay is over 40 ms twice in a row, and is not falling |
+| Batches of transfers or holds under 16 KiB, in the same two steps | The delay is still over 60 ms |
+
+Reads here are those of a balance, a status or a statement page. Each token keeps 1,280 reads and as many writes per second and thread.
+A connection is not read for 40 ms after a refused read. Slow replicas alone never cause a refusal of the usual load. Give a reporting job its own token, so that its reads yield first.
+
+Larger batches, such as payroll, are never refused by delay. Once a token's clients abandon them, or they are shed while their thread has a delay over 10 ms,
+the node limits how many of that token's are open: to 16 or more, and on such a thread to 1 or more. The others wait unread, newest first, and get a 503 after 1 s.
+The limit ends 2 s after its last cause, once no batch waits. A request ends when its client disconnects or resets its stream.

@@ -100,3 +100,48 @@ A model test compares every query with a list of events, across segment lengths 
 cache sizes from zero up. Another changes each byte of a segment in turn and requires an error that names
 the file. Neither found a bug. The `segment` and `history_snapshot` fuzz targets ran 196,710 and 298,644
 inputs with checksums disabled, without a failure.
+
+## Details as of `6731f75a`
+
+### History
+
+Segment `k` holds events `k * 131072` up to the next segment, and is identical on every replica.
+Newer events stay in memory as encoded blocks, and are saved with the shard's snapshot. The snapshot
+also describes each local segment: its size, a digest, and the entry count and id range of each index. A
+replica pauses while 32 of its segments wait for the disk.
+
+A segment is a checksummed file whose payload is a sequence of pages:
+
+| Part | Contents |
+|---|---|
+| 512 blocks | 256 events each, one bit-packed column per field, with the stamps run-length encoded |
+| Ordered id index | Settled version 7 ids whose time is within 10 s of their event |
+| Unordered id index | All other settled ids |
+| Account index | Accounts whose balance changed |
+| Page directory | Offset, length and checksum of each page (`u32` each) |
+
+A column stores a base and each value's distance from it, less the longest run of bits that all values
+share. A block has one of two encodings:
+
+| Encoding | First byte | Difference |
+|---|---|---|
+| Plain | The lowest code of its record kinds | |
+| Paired | `0x7F`, then the shard count and the number of pairs | A credit's accounts are swapped, and only the first sequence of each pair is stored. Used whenever each pair's sequences are consecutive |
+
+If a record of a block has a reference, a code, a `refund_of` or a leg position, the block starts with `0x7E` and the list of those
+details by offset, and either encoding follows. Any other block has the same bytes in every release. A log entry of format 4 ends with
+such a list in the same way, and a ledger snapshot of format 6 has the details of its outboxes and backlogs. From log format 4 and snapshot
+format 6 on, a payment with a version 8 id has details that mark it as no payroll row, unless it is one.
+
+A transaction is one record for each source of each posting, all under one id. The id indexes list a later payer's record under the first payer too, and under
+its own payer for refunds. The id indexes list a refund under its own id and under its original's. No total
+is stored: the leader asks the payer's shard for the original, sums the earlier refunds in a job, and keeps both only while a refund of it is
+undecided. For the index, the original's id is a late one, so a refund takes 5 more bytes of local disk for good.
+
+An index entry is a hash and a block number. The hash is of payer and id (42 bits, of which the ordered
+index keeps 32) or of the account (26 bits), and selects a page of about 256 entries.
+
+Statements mostly bypass the account index, through the statement index.
+
+Every page is verified when it is read. Its checksum is combined
+with its number and the segment's digest, so a page from another file or offset fails too.

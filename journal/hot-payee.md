@@ -74,3 +74,41 @@ The filter takes about 260 instructions per contended offer, and exempt transfer
 
 Splits are counted but never exempt. The destination still divides its quota by source, whatever part of a source's demand is light.
 The simulator's checker verifies window, order, delay and fees of exempt transfers, but not who should be exempt: the scripted tests do that.
+
+## Details as of `6731f75a`
+
+### Neighbors of a flood
+
+While transfers to a destination have to wait or to bid, their source counts them by payee and by payer. A transfer is **light** if its
+payee, its payer or both have had far fewer of them than those of the median transfer: less than a quarter of that count, rounded down to a power of 2.
+Light transfers are **exempt**: they get the window first and pay no fee, whatever they bid. Once saved, they are credited in order, like any other.
+
+| Flood | Exempt |
+|---|---|
+| To one payee, which takes most of the source's transfers to its shard | Payments to the shard's other accounts. Every payer of the hot payee bids |
+| From a few payers to several or many payees, such as a payroll | Payments of the source's other accounts |
+| Spread evenly over payers and payees | Nothing. The flood pays as a whole |
+
+- **Exemptions take at most half of the pair's window.** Unused ones accumulate up to one block's window plus 4, and the last go to the lowest counts.
+  Any further transfer bids. A busier account is light only while all light transfers together need at most 3/8 of the window.
+- **That half is also the most that a flood can get free,** for example by spreading out behind a larger flood of refused transfers. A flood that moves
+  to a new payee has its first transfers to it free, up to about half of one block's window for each move.
+- **A source needs about 8 recent transfers per hot account** to tell them apart. Counts are halved every 4 blocks, or after 256 transfers if that takes longer.
+  Hot accounts with fewer than 2 to 3 transfers per source and block look like an even flood. A new leader starts counting again.
+- **A former hot account is light again** within about 20 blocks, or as soon as the congestion ends.
+- **Splits count, but are never exempt.** A source's window does not grow for its light transfers, so a payroll to a congested shard still gets only its source's share.
+
+### A hot payee
+
+In `hot-payee.toml`, 16 shards offer one merchant 4 Q with bids of 1 to 100, and the other accounts of its shard Q/5 without bids. On 3 real nodes
+(`bursa bench workloads/hot-payee.toml --nodes 3`, three runs of a dev build), 99.95% to 99.98% of `neighbors` were on time and none paid a fee.
+The table is from `bursa simulate --nodes 3`, for cross-shard transfers. The flood starts after 3 s.
+
+| Variant | Neighbors on time and free | From 10 s on | The flood's mean fee |
+|---|---|---|---|
+| As above | 99.97% | 100% | 72 |
+| The flood bids the ceiling; nothing | 99.97%; 100% | 100% | 9,066; 0 |
+| The leader of the merchant's shard is killed | 99.97% | 100% | 64 |
+| 10; 50 hot payees | 99.7%; 98.9% | 100%; 99.95% | 72 |
+| 100; 200 hot payees | 96.6%; 90.4% | 99.8%; 99.4% | 72 |
+| 500 or more | 11.8% | 0% | 69 |

@@ -147,3 +147,75 @@ power of two, about 512 hashes above each boundary were looked up one page too f
 no simulator run, with its short segments, came near it. The first guesses were a race with the index that a restore rebuilds, and the
 entries in flight; a lookup on the kept directory missed the id again, which ruled both out. The test now inverts the hash function to
 put ids on the boundary.
+
+## Details as of `6731f75a`
+
+### Id deduplication
+
+Every id is exactly-once for ever, whatever its version. Only a stored record decides that an id is
+settled; hashes only rule out. A shard's thread never reads the disk for this.
+
+| Id | What its check costs |
+|---|---|
+| New, version 7, up to 10 minutes late | A probe of the memory index, on the shard's thread |
+| Resent promptly | The same. Up to eight written segments of the last 1.5 s stay in memory |
+| Resent, version 7, within 10 minutes | A job reads the block that the memory index names, once for all its ids, archived or not |
+| Older version 7 | A job reads an index page of each segment whose time range holds it, archived or not |
+| Any other, while the cache suffices | A job probes the filters of the id index. About one new id in 200 needs a page read |
+| Any other, beyond the cache | A job reads one page of the id index |
+
+**Use version 7 ids.** Any other id takes 5 bytes of local disk on each replica for good, and 4 bytes of
+the history cache if it is to need no read.
+
+### Prefetches
+
+A request with an id that memory cannot decide waits as a whole, so its transfers stay in order, and other
+requests overtake it. Jobs search the written segments for only those ids. The leader searches everything newer
+when it decides a transfer, and again after any wait for a window, so it sees what was settled meanwhile.
+
+- Jobs take ids by weighted fair queuing over each request's first payer. Requests of up to 16 ids, batches
+  that need many reads, and ids that need the archive each have a queue and jobs of their own.
+- Beyond 262,144 waiting ids in a queue, the request that would be served last fails with `overloaded`.
+- An id that needs a damaged page or an unavailable archive, or that no job has answered in 4 s, gets `unknown`,
+  and a cancel of it fails as unavailable. The rest of the request is decided, and the leader stays.
+
+### The id index
+
+Each replica derives the index from the unordered id indexes of its segments. It is a few immutable runs, which map
+a 42-bit hash to a segment. A run is a file of 4 KiB pages, 90% full, and the hash selects the page by arithmetic.
+
+| Offset in a page | Field |
+|---|---|
+| 0 | Checksum of the rest, combined with the page's number and the run's name and shape |
+| 4 | Entry count, `u16` |
+| 6 | 1 if entries overflow into the next page |
+| 7 | The sorted entries, as one column |
+
+Each new segment becomes a run, and a run is merged with all smaller ones once they are about as large. That
+leaves about `log2(segments) / 2` runs. Merges run as background jobs in steps, and wait for free space of twice
+their size. Version 7 ids that arrive more than 10 s before their time have runs of their own, so that they do
+not send later ids from right clocks to the disk.
+
+Half of the history cache (`history_cache_mib`, by default a quarter of the memory) holds Bloom filters of 16 bits per
+id, on followers too. A quarter is for the memory index, and a quarter for the filters that merges build and the statement tables. When the
+filters outgrow their half, `BursaHistoryCacheOutgrown` fires and the largest run loses its filter. That run is then
+also rewritten before the others outgrow theirs, which keeps a lookup at one read. It is never rewritten for less
+than 1/256 of its size, so past an index of about 200 times the cache, lookups take more reads instead.
+
+`ids-SSSS-manifest` is a checksummed file that lists the runs and the digests of the last 4,096 segments. A run is
+synced before the manifest names it, and removed after the manifest no longer does.
+
+| A replica finds | It does |
+|---|---|
+| A file that the manifest does not name | Removes it |
+| A history that is shorter or differs, after a restart or a rewind | Keeps the index up to the last segment with the same digest |
+| A damaged or missing run | Rebuilds it, and meanwhile uses its intact pages. Ids that need the damaged page are searched segment by segment if the run has at most 1,024 segments, and otherwise get `unknown` |
+| No manifest, or a damaged one: format 1, or a wiped node | Builds the index, and meanwhile searches the remaining segments one by one. It is handed no leadership until 32 or fewer remain, and leads only if no other can while one is archived or damaged |
+
+A build reads only the unordered id index of each segment that has one, a fifth of its bytes. It reads all of a
+segment that has version 7 ids from the future, as ids of random bytes do.
+
+The stored hash is not keyed, so a client can construct ids that collide in it. A job's memory stays proportional to its batch, and it reads
+each block with that hash once per batch, in that payer's share of the queue. Other ids skip the pages that such ids overflow into by exponential
+search, and no collision causes a wrong answer. By chance, one new id in 4,400 collides with one of a billion earlier ids of its shard. It then
+needs that segment, so it gets `unknown` while the segment is unreadable. Only the segment has the whole id, which tells it from a resend.

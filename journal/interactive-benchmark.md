@@ -173,3 +173,72 @@ The batch workloads ran in the same alternation, each version with its own gener
 | | 84.85% | 485,025 | 144/3,064 | 5,448,319 | 26 | 3,357 | 40,193 | 12.5/39.9 | 135 |
 | | 97.14% | 496,984 | 145/2,064 | 625,485 | 24 | 174 | 41,515 | 12.4/39.4 | 17 |
 | The survey's build | 96.02% | 458,790 | 154/2,130 | 811,705 | 57 | 199 | 39,655 | 12.7/43.5 | 3 |
+
+## Details as of `6731f75a`
+
+### Interactive workloads
+
+A workload with `request_size`, reads or a prefill is interactive. Its load uses the HTTP API. The prefill and the final check use the
+binary protocol, unless the nodes run another executable or do not speak it. `bursa simulate` refuses such a workload.
+
+```sh
+bursa bench workloads/interactive-payday.toml --scale 2 --http-version 1.1 --connection-count 16384
+```
+
+| Where | Field | Meaning |
+|---|---|---|
+| Top | `credit_deadline_ms`, `read_deadline_ms` | The limits for 99%; 100 ms for reads by default. A stream may have its own `credit_deadline_ms` |
+| Top | `prefill_transfers` | Uniform transfers that are settled in batches before the load. The run waits until `bursa_unindexed_segments` is 0 on every node. Local nodes are then all restarted |
+| Top | `warmup_blocks` | What is scheduled in them is counted and checked, but left out of the fractions and of the stream's percentiles |
+| Top | `http_version`, `connection_count` | `"1.1"` (default) or `"2"`; the connections to all nodes, 1,024 by default. A node that does not negotiate HTTP/2 is an error |
+| `[[stream]]` | `request_size` | Transfers per request, all from one shard, with `wait=credited`. Without it, the stream uses the binary client |
+| `[[stream]]` | `reads_per_transfer = { balance, status, statement }` | The payer's balance is read at the scheduled send. The status and the newest 20 lines are read 300 ms later, answered or not. A tenth of the balance reads name the payee, and a tenth of the status reads a prefilled id |
+| `[[read_stream]]` | `name`, `kind`, `start_block`, `end_block`, `reads_per_block`, `accounts`, optional `burst` | Reads alone. `accounts` is like `source`. `kind = "status"` reads prefilled ids of their shards, or unused ids without a prefill |
+| `[[read_stream]]` | `judged = false` | The stream has its own token, threads and up to 2,048 further connections, and does not affect `sustained`. Its answers are still checked |
+
+- Requests arrive as a Poisson process, and the transfers of a request share its scheduled send.
+- Each goes to a random ready node, however busy, and a node's connections are used in turn. A node without any open connection is skipped, as after a reset. One of HTTP/2 carries up to 256 requests.
+- `/readyz` is probed every 250 ms, with that timeout. Two misses eject a node, and one success readmits it. If all are ejected, all are used.
+- After 1 s or a reset, a request is resent at once to another node. With HTTP/1.1, the timeout closes the connection.
+- A read that gets a 503 is not resent, and is late.
+- The generator sheds nothing. A request waits for a free connection to its node, and the wait counts. It moves to another node after 1 s or an ejection. What is open after `--drain-seconds` is late.
+- It has one thread per 15,000 requests/s, each with its own connections. A busy one wakes once per millisecond, and that wait counts. One stream's transfers from one shard are sent by one thread.
+
+With `credit_deadline_ms`, a run is `sustained` if it has no violation, and each stream and each judged kind of read has:
+
+| Field | Limit |
+|---|---|
+| `on_time_fraction` | 99% within the deadline |
+| `tail_on_time_fraction` | 99.9% within 1 s, or twice the deadline if that is more |
+| `late_after_fault` | 0. The fractions leave out the first 3 s of a fault other than `kill` and `restart`, and those requests must finish within 5 s |
+
+Whatever is refused, shed, unsent or unknown is late. `missed_returns` must be 0 too: it counts each `kill` or `restart` that ends during the load, but whose node is not ready again before the load ends.
+
+### Overlays
+
+`workloads/overlays/` varies `interactive-payday.toml`. Each overlay removes or replaces its kill.
+
+```sh
+bursa bench workloads/interactive-payday.toml --overlay workloads/overlays/surge.toml
+```
+
+| Overlay | Case |
+|---|---|
+| `status-storm.toml`, `statement-storm.toml` | Five times the workload's reads of that kind, on another token and not judged |
+| `surge.toml` | Three times the load for 10 s. The limits are judged from 5 s after it |
+| `slow-disk.toml`, `slow-link.toml`, `lossy-link.toml`, `slow-cpu.toml` | One node with 200 ms per sync, 50 ms each way, 20% loss each way, or a tenth of its CPU time |
+| `double-kill.toml`, `double-wipe.toml` | Five replicas. Two nodes are killed, or lose their disks and stay down |
+| `pause.toml`, `cut-link.toml` | One node is paused, or cut off from its peers while clients reach it |
+
+### The cost of each request
+
+The example `request_costs` sends single transfers, balances, statuses and statements, each alone, to a prefilled local cluster, and checks every answer. Before each, it sends
+balance reads at the same rate, with the same protocol and connections, to a bare hyper server with TLS. It prints both CPU times per request and their ratio, and the p50 of a read and
+of a cross-shard credit at 100 requests/s. The nodes' time includes their background work, and is divided by the successful requests.
+
+```sh
+cargo build --release -p bursa -p bursa-bench --bin bursa --example request_costs
+target/release/examples/request_costs --node-executable target/release/bursa --rate 50000 --http-version 2
+# The generator's own CPU time per request, against the bare server:
+target/release/examples/request_costs --generator-only workloads/interactive-payday.toml --scale 2 --http-version 2
+```

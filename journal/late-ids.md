@@ -82,3 +82,20 @@ starved, in one run for so long that the pause lasted about 20 s. No run was on 
 The outage check had been made to date its ids 9 s ahead. The cause was ids up to 10 s ahead, which count as ordered, so an
 archived segment's range held the ids to come. The memory index hides that on a running replica, but not after a restart.
 Delaying eviction would not help a wiped node, which fetches nothing that is archived. So the upload waits until the range has passed.
+
+## Details as of `6731f75a`
+
+### The memory index
+
+Every replica, so also a follower that becomes leader, maps the version 7 ids of the last 10.5 minutes to their blocks.
+The tables are partitioned by the time in the id, 64 ms each, so a late id probes one table as a fresh one does.
+
+- It takes about 7.5 bytes per id: 130 MiB for a shard with 30,000 transfers/s.
+- A node's indexes share a quarter of the history cache, and at most 1 GiB. Beyond that each drops its oldest partitions, in proportion to
+  its size. The last second of ids and the segments that are in memory are kept regardless.
+- An id outside the window, or more than 10 s ahead, widens no range that other ids probe.
+- The index is not stored. After a restart or a snapshot from the leader, its window starts at the last written segment.
+- Its hash has a secret key, drawn at each start, so a client cannot choose ids that collide in it.
+- About one new id in 100,000 matches a 20-bit fingerprint by chance, and needs that block.
+
+An id that is settled more than 10 s late is also added to the id index, as a random one is.

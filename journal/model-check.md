@@ -76,3 +76,74 @@ These attempts to make it exhaustive again are for that scenario, unless stated:
 The serials are found in the `Debug` text, so a new one would be missed silently. A test therefore searches one scenario with and without
 the reduction, and requires the same states apart from their serials. What no search covers is the first probes together with both two
 leader changes and reordering. Each pair of those three is covered.
+
+## Details as of `6731f75a`
+
+### The model
+
+There are two or three shards, with a quota of 1 receipt per block and a window budget of 6. Each Raft
+group is reduced to its guarantee: an entry commits, or is lost with its leader.
+
+| Action | Bound |
+|---|---|
+| Submit a batch, build an entry, commit it | None |
+| Lose or reorder a message | None, but only the newest 1 or 2 messages on a link wait for delivery |
+| Seal a block, on one shard's own clock | Seals |
+| Change either end's leader, with an entry in flight committed or lost | Leader changes |
+| Duplicate a message, resend a batch, or send receipts from a replica without a leader | Faults |
+| Receive a message or batch while an entry is in flight | Overlaps |
+
+Each bound counts over all shards. Some scenarios start after a flood in which all feedback was lost, so
+that the destination has granted window that no source has used.
+
+### Properties
+
+Every state must satisfy these:
+
+- A pair's credits are exactly its first `next_expected` debits, in order, and no id is settled twice.
+- Balances, fees and receipts in flight sum to the supply.
+- No receipt is acknowledged, and no client is told `saved` or `credited`, before that is committed.
+- No source exceeds its granted window, and no destination exceeds its budget.
+- A backlog holds only saved receipts and loses none. It drains within the bound even if no message arrives
+  again and every block has a new leader.
+- No pair is halted, and `Ledger::apply` accepts every entry.
+- If every message in the network is lost and no further fault occurs, each saved receipt arrives within 2
+  blocks and each open transfer finishes within the published bound after that. Each pair then settles a
+  new transfer, so no window is stuck.
+
+Each scenario also names situations that it must reach, such as a release or a fully granted budget.
+
+### Scenarios
+
+| Shards | Batch lengths | Flood blocks | Seals | Leader changes | Other | Messages per link | States |
+|---|---|---|---|---|---|---|---|
+| 2 | 1 | | 1 | 2 | | 1 | 97,672 |
+| 2 | 1 | | 1 | 1 | | 2 | 892,287 |
+| 2 | 1 | | 1 | 2 | Confirmed start | 2 | 1,202,772 |
+| 2 | 3 | | 1 | 2 | | 1 | 192,660 |
+| 2 | 3 | | 1 | 0 | 1 fault | 2 | 489,646 |
+| 2 | 1 | | 0 | 1 | 1 fault | 2 | 616,722 |
+| 2 | 1 and 2 | | 1 | 0 | 1 overlap | 2 | 1,545,179 |
+| 2 | 1 each way | | 1 | 1 | | 1 | 601,927 |
+| 2 | 1 | 8 | 1 | 1 | | 2 | 81,506 |
+| 2 | 4 | 8 | 2 | 0 | 1 fault | 2 | 15,978 |
+| 3 | 1 per source | 5 | 1 | 0 | | 1 | 23,740 |
+| 3 | 1 per source | 8 | 2 | 0 | | 1 | 3,488 |
+| 3 | 5 from one source | 8 | 0 | 1 | | 1 | 2,589 |
+| 2, `--ignored` | 3 | | 1 | 2 | Confirmed start | 2 | 5,371,662 |
+| 3, `--ignored` | 1 per source | 8 | 1 | 1 | | 1 | 287,350 |
+
+Every search is exhaustive. Together they take 15 CPU-minutes, and the largest needs 7 GB. A confirmed start follows the first leaders'
+probes of each other; later leaders probe within the search. States that differ only in the values of message serials, and not in
+their order, count as one. A test checks on one scenario that this hides no state.
+
+Another test injects five bugs and requires the search to report each: a receipt credited twice, a skipped
+receipt, a counter that advances without its credit, an accepted duplicate id and an ignored window.
+
+### Limits
+
+The search is exhaustive only within these bounds, which span a few blocks. It does not reach congestion
+fees, a delay near the published bound, or a source that stays dead while it holds a grant. It leaves out
+Raft, disks, rewound shards and the audit. Messages about pairs without traffic are always lost. States are
+compared by hash, so a collision could hide one, with a probability of about one in a million for the
+largest search.

@@ -90,3 +90,72 @@ A node cannot tell its own isolation from the silent death of all its peers, but
 
 The other outages of slow nodes remain, and no detector caused them: no election while all appends take over 15 s, no commit while the only follower fetches history,
 and large batches that keep a blocked connection for 10 s.
+
+## Details as of `6731f75a`
+
+### Faults
+
+| Fault | Measurement | At least |
+|---|---|---|
+| `slow_disk` | The time of a WAL write | 80 ms |
+| `slow_network` | The round trip on most of its links, beyond their distance. Packet loss shows as retransmission time | 35 ms |
+| `slow_network` | How far entries and receipts trail heartbeats on most of its links | 1.2 s inbound; 4.4 s outbound, without any progress |
+| `slow_cpu` | How long the core thread waits for a CPU. Its own work does not count | 12 ms |
+| `isolated` | It hears none of its peers, and needs them to commit. If they are all down, only its own metrics and `/readyz` say so | 0.75 s |
+
+A delay is a fault if it has recurred in every 0.4 s of the last 1.6 s, and is over three times that of a majority of the node and its peers. So one stall of under
+a second is none, and if all nodes are slow, nothing moves. A peer counts with the longest delay that it has sustained lately: for 5 s, and for up to 60 s if it was long.
+
+A link's *distance* is the shortest round trip that the process has seen on it, up to 300 ms. Nodes of the same `zone` have none. So regions
+are no fault, and a lasting change of route is one until the node restarts.
+
+### Effects
+
+| | |
+|---|---|
+| Leaders | The node hands its shards over, or steps down after 0.3 s if the other voters are a fit majority. The balancer gives it no leader and no replica. |
+| Reads | The gateways of its peers use other replicas, as they do for a silent node |
+| `/readyz` | 503, unless its healthy peers are no majority without it |
+| Recovery | The fault ends 3 s after its last sign, which stays in the window for 1.6 s. The leaderships return 3 s later. |
+| Relapse | A fault within 60 s of that keeps them away for 30 s more, and for twice as long each time, up to 10 minutes. Meanwhile it still takes over from a node that has a fault, fills its disk or stops. |
+| Reports | `bursa status`, the dashboard and `/v1/status` show the fault as the node's state, and the cluster as `degraded`. See also `bursa_node_fault` and the alert `BursaNodeFault` |
+
+### Failover
+
+| The leader's node | Its followers campaign after |
+|---|---|
+| Refuses a connection, as after a kill | 5 ms |
+| Sends nothing: paused, cut off or without power | 250 ms, plus their own recent scheduling delay |
+| Sends heartbeats, but its core hangs | 0.7 to 1.1 s; about 0.4 s later for an idle shard among over 128 on a node |
+
+A node sends to each of those peers every 100 ms. While its core is busy, a separate thread does so on its own connections. A campaign needs a majority that
+has lost the leader, so one follower's bad link causes no election. Each further follower waits 20 ms and a round trip longer.
+
+### Measured
+
+Commit `1eb8f1d3`, with six nodes and the generator on one quiet 32-core AMD EPYC. Each run is 30 s of the interactive payday with HTTP/2 and no prefill, and has a fault of 10 s on a node
+that leads 11 shards. So 22 new terms are one move and one return. A list has one figure per run. No run had a violation.
+
+```sh
+workloads/faults.py target/release/bursa 0.3 kill pause partition slow-disk slow-link lossy-link slow-cpu cut-link all-disks overload -- --prefill-transfers 0
+```
+
+| Fault | Transfers/s | Resumed after, ms | New terms | The workload's limits hold |
+|---|---|---|---|---|
+| Killed | 30,000 | 62 | 22 | Yes |
+| Paused | 30,000 | 293, 291 | 22, 21 | Yes |
+| Cut off | 30,000 | 291, 305 | 22, 22 | Yes; **no**, since 26 requests of the first 3 s did not finish in 5 s |
+| Cut off by packet loss | 15,000 | 315 | 22 | Yes |
+| 200 ms per sync | 15,000 | 1,228 | 22 | Yes |
+| 50 ms each way | 15,000 | 278 | 22 | Yes |
+| 20% loss | 15,000 | 746, 587 | 22, 22 | Yes |
+| A tenth of its CPU | 15,000 | 219, 159 | 22, 22 | Yes |
+| 200 ms per sync on every node | 15,000 | | 0 | No |
+| None, in an overload | 120,000 | | 0 | No |
+
+### Limits
+
+- Clusters of one or two nodes have no outlier. Nor has a node of three while another is down.
+- `slow_network` is not detected while a node sends and receives over 40 MB/s, since that traffic would follow its leaders.
+- Without zones, a link that is slow from a node's start passes for distance.
+- A saturated outbound link that still delivers is load, and no fault.

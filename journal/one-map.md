@@ -46,3 +46,48 @@ A node that is later restored from an older image, and cut off, shows its own st
 
 The path of a transfer gains one scan of the token list per request. Revoking an `admin` or `metrics` token needs every member node, and takes up to a tick of 100 ms longer.
 After a power loss of all nodes, a node that missed a map change learns of it only once shard 0 has a leader, or another shard's log holds it.
+
+## Details as of `6731f75a`
+
+### Permanent changes
+
+These only grow. Whenever two maps meet, the newer one takes them from the other, and shard 0 commits the result.
+
+| Change | After a merge |
+|---|---|
+| The revocation of a token | In force at once on each node that learns of it |
+| The addition of a node | The node is a member. Remove it if it is gone. |
+| The removal of a node | The node is `removing`, since it may hold replicas again. It drains, and is removed once every shard is healthy without it and it has no retained history. That cannot be cancelled, and `remove-node` then only updates `client.toml`. It also applies to a node that was added under the same id in the meantime. |
+| The first archive, or a move | In force |
+| The active and the target cluster version | The higher one |
+| The receipt quota and fee ceiling, and each setting of the placement | The later change |
+
+The map keeps the digests of revoked tokens until it has 16,384 tokens, and then drops the oldest.
+
+### After a recovery of shard 0
+
+The shard continues from the newest map that the chosen node has. The permanent changes that it missed return as soon as a node that knows of them is connected,
+or a shard whose log has them is led. So start every node that has its disk. Other changes are lost: new tokens, drains, `--local-history-mib` and the placement. Repeat them.
+
+If no node knows of a permanent change, repeat it too. Until then:
+
+| Lost everywhere | Effect |
+|---|---|
+| A revocation | The token is valid. The recovery's report lists the valid tokens. |
+| The first archive | A node with archived segments makes the cluster `degraded`. Run `set-archive` with the same URL. |
+| The addition of a node | The next `add-node` assigns that id again, and renames its directory beside `client.toml` to `former-node-K-*`. |
+
+### Unverified maps
+
+After a reboot, or a start on other files, a node's map may be that of a drill. It is *unverified*: peers take only addresses from it, and
+shards judge tokens by their own logs. The node still shows its status to the tokens of that map. A process restart keeps the state that the map had.
+
+A map is verified once it comes from a leader that has committed since its election. It replaces an unverified map whole, with one exception: after a recovery of shard 0,
+it takes the permanent changes of any map from the history that was recovered. Two cases look alike to every node, and so have one outcome:
+
+| Cases | Outcome |
+|---|---|
+| A drill's clone; a rebooted node that alone knows a change from a recovery that shard 0 did not continue | Its changes are dropped. A revocation that `token revoke` confirmed is also in every shard's log. |
+| A drill whose shard 0 commits while it is connected, or whose machine was not rebooted; a real recovery beside a working majority | Its permanent changes are merged. Its tokens work until a leader of the live shard 0 has superseded its map. |
+
+After a recovery of shard 0, a drill on disk images that recovered nothing also passes on its permanent changes. So after any contact with a drill, check `token list`, the nodes, the settings and the archive.

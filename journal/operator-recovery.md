@@ -137,3 +137,74 @@ members, 1,738 commands beside a working majority, 173 during other faults, and 
 
 Entry times never go back, so one leader with a clock far ahead pins its shard's times until the real clock catches
 up. The cursor stays exact, and the report's time stays on the safe side of the events' own times.
+
+## Details as of `6731f75a`
+
+### How it works
+
+Each recovery starts an *epoch*: the highest surveyed one plus a random step. It identifies a history, and no clock takes part. The command
+first *fences* every replica that it reached, which leaves its epoch for good unless it has changed since the survey. One atomic
+write then makes the chosen replica the only voter. Nothing is reverted: after an interruption, repeat the command, or start an unfenced
+majority, which rebuilds the fenced replica.
+
+Both ends of each pair then read their histories backward to a common count and checksum, and copy the receipts that they lack, at 48 bytes of memory each.
+
+### Returning nodes
+
+A replica that a recovery did not reach stops when it hears of it, and asks its former voters.
+
+| They are | Result |
+|---|---|
+| Fenced, empty, started with `--recover` or removed, so that no majority holds its epoch | It retains its history, and is rebuilt. |
+| Down | It waits, and `bursa status` lists it. The recovered shard serves. `--recover` on its node rebuilds it. |
+| A majority with their disks | Both histories stop as `diverged`, since each may have confirmed transfers. |
+
+Two recoveries that know nothing of each other stop in the same way. Start all nodes, and run `recover-shard --node` with a node of the history to keep. The others are retained.
+
+### Drills
+
+Rehearse on a cluster that `bursa restore` has written, which has its own keys. A copy of a node directory has the live keys.
+Peers accept a process only if its node's address leads to it, so such a clone is refused elsewhere. A recovered clone at its original's
+address serves its own clients until contact, and then stops its shards: recover them with `--node` and a live node, and check the map.
+Reboot a drill's machine before it gets a live address. A process that keeps running delivers the drill's receipts, which are credited, and then stop their source shard.
+
+### What survives
+
+Both ends of a pair keep every receipt, so the shard gets back each cross-shard transfer that the other end holds.
+A closed shard credits them without a quota. Its open peers credit what was in flight within theirs.
+
+| Lost on the shard | After the recovery |
+|---|---|
+| A credit | Credited again |
+| A debit that its destination has credited | Debited again, with its id, so a resend is `replayed`. Its fee stays with the payer. |
+| The funds for such a debit | The recovery account pays the difference, which the payer owes as a debt. A complete resend repays it. |
+| A mint whose money was burned since | The burn is credited again, so the audit's `supply` can be negative. |
+| The end of a hold | A restored capture ends it, if necessary after a `hold_voided` event, and one that is due expires. Otherwise it is open again. |
+| An account that another shard knows of, that is the first payer of a restored transaction, or whose creation may be uncommitted | It exists without its external id. The report lists it. |
+| Any other account | Gone. Its id is never issued again. |
+| A transfer within the shard, an uncredited debit, or one that both ends lost | Gone, with its id, so a resend pays it |
+| Entries of the chosen log that may be uncommitted | Retained, and not paid. A follower keeps those of its current term. |
+| Rejections, cancels, freezes, closures | Gone. Repeat them, with the new `freeze_version`. Other shards still reject a closed account. |
+| A payroll batch | It is cancelled if it was scheduled or paying. Its pending rows are refused until you release payroll. |
+
+### Retained histories
+
+A replica is rebuilt or removed only if the shard's history holds its last events, or after its node has kept its state in `state/retained-*`.
+The shard logs that first, so `remove-node` refuses such a node even while it is down, unless given `--accept-data-loss`.
+
+```sh
+bursa cluster retained list
+bursa cluster retained show 1-5d1c09ab
+bursa cluster retained delete 1-5d1c09ab --accept-data-loss
+```
+
+`show` lists each transfer that the retained history paid after the two parted, as `paid` if the ledger has it too, and otherwise as `missing`.
+The last few may never have been confirmed. Segments are kept as hard links.
+
+### What changes
+
+- **Account ids jump** to a number of up to 15 digits, which is taken from the clock.
+- **Cursors past the rewind are refused** with 400.
+- **`term` jumps**, and so does the map's version after a recovery of shard 0.
+- **If the shard ran on before it learned of the rewind,** a restored debit may have another `sequence` than its credit, and an id may have a rejection or a second
+  payment beside it. A resend of either payment is `replayed`, and a cancel or a lookup reports the earlier one.

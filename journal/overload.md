@@ -113,3 +113,55 @@ through it. Both fell to their minimum, and the backlog of the stall was shed al
 A memory of several seconds would also keep a quiet shard's large queue for that long into a real overload. Instead, the time between two samples counts for at
 most 125 ms, and a sample lasts 0.5 to 1 s of that time. A shard that stays slow is recognized within 8 answers, and an overload 250 to 500 ms later than before.
 Unit tests show both sides; the gain on payday was not measured by itself.
+
+## Details as of `6731f75a`
+
+### Overload
+
+When the CPU or the network is the limit, and not the quota, the excess is shed: it gets `unknown` with `overloaded` and
+`retry_after_ms`, and saves nothing. The Rust client sheds first. A node relies on no client for that.
+
+| Queue of a shard's leader | Limit | When full |
+|---|---|---|
+| Transfers without a first answer | What the shard has lately answered within 500 ms, from 24,576 to 1,048,576. A single stall does not lower it | Shed. One connection may fill 80% of the queue and one payer 67%, so light users find room |
+| Transfers that wait for window | 524,288 | The lower-priority half of the longest queue gets `retry_later` |
+| Legs of splits that wait for window | 262,144. For a congested destination, or for any once 196,608 wait, 4,096; 8,192 for a payer that has fewer than 64 of them | A new split gets `retry_later` |
+| Reads and other operations | 65,536 items | The request fails as overloaded; transfers are unaffected |
+
+A request that no payer could enter, or that would be answered after its own timeout, is shed from its header without being decoded.
+Monitoring has each shard's queueing delay and shed transfers.
+
+### Measured on six machines
+
+The machines and the method are those of payday, but with builds up to `eb8593f`, before leaders followed the nodes' total load, and a quota of
+1,500,000 unless stated. The rate R is 6,000,000 transfers/s. Every run lasted
+60 s and had no violation. A list has one figure per run, and shed or refused transfers count as late. Misses of a goal are bold.
+
+| Case | Workload and `--scale` | Result |
+|---|---|---|
+| A 5 s surge to three times 2/3 R | `surge.toml`, 27 | From 5 s after it, the worst stream is 99.97%, 99.87% and 100% on time, and nothing ends `unknown`. With 0.2.0, payroll is 0% on time |
+| The same with random ids | 7, `--random-ids` | 100% on time throughout |
+| The same with an archive and 64 MiB of local history | 20 | **98.7%** for the merchants, 99.9% for the others |
+| The same through HTTP, with clients that time out after 1 s and resend at once | 14, `--http --http-timeout-ms` | **No recovery**: with two builds, payroll is 28% and 3% on time, and other streams 42% and 16% |
+| A quota 20% below the merchants' load, at R and 0.9 R | `payday.toml` without its fault | Of payroll to other shards, 100%, 100% and **91%** are on time, and all other transfers to them. The quota is 99% used or more. A credit costs up to **33%** more CPU time |
+| A payroll leader is killed, and returns after 15 s, at 0.9 R | `payday.toml` for shard 3, 36 | The worst 5 s after the return are **91%** on time for payroll. With a wiped disk, 100% |
+| The same with a wiped disk, at 2/3 R | 27 | 100% on time, and `healthy` after 21 s |
+| All nodes pause for 8 s, at 2/3 R | `payday.toml` without its fault, 27 | 100% on time from 2 s after the pause |
+
+`payday-overload.toml` adds light payers on the payroll shards. At R, each hot shard handles 1.2 to 1.3 million transfers/s.
+
+| Load | Quota | Each payroll shard, million/s | Each merchant shard | No hot shard, on time | Light payers, on time | Answered in 2 s |
+|---|---|---|---|---|---|---|
+| 2 R | 750,000 | 1.6, 1.7 | 1.5 | 100% | **96%** | 100% |
+| 2 R | 750,000 | 1.3, **0.6** | 1.5 | 100% | **70%** | 99.8% |
+| 2 R | 1,500,000 | **0.8, 0.2** | **0.9**, 2.0 | 99.1% | **33%** | **96%** |
+| 5 R | 1,500,000 | **0.2, 0.2** | **0.7**, 1.3 | 84% | 3% | **98%** |
+| 5 R, `--no-client-shedding` | 750,000 | **0.1, 0.4** | **0.5**, 1.1 | 80% | 1% | **51%** |
+
+![Goodput against offered load, and latency through a surge](images/overload.png)
+
+- **A lasting overload starves the payroll shards.** Their leaders are then mostly idle: the batches wait on their way from the client,
+  where a connection gets no more of a busy link than any other. A quota near what a merchant needs helps, since it leaves the links to others.
+- **Memory** of the largest node is 4.0 GB at R, up to 5.4 GB at 2 R and **6.3 GB** at 5 R. The client's was not measured apart from the generator's.
+- **Resends without a wait cost bandwidth,** even if they are refused. The run through HTTP predates the limit of one open batch at the edge.
+  A node does no TLS key exchange for a connection that is already closed at its first `ClientHello`. The run also predates that check and the use of X25519. A surge through clients that honor `retry_after_ms` was not measured.

@@ -125,3 +125,25 @@ So the rate of interactive payday, about 185,000 records per node, gets rounds o
 One append per round would save half of the syncs and packets. By the fit, that gains about 12% of the rounds' cost at the same overall p50, and makes a credit across shards 20% slower. It was not built.
 
 A large cluster's floor per peer now applies in full only from 2,500 records a second. 32 simulated nodes at 300 transfers/s had a cross-shard p50 of 48 ms before that, and have 7.2 ms with 8% more packets.
+
+## Details as of `6731f75a`
+
+### Rounds
+
+A sync, a packet or a wake-up costs as much as dozens of transfers, so a node shares each between its shards:
+
+1. Its leaders build their entries together, in a round.
+2. One WAL append holds those entries, and the ones that its followers have received since the previous append.
+3. When that completes, one packet per peer carries the entries, the acknowledgements, the receipts and the feedback.
+
+| Records per second on the node | Between rounds | Between appends |
+|---|---|---|
+| Under 2,500 | No wait | No wait |
+| 5,000 | 2 ms | 1 ms |
+| 100,000 | 6 ms | 3 ms |
+| 200,000 | 16 ms | 8 ms |
+| 2,000,000 or more | 32 ms | 8 ms |
+
+The intervals also grow with the measured load of the core's thread, and above 8 peers with their number unless the node is nearly idle, up to a fifth of a block.
+Under load, each entry beyond 64 in a round delays the next by 0.45 ms.
+A full entry waits for no round, and an append of 384 KiB for no interval.

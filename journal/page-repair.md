@@ -47,3 +47,23 @@ token bucket starves the higher shard numbers. So the node gives turns, and pays
 random segment, so that no cursor has to be stored. Reads bypass the page cache, which would hide the disk.
 
 At 8 MiB/s a pass over 100 GB takes 3.3 hours. The WAL is not scrubbed: it is read only at start, where damage rebuilds the replica from its peers.
+
+## Details as of `6731f75a`
+
+### Repair
+
+A scrubber reads every snapshot, segment and run of the id index from the device, at 8 MiB/s per node, and the WAL at another 4 MiB/s, and starts on a replica again at most
+every 30 s. Any other read reports damage too, and so does a missing file at start.
+
+| Damage | Repair |
+|---|---|
+| A snapshot | Written again from memory |
+| The WAL | The WAL moves to new files, and every replica writes a snapshot. For damage found at start, see above |
+| A segment's header, or an index page | Rebuilt from the segment's blocks |
+| A block, its directory entry, or a missing or truncated file | The replica fetches the copies of its peers and the archive, one at a time, and keeps each page that matches the digest. Every copy may be damaged. |
+| A block that no copy has | The replica keeps asking, at least every 8 s. Put an intact copy of the file, or any with that block, into one node's `state/`. |
+
+A new replica verifies each segment in the same way, and completes a damaged copy from the other members before it
+votes. A replica that has left the shard keeps its files until the leader has merged its copy of each damaged segment.
+Damage to a segment affects elections only if the id index needs it. Until it is repaired, the cluster is not `healthy`, and only the requests that need
+a damaged page fail: a resend with `unknown`, and a read with 503.

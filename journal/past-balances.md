@@ -55,3 +55,34 @@ In a profile of three nodes under 140,000 transfers/s, `sample_balances`, `add_s
 
 The bound grows with the shard: at 10 billion events a walk is about 500,000 lines. That is milliseconds for a hot account, whose lines are dense. An
 account with one line per block needs seconds locally, and longer on S3. Samples inside the blocks would remove that.
+
+## Details as of `6731f75a`
+
+### Clocks
+
+Each shard records its leader's clock, and never a time before its previous one. Keep the nodes' clocks synchronized.
+
+| Situation | Effect |
+|---|---|
+| The payer's shard has a clock that is ahead of the payee's | An export can have a credit without its debit. It lists that receipt in `in_flight` with a negative `amount`, so the sums still hold. |
+| A shard's time is over 5 s ahead of another's, or stands still | Without `--to`, the export ends at the earliest time of any shard, and warns. Later events are in the next export, which starts at the `to` of `summary.json`. |
+| A clock jumps ahead | The shard's time stands still there until the real time has caught up. Its events are in that period. |
+| Version 0.2.0 or earlier ran while a clock went back | A period is a contiguous part of the history. Its bound is somewhere among the events whose times overlap. |
+
+### What a past time costs
+
+| Step | Cost |
+|---|---|
+| Finding a time | A binary search, with one block read per doubling of the shard's history. The leader caches the result. |
+| A balance, or the start of a period | The account's lines between that time and the nearest known balance |
+| A page of a period | Its lines, and one index page per local segment between them |
+| Exported events | The period's events |
+| Exported balances | Every account, and every event since `--to`. So export soon after the period ends. |
+
+Events store no balance. Each replica samples one event in 1,024, and keeps the balances of its accounts with the shard's snapshot. An account
+therefore has a known balance about every 1,024 of its own lines. A shard keeps at most 32,768 samples, or 0.8 MB, so from about
+20 million events on that distance grows with the history: to about 500,000 lines at 10 billion events.
+
+The history of earlier versions has no samples. There the first search reads the account's lines from that time to the
+nearer end of the history, and the leader remembers the balances on the way. A search that takes longer than the request's timeout is a 503, and a
+resend continues it. All searches run on the low-priority threads that read history.

@@ -72,3 +72,32 @@ Removing the check against the claims of the entry being built fails two of the 
 - Content that differed in one row, under a new name, was another payout. [Comparing rows](payroll-repeats.md) replaced that.
 - An unrecorded batch is not found if it is over a day old and its name or all its references were changed beyond the probes.
 - A shard that is recovered from an old replica gets its lost debits back without their claims. Rerunning the file restores them.
+
+## Details as of `6731f75a`
+
+### What the shard keeps
+
+| Of a batch | Size | Kept |
+|---|---|---|
+| Its record, with a name of up to 1,024 bytes | About 600 bytes | For ever |
+| A draft | Its text, and about 8 bytes per row | A day after its last change, or 7 days after its run |
+| The payments of a run | About 22 bytes per row | Until it ends |
+| Payees and amounts, for comparisons | About 4 bytes per row | A day after its last activity |
+| The set of paid payees | From 1 bit per payee | 7 days. After that, a file can add rows only if it also lists all the paid ones |
+
+Every replica holds these in memory. A payer may take 128 bytes for each minor unit that it holds or has paid through batches, or 8 MiB while the shard's batches take under 128 MiB.
+The most is 256 MiB, and half of what the others leave of 1 GiB; 256 KiB is always available. Beyond that, a request gets 400 and `run` exits with 2, or with 4 once it has recorded the batch.
+
+### After a recovery
+
+A recovery, a restore or the resumption of copied files may lose rejections and cancels. So it **cancels the shard's scheduled and paying payrolls**,
+with the `reason` `recovery`, even if nothing was lost, and the shard refuses every pending row until an admin releases it. `GET` then looks up every row of a draft, so its counts include
+the restored debits. That took 8 s for 2 million rows on a busy machine. For a file, only `payroll status` does. A payroll whose commit was lost is a `draft` again, or unknown, although rows of it may be paid.
+
+1. Resend the confirmed payments.
+2. Cancel each pending row that must stay unpaid: `bursa cancel @acme ID --as-payer`, with its id from `--results` or `GET /rows`.
+3. Run `bursa cluster release-payroll`, which lists the cancelled payrolls for 7 days. Nothing else notifies their payers. A payer that has done steps 1 and 2 may pass `--pay-pending` instead.
+4. Run each file of that time again, or upload and commit its draft again.
+
+A restored or resent debit blocks its payee for every batch of the payer, until its own batch is run again or for 7 days. A run claims its debits even if it is then refused, so run each
+batch, and then repeat the refused ones. Such a payer's commands look up all 16 ids of each unpaid row, and up to 4,096 in a small file, since 0.3.0 had no limit.

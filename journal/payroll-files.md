@@ -93,3 +93,35 @@ with other payments in an earlier version of the detector. I fixed some of those
 - A file that is wholly in another currency.
 - A cut, split cents or a lost line break that the other rows do not set apart. [K9](bugs/K9-damaged-payroll-files.md) has what is
   detected, and why the rest cannot be.
+
+## Details as of `6731f75a`
+
+### The file
+
+A CSV or `.xlsx` file has the columns `reference`, which is unique, `account` or `external_id`, and `amount` in major units. Order, case and other columns do not matter.
+These read the same as a clean file:
+
+- UTF-8, or UTF-16 with a byte order mark; any line ends; commas, semicolons, tabs or `|`
+- titles above the header, empty rows, and quoted notes with line breaks
+- `1234.5`, `1234,50`, `1,234.50`, `1.234,50`, `1'234.50`, `$1,234.50`, `1 234,50 zł`, and floating-point error as in `50.100000000000364`
+
+A file with two readings or with signs of damage pays nobody. The message gives the line, the cause and the remedy.
+
+| Refused | Examples |
+|---|---|
+| An amount that may be split, shifted or cut off | `2,500.00` without quotes; cents in a `note` column; a short last amount without a line break. `--expected-total` or `--trust-columns` confirms it |
+| An ambiguous or inexact amount | `1,234`, `USD.50`, `1.2E+15`, `12.505`, `-5`, `5%`, `#REF!`, or none |
+| Two currencies | `$5` and `5 €`; `$5` under `Amount (EUR)` |
+| Joined, sorted or misquoted rows | `a,e1,25.00,b,e2,3.00`; a repeated header; an unclosed quote; more cells than the header |
+| A wrong total | It is not the sum of the payments, or has a payee |
+| A reference that a spreadsheet rewrites | `2-Jan`, `1,234`, `$7`, `01:05`, or over 15 digits. Add a letter prefix |
+| Account ids of 16 digits that may be rounded | A number in a workbook; half of them end with 0, or more than chance explains. A smaller share passes, so give such payees an `external_id` |
+| Duplicate references | Also if only invisible characters differ |
+| Another format | Not UTF-8, `.xls`, `.ods`, or a password |
+
+The limits are 1 GiB for a file, also unpacked; 512 MiB for a workbook's cells, which is about 15 million; and 50 million XML elements of 4 MiB each.
+
+### Account files
+
+`bursa account create --file` reads the `external_id` column of the same kinds of file. It creates no account if the file has a total, a repeated header, a date, an invisible character, two ids that look the same, or
+one that may be a rewritten form of an existing id. To create such an id on purpose, pass it as an argument.

@@ -132,3 +132,19 @@ settling time and no averages, took the cluster for idle, and moved them back. N
 
 The cost is that two hot shards can again leave the busiest node about 22% above the mean, until its commits slow down. One run at 1.2 million/s, starved at a load
 average of 300, had 19 elections, of which the kill caused 11. Of the earlier rule, one at 2.4 million/s and a load of 100 had 62.
+
+## Details as of `6731f75a`
+
+### Automatic moves
+
+The placement is reviewed once a second. In order of priority, the cluster:
+
+1. rebuilds the replicas of a node that has been silent for 5 minutes (`dead_node_timeout_ms`), if their shards still have a majority;
+2. moves replicas off draining nodes and off a majority of full disks, and adds or removes replicas to reach the replica count;
+3. spreads each shard over the zones, keeps it within a copyset, and evens out the replica counts;
+4. moves the leaders of busy shards apart. Other leaders move only to even out the leader counts or to relieve a node whose commits are slow, and not while a node is down.
+
+A new replica catches up without a vote, and only then replaces the old one. At most one shard per
+two nodes, or four if that is more, is moving or lagging before further moves wait. So a node that is
+down, but not yet for 5 minutes, can hold up a drain or a higher replica count, though not a rebuild. A node that is silent, or whose disk is full or
+stalled, receives a replica only if no other can. Replicas do not move because of load.

@@ -414,3 +414,174 @@ Use through HTTP and the command line found what the load does not try:
   three intervals. That only made the run harder.
 - A batch waits for its slowest shard. So when some shards are unreachable, the log of outages shows
   all of them, and it overstates a partition's effect.
+
+## Details as of `6731f75a`
+
+### The load
+
+The run creates and funds its own accounts. Half of the transfer ids are version 4 and half version 7, and a quarter of the
+latter are skewed by up to 20 s. Most requests are abandoned after 2 s, so that a paused node runs them late.
+
+| Client | Does |
+|---|---|
+| Payers, `--payers-per-node` (3) | Send batches, resend to other nodes, and race each other with resends, conflicting fields and cancels |
+| Readers | Read balances, transfers, shard status, audits, statements, periods and past balances; follow events and the feed; export |
+| Flooder | Offers shard 1 sixteen blocks' worth of receipts at once |
+| Operator; account creator | Mint, burn and freeze; create each account through two nodes, and pay it at once |
+| Token admin, and a token user per node | Create and revoke tokens for one account; use valid and revoked ones, in and out of scope |
+| Checkout, 3 | Create holds, half of which expire within 0.2 s, and race their captures, voids, cancels and resends |
+| Payments, 3 | Send references and splits, and resend them with other fields. Refund transfers, legs, captures and refunds in three parts, of which two fit. |
+| Transactions, 2 | Race transactions of up to 16 postings over a group's accounts, with their resends and cancels. Postings have ordered sources and fund later ones. Some end with one that must fail. |
+| Closers, 2 | Close a new account while the others pay it, spend from it and hold its funds |
+| Limited customer | Opens an account of a second asset with a daily limit, and exceeds that with concurrent transfers and holds through three nodes |
+| Payroll | Starts three runs of each payout at once: one is killed, and one may have another name or other references. Then repeats it. |
+| Burst senders, funders and cancellers | In `bursts`: send large batches to one shard at once. A tenth repeat an id, with the same or another amount. A fifth are paid by an account near zero, which other shards fund meanwhile. Only unknown outcomes are resent, and shed ones are not. |
+| Bulk payer; late resender | With history: seal segments during the faults; resend and look up ids that only old segments hold |
+
+After the faults, the load continues for up to two minutes if a required case is missing. If only the end of the events is, the other clients stop after one minute, so that a slow reader can reach it. The run then resends every unknown
+transfer and a sample of the settled ones, voids every hold, waits for each closure and until no money is in flight, and reads all
+events, balances and statements.
+
+### The promises and their checks
+
+The unit tests falsify a correct record to show that each of these checks can fail.
+
+| Promise | What must hold |
+|---|---|
+| P1 | Every accepted transfer has a debit. Every debit has exactly one equal credit, and every credit has a debit. |
+| P2 | In each pair, the debits and the credits carry the sequences 0, 1, 2, ... |
+| P3 | No balance is negative at any point of the log. The final audit equals the first plus mints, burns, fees, shortfalls and their repayments. |
+| P4 | A receipt is credited within `delay_bound_blocks` of its save, unless its source answered nobody for 1 s meanwhile. A reported backlog is credited within the bound whatever happens. After a fault, every receipt is credited within the bound plus 2.2 s. No block exceeds the quota, and no pair is halted. |
+| P5 | The fee is within the `max_fee` of an attempt that can have landed. |
+| Idempotence | An id has at most one debit. Every reply repeats its fee and sequence, and only the first lacks `replayed`. An external id has one account. |
+| Finality, Cancel | Every rejection is in the log and is its id's only outcome. `credited` never returns to `saved`. |
+| Holds | A hold ends once, by a request that was not refused or by its expiry. `held` never exceeds the balance. A capture pays its payee at most the hold, before it expires. An expiry is not early, and at most two blocks late, counted from the end of a recovery if one intervenes. Every reported state is linearizable. |
+| Refunds | The refunds of an original never exceed what it paid the refunder. `refund_exceeds_original` and `unknown_original` are true. |
+| Splits, References | The debits of an id are all legs of one attempt, with no other event between them. `credited` covers every leg. Events and statements have the reference that was sent. |
+| Transactions | The debits of an id pay every posting of one attempt in full, with no other event between them. A source pays only once the earlier ones are empty or at their `max`. |
+| Closure | A closing account pays only captures and sweeps. Every closure completes. At `closed` the account is empty, `swept` is credited, and no event follows but rejections. |
+| Assets, Limits | No movement has two assets, and the second asset's final audit equals its log. A payment or a hold is `limit_exceeded` exactly if the day's payments and the open holds leave too little. |
+| Feed | The reader gets each shard's log exactly, with consecutive `index`. "Caught up" includes all that any client saw before the request. |
+| Past times, Export | A period in either order, an `as_of` balance, and an export's balances and event count equal those of the final log. An export sums to its supply, and a failed one leaves no file. |
+| Refusal, overload | Every debit and every rejection has an attempt that was not refused, denied or shed as `overloaded`. No `retry_later` follows a committed outcome. |
+| Reads | Every reply is true of some prefix of its shard's log. That prefix includes all that any client saw before the call began, and nothing that was requested after it ended. |
+| Audit | Every audit balances, and includes each mint and burn confirmed before it began. |
+| Isolation | No transfer within a shard pays a fee or is refused for congestion. |
+| Revocation, scopes | No read or write is accepted outside its token's scope, on the wallet routes too, or if it began after the revocation succeeded. |
+| Payroll | Each row is debited and credited at most once, under any name or reference. A row reported as paid is paid, at most one run reports it as paid now, and exit code 0 means all rows. |
+| Recovery, restore | Only a rewound shard loses anything, and only after the time in its report. All checks above hold for the rest, so a transfer is at both ends once or at neither. What was `credited` at an intact destination is kept. No account id is reissued. A cursor past a lost event is refused. |
+| Retention | A shard that lost its majority's state answers no client before the operator's command. `recover-shard` refuses a shard with an intact majority. The retained histories list every confirmed transfer that a recovery lost, and their `paid` and `missing` are true. |
+| Recovery report | Its cursor is accepted, matches its event count, and precedes every event that a reader saw and the shard then lost. |
+| Resend | `bursa resend` ends with 0, and has then paid every transfer that the old cluster confirmed, once and to the payee's new id. |
+| `/readyz` | Stays 200 on the other nodes while one is killed. |
+| API | Replies have the documented form. Each rejection's reason held at its position in the log: `insufficient_funds` needs a balance below the amount, whatever the fee. A frozen account never pays. |
+
+The schedules below check the promises about `healthy`, restored files, page repair and the archive: each fault must end
+as its row says, and the record must still pass.
+
+| Not checked here | Why, and where instead |
+|---|---|
+| Memory, descriptors and latency beside a hostile client; isolation between two destinations | These are measurements. `crates/cli/tests/cli/isolation/` |
+| A rollback of disk images | It needs root, and may reissue ids. The simulator |
+| Power loss, partitions, slow or full disks, wrong clocks, relays | They need separate machines |
+| The 10 s for which a cut-off node shows its status to a revoked token | It needs a partition. `crates/cli/tests/cli/tokens/` |
+| S3, damaged objects of an archive or a backup, the upgrade from 0.1.0 | They have scripted tests: see archive and storage |
+| A damaged or missing snapshot on every replica; payroll after a recovery | They have scripted tests |
+| Closures and exports through a recovery; `bursa resend` of holds, refunds and splits | They have scripted tests |
+| How payroll files are read; the dashboard; the binary protocol | No node fault is involved, or the check has no such client |
+
+### Scenarios of `local`
+
+Each of `--scenarios` starts five nodes (`--nodes`) with six shards and 100 ms blocks, and runs its faults `--rounds` times.
+Between faults it waits for `bursa status --wait`. The wallet clients run in `nodes`, `pipeline`, `history` and `wallet-rewinds`.
+
+| Scenario | Fault | Also required |
+|---|---|---|
+| `nodes` | SIGKILL of one, two or all nodes; of the flooded shard's leader, six times; SIGSTOP for 3.5 s | Every shard commits while one node is down |
+| | Six erases in turn, each as soon as the cluster is `healthy` | Every shard commits while the erased node is down |
+| | `chmod -R` on one of two stopped nodes | It votes without the other |
+| | `state/` wiped, damaged, or restored with each of `--copy-tools`: `cp`, `tar`, `rsync`, in place or not, all files or some | No operator is needed |
+| | The same, while a second replica lags and the third is down | The commits that only the third holds survive |
+| | The same with a disk image, which a hard link emulates, with and without a reboot | The same, although after the reboot nothing on the node shows the rollback |
+| | A reboot, which empties the runtime directory: of one node, of all, and of one beside a dead voter that then returns | No operator is needed |
+| | `recover-shard`, with and without `--node`, while one replica is down | Exit code 1 |
+| | On each replica of a shard, a bit flipped in another recent WAL entry, and one in that append's header or directory | No operator is needed |
+| `bursts` | 12 batches of 4,096 at once, so that the leader has several entries in flight. It is killed, also while its followers are paused. | |
+| | The same batches, with all replicas killed and their WALs damaged as above | No operator is needed |
+| | 48 batches of 8,192, while SIGSTOP leaves the leader a twentieth of the time | Some ids are shed in every attempt |
+| `pipeline` | With `pipelined_records_min = 1`, a shard's followers are paused until its leader's metrics show several entries in flight. The leader is then killed, paused or wiped, or all replicas are killed or rebooted, three times each. | The nodes count at least 2,000 entries behind another in flight |
+| `history` | Bits flipped in one segment and in the id index on all three replicas; on two, with the third wiped | Every copy of the segment regains its original bytes |
+| | A directory archive with a local limit of 1 MiB disappears; also with a restart of all replicas, or a wipe | Every shard commits new ids of both versions |
+| `rewinds` | Two replicas lost while the third lags, then `recover-shard`: once with all nodes killed during it, once with the old disks returning, the second with `--recover` | The cluster becomes `healthy` |
+| | All three replicas restored from copies | It stays stopped until `recover-shard`, and then becomes `healthy` |
+| | Two backups under load, every node destroyed, and a restore onto another number of nodes | `backup verify` passes |
+| | All three replicas replaced by current copies, and rebooted | It stays stopped until `resume-shard`, and loses nothing |
+| `wallet-rewinds` | Those of `rewinds` but for the last, with holds, refunds, splits and transactions | A restored capture is `replayed`, and a resend completes a split or a transaction |
+| `archived-rewinds` | The same faults, with an archive. Each loses a whole sealed segment. | |
+| `resend` | A backup under load. Money then passes through a chain of new accounts, every node is destroyed, and the restore and resend follow. | |
+| `archived-resend` | The same with an archive, and with `restore --export` | |
+
+### Separate machines
+
+Create a cluster with a small quota, so that one flooder can congest a shard, and deploy it. Run the check
+on another machine, and inject the faults by other means within `--duration-seconds`.
+
+```sh
+bursa init --hosts @hosts --shards 8 --block-interval-ms 100 --receipt-quota 128
+bursa-promise-check --config bursa-data/client.toml --bursa bursa --duration-seconds 300 --record record.json
+```
+
+| Flag | Use it |
+|---|---|
+| `--bursa PATH` | To include payroll and exports |
+| `--history-transfers 400000` | To fill segments on shard 0 first, before faults of history or the archive |
+| `--partitions` | If the faults block links. P4 then counts from a receipt's arrival. |
+| `--rewound-shards 2,5` | If those shards will lose their majority and be recovered. They may then lose what only they held, from any time of the load. |
+
+The cluster needs an admin token, at least two shards and no other clients. The run leaves accounts, tokens and minted money
+behind, so never use a production cluster. The log lists each period of 2 s or more in which a shard accepted nothing.
+
+### Limits
+
+- Reads come from leaders, so a follower's state is checked only once it leads.
+- An outage that ends within two minutes does not fail the run.
+- `pipeline` has small entries in flight. `bursts` offers the load for several large ones, and does not confirm that state.
+- A record holds one rewind, and has no tokens, payroll, closures or exports then. The record is held in memory.
+
+### How each promise is checked
+
+Three independent checks run in CI. The simulator checks P1 to P5, idempotence,
+finality, cancel, refusal, reads and the audit under random faults. The
+promise check checks the promises from outside, on real nodes. It covers Isolation only in part,
+and leaves out disk image rollbacks, partitions, power loss and the other cases that its page lists. The
+model check explores the receipt and window protocol, and the verification of disks, exhaustively.
+
+These scripted tests add the exact cases:
+
+| Promise or fault | In `crates/simulator/tests/` | On real nodes, in `crates/cli/tests/cli/` |
+|---|---|---|
+| P1 and P2 through leader changes and partitions | `simulator/failover.rs` | `recovery.rs` |
+| P1, P3 and idempotence through crashes and lost disks | `simulator/recovery.rs` | `recovery.rs` |
+| Old, rolled-back and damaged disks | `simulator/recovery.rs`, `simulator/restores.rs`, `simulator/verification.rs`, `simulator/duplicates.rs` | `reboots.rs`, `restores.rs`, `wal_damage.rs` |
+| Damaged segments, and the archive | `simulator/history.rs` | `history.rs` |
+| Backups under load, their restores, the resend after one, and moves and outages of the archive | `simulator/backup.rs` | `backup/` |
+| `healthy` and `/readyz` | `simulator/health.rs` | `health.rs`, `id_index.rs` |
+| P4 and P5 under floods | `simulator/backpressure.rs` | |
+| P4 without a source majority; isolation of a dead destination | `simulator/failover.rs` | |
+| P4 from the save, through elections and a lost source | `simulator/arrival.rs` | `arrival.rs` |
+| P4 with blocked links and relays, up to 1,000 nodes | `simulator/routing.rs` | |
+| Reads on followers and deposed leaders; `credited` through leader changes | `simulator/reads.rs` | |
+| Finality; reads at a cut-off leader; wrong clocks | `simulator/failover.rs` | |
+| Holds: races, failover, the archive and restores | `simulator/seeds.rs` | `http/holds.rs`, `backup/holds.rs` |
+| Full, stalled, slow and failing disks | `simulator/disks.rs` | `full_disk.rs` |
+| Slow, silent and distant nodes | `simulator/node_health.rs` | `health.rs` |
+| Recovery of a rewound shard | `simulator/rewinds.rs`, `simulator/forks.rs` | `rewinds/`, `recovery.rs` |
+| Retention, keys, reports and moved copies | `simulator/retention.rs`, `simulator/rewinds.rs`, `simulator/restores.rs` | `rewinds/operator_commands.rs` |
+| Closure | `simulator/seeds.rs` | `transfers/closures.rs` |
+| References, refunds, splits and transactions, also archived and restored | `simulator/history.rs`, and `crates/ledger/tests/ledger/{details,transactions}.rs` | `transfers/details.rs`, `backup/details.rs` |
+| Revocation, scopes and the one map | `simulator/tokens.rs`, `simulator/one_map.rs`, `simulator/recovered_map.rs` | `tokens/`, `tokens/one_map.rs`, `scopes.rs` |
+| Heavy, stalled and idle clients | | `isolation/` |
+| Adding, draining and restarting nodes | `simulator/membership.rs` | `membership.rs` |
+
+Performance has the measured times to resume after a kill, a pause and a
+partition.

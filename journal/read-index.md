@@ -54,3 +54,34 @@ job thread skip a read without a clock.
 | Injected: no quorum; no wait for the read index | The checker reports a stale read for each |
 
 The core's CPU time per read was not measured, since the machine's load average was 100 to 300.
+
+## Details as of `6731f75a`
+
+### The path of a read
+
+A read commits nothing, and rests on no lease or clock. The code is in `replica/src/reads/` and `read_service.rs`.
+
+1. A gateway puts the reads of many shards and tokens into one `ReadBatch` for a node that has their replicas. Other clients send single
+   reads to the leader.
+2. The node's `ReadScheduler` starts a round for all reads that have arrived: at once below 4,000 reads/s, and above that at least every 4 ms.
+   A round is one packet to and from each peer.
+3. Each replica's `ReadQueue` needs two facts, both from after the round began. The leader names its commit index, the *read index*, once it has
+   committed an entry of its term. And a quorum of the voters, of both sets while the membership is joint, is still in that term. Only verified
+   replicas reply, and the replies pass the same checks of epoch and incarnation as votes.
+4. Once the replica has applied the read index, the `ReadEvaluator` checks the token against that state. It answers balances and recent ids from memory.
+5. Statements, events and older ids become jobs, in groups of about 25 pages. Lookups and scans have their own threads and their own limit of 8,192, of which a token gets half of
+   what the others leave. Scans run at a low priority. A read whose sender has timed out or disconnected is skipped.
+6. The batch gets one response. Results that take 5 ms longer than the first come in another.
+
+| A follower answers `NotLeader` | The leader then |
+|---|---|
+| If it is unverified or catching up, knows no leader, or has held a read for 100 ms in the last 300 ms | Answers |
+| Instead of `saved`, if the leader may have reported `credited` already | Answers from what it has reported |
+| For a time that the shard has not reached | Commits an entry, which advances its time |
+| For a feed wait | Holds it until there are new events |
+
+Shard status, quotes, closures, payroll, audits and the committed map need the leader's own state, and wait for its next entry.
+
+**`credited` never regresses.** Only the leader knows what it has reported before the acknowledgement is committed. So it reports early only while the pair's whole
+outbox is of the open block, whose seal commits those acknowledgements. A new leader takes such receipts as *uncertain*, and logs that at its first seal. It gives no result
+for them until the destination has acknowledged their credit (`ledger/src/early_credits.rs`).

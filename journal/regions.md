@@ -31,3 +31,26 @@ Killing and erasing both nodes of the leader zone under that load lost none of 2
 
 The p90 is 1.8 times the minimum. By send time within the block, the slow transfers are those of about 100 ms around the seal. A seal is a barrier, so the next entry waits for its
 commit, and a pair with receipts of an earlier block reports only after a third commit (early-credits.md). Both rules protect invariants, and were not touched.
+
+## Details as of `6731f75a`
+
+### Regions
+
+```sh
+bursa cluster set-leader-zone east    # --clear undoes it
+```
+
+Make each region a zone, and name the one with the clients. Every shard gets a replica there, which leads while its node is healthy.
+If the zone fails, the other zones take over, and the leaders return with it. Size the zone for all leaders: with three replicas in
+three zones, each shard has only one candidate, so busy leaders cannot move apart.
+
+A credit takes two round trips to the nearest other region, and six syncs. About one in five meets the end of a block, and takes up to twice that.
+
+| Time to `credited`; 30, 50 and 70 ms between regions | p50 | p90 | p99 |
+|---|---|---|---|
+| No leader zone | 158 ms | 239 ms | 291 ms |
+| Leader zone | 67 ms | 106 ms | 130 ms |
+| Leader zone, five replicas | 69 ms | 109 ms | 135 ms |
+| Leader zone, 3 ms per sync | 84 ms | 144 ms | 381 ms |
+
+Each row is one run of `bursa bench` at 1,000 cross-shard transfers/s: a dev build of `3f3fd405`, six nodes in network namespaces of one busy machine, and tmpfs except in the last row.

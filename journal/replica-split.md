@@ -93,3 +93,31 @@ value: the held messages of a confirmed leader, the replica that replaces this o
 fields are public, so this limits who calls whom, and not what a part can change in the replica.
 
 Seeds 0 to 149 gave the same JSON report before and after, and four seeds the same trace.
+
+## Details as of `6731f75a`
+
+### One replica
+
+`ShardExecutor` only routes inputs and orders polls. It holds a `LocalReplica`, which owns the state machine and keeps these in step with it:
+
+| Part | Job | Must not know |
+|---|---|---|
+| `ConsensusReplica` | Raft, elections, membership, flow control to followers, log repair, readiness | The ledger, the history |
+| `ShardPipeline` | One term of leadership: requests, tokens, id prefetch, entries, changes to the cluster map | Elections, recovery, files |
+| `HistoryMaintainer` | The id index, the archive, scrubbing, repair of segments, backups | Raft, requests |
+| `CatchUp` | Both ends of a snapshot transfer | Requests, recovery |
+
+The other parts act on the `LocalReplica`, which knows none of them:
+
+| Module | Job |
+|---|---|
+| `verifier` | Compares the replica with its peers after a reboot, and ignores superseded processes |
+| `leader_check` | Takes nothing from a new leader until that has confirmed the replica's commits |
+| `peer_check` | Holds requests until the other shards have confirmed a restarted one |
+| `epoch_guard` | Stops a replica that meets a later recovery epoch |
+| `rejoin`, `cleanup`, `retention_log` | Ask for readmission, and discard or retain the old state |
+| `shard_recovery` | Fences the replica, and restarts the shard from it |
+| `read_service` | Confirms and answers reads |
+| `follower_delivery` | Delivers receipts while the shard cannot commit |
+
+The crate's top-level modules have no import circle, which `crates/replica/tests/imports.rs` checks.

@@ -33,3 +33,26 @@ position of the old scope, so a map of format 1 still decodes.
 
 A cut-off node cannot tell a revoked admin from the operator who needs `recover-shard`. Admin actions carry the token's
 name in the leader's log only, since history records have no text.
+
+## Details as of `6731f75a`
+
+### Revoke a token
+
+```sh
+bursa token revoke shop
+```
+
+| Exit code | Meaning |
+|---|---|
+| 0 | Every shard has committed the revocation. No node, even a restarted or cut-off one, accepts a write for the token, or shows it a balance or any history. Its saved transfers are still credited. For an `admin` or `metrics` token, every member node has also stored it. |
+| 4 | The shards and nodes that it names (`pending_shards` and `pending_nodes` with `--json`) have not confirmed. The others refuse the token already. A shard commits the revocation by itself once it has a leader, and a node stores it once it is connected. Remove a node that will not return. Repeat the command until it exits with 0. |
+| 3 | Shard 0 gave no answer, so nothing is recorded and the token stays valid (`"recorded": false` with `--json`). Repeat the command. |
+| 4, with an error | Shard 0 failed during the command, and may not have recorded the revocation. Repeat the command. |
+| 1 | No token has that name, or an earlier command completed its revocation. A creation that timed out earlier can no longer add it. |
+
+A node that is in contact with no shard cannot learn of a revocation. For 10 s it still shows such a token its own
+status, metrics and configuration, and then refuses all tokens but those with the `admin` or `metrics` scope, which you
+need during an outage. Even those can no longer make it take part in a backup or write to a store. It keeps telling the nodes' addresses to any token that it knows.
+
+The leader of a shard logs each request that needs the `admin` or `mint` scope as `admin action`, with the token's name.
+So does each node that is told to write a backup or the archive to a store.

@@ -53,3 +53,47 @@ time that a batch across all 8 shards took. The machine was very busy (load aver
 | The same with an empty disk | 149 to 228 ms | 268 to 510 ms |
 | Kill of shard 0's leader | 199 to 374 ms | 266 to 459 ms |
 | Finalization with that kill | 364 ms | 243 ms |
+
+## Details as of `6731f75a`
+
+### Finalization
+
+| Step | Who | What |
+|---|---|---|
+| 1 | `finalize-upgrade` | Raises `target_cluster_version` in the map. Shard 0 refuses unless every member has reported a binary with that version in the last 3 s |
+| 2 | Every member | Stores the target in its node file as its *fence*, and reports that |
+| 3 | Shard 0's leader | Commits `cluster_version` once every member has reported the fence |
+| 4 | Each shard's leader | Makes its next entry a *barrier*, and builds no other until that is applied. The entries and snapshots after it are of the new version |
+
+Steps 2 to 4 need no client, and continue after any crash. Both fields of the map are permanent changes, so a
+recovery keeps them, and a shard that it rewinds writes its barrier again. `init` and `restore` start at the binary's latest version.
+
+| A binary without the version meets | Result |
+|---|---|
+| The fence in the node file, the stored map or `cluster.json` | It exits before any write |
+| Peers with the fence, when its disk is empty or old | It asks them before it opens its disk, and exits. If none answers in 0.5 s it starts, and exits once it is refused and out of contact |
+| A later snapshot, if the node file and the map are lost too | It exits, and never takes the file for damaged |
+| A map with a later target, while it runs | It exits |
+| A later backup | The command fails |
+
+Each message names both versions. A node that is in contact with its shards ignores one peer's fence, since that disk may come from a drill.
+
+### Checks
+
+| Check | Fails if |
+|---|---|
+| `cargo test -p bursa-replica --test encoded_types` | A stored or sent type, a variant's index or an operation's fields differ from `version-7-types.txt` |
+| `cargo test -p bursa-ledger version_7` | Recorded entries, pair messages or snapshots encode or apply differently |
+| `cargo test -p bursa-storage format::` | The bytes of the WAL or of a segment change |
+| The simulator, in every fourth seed | A version is committed before every fence, or a shard activates it early, never, or differently on two replicas |
+| The rolling test | The binary of `.ci/rolling-base` and the current one do not run together |
+
+The simulator's nodes differ only in their range, so only the rolling test finds a new variant that is used too early. Add a feature's refused request to it.
+
+```sh
+export BURSA_BASE_BINARY=$(.ci/build-rolling-base)
+cargo nextest run -p bursa --run-ignored only --no-capture rolling_upgrade::six_nodes
+```
+
+Under checked load, it upgrades each node, rolls each back, upgrades again and finalizes. Each phase has a kill, and a wiped node that gets its
+snapshots from the other binary. It prints the longest stall of each kind of step. CI runs it on three nodes.

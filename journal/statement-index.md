@@ -81,3 +81,78 @@ it. The test was left as it is, and passed again after unrelated changes to the 
 
 - A new replica does not index the archive, so its pages of quiet accounts read the archive until those have 20 newer lines.
 - One damaged page drops its whole run, with the rows of evicted segments.
+
+## Details as of `6731f75a`
+
+### Overview
+
+A statement page reads an account's events, which lie in as many blocks of the history as there are lines.
+So each replica derives an index that keeps every account's newest events together. The index is not replicated, backed up or
+archived. A page is the same with or without it, and it can always be deleted.
+
+| A page needs | It reads |
+|---|---|
+| Events in memory | A table |
+| The account's newest 32 events in written segments, archived or not | One page of each of at most three runs |
+| Older events | The segments that the run lists for the account: an index page of each, and a block per line |
+| Segments that no run has | An index page of each local one, or the archive's manifest, and a block per line |
+
+A lookup of a transfer that memory cannot answer also tries the payer's rows first, unless the shard has had a hold or a recovery.
+
+### Tables
+
+A table has the encoded events of one segment in memory, by account. Queries build it, at most 32 blocks each, and scan the rest. So
+a shard whose statements are not read spends nothing on it. Up to four written segments keep their tables until a run has them.
+
+A full table takes about 8 MB. A node's tables share an eighth of the history cache. Beyond that a page scans the remaining blocks,
+which can take hundreds of microseconds.
+
+### Runs
+
+A run, `statements-SSSS-NNNNNNNN`, is an immutable file for consecutive segments of shard S. Each account has one *group* in it: its
+newest 32 events as rows of about 36 bytes, and up to 128 ranges of the segments with its other events. So a run takes at most about
+1.5 KB per account, plus the details of its rows, at any age of the ledger.
+
+| Part | Contents |
+|---|---|
+| Pages | Whole groups, sorted by account. A page ends after 2 KiB |
+| Footer | The range of segments, the digests of the last 1,024 and of the one before the first, and each page's first account, end and checksum |
+| Trailer | The version (`u32`), the footer's length (`u64`) and checksum, and a checksum of those |
+
+The footers stay in memory, and take about 1% of the runs' size. Runs are written and read through the page cache, and a node keeps up to 256 open.
+
+A build reads up to 16 new segments, and merges them with the newest runs so that at most three remain. A node runs two builds at a
+time, each with about 100 MB of memory, in steps of 16 MiB. A build needs free space of twice the shard's runs and new rows.
+
+| The segments that no run has | Are indexed |
+|---|---|
+| 64 queries have needed them, an eviction waits for the oldest, or there are 512 | At once |
+| Otherwise | Once the node writes at most 260,000 events/s, at the pace of other bulk work |
+
+So a flood of writes does not pay for the index while it lasts, and pages are slower until the index has caught up.
+`bursa_unindexed_segments` shows the backlog.
+
+### Restarts and damage
+
+No file lists the runs. A replica uses those whose digests prove that they were built from its history.
+
+| A replica finds | It does |
+|---|---|
+| A run that is ahead of its snapshot | Uses the part that its log has reached again |
+| A history that differs, after a recovery | Uses the common part, and drops the rest at the next build |
+| An incomplete or replaced run, or one of another version | Removes it |
+| A damaged or missing page | Answers from the segments, and rebuilds that run and the newer ones |
+| A full disk | Removes the runs, unless they have evicted segments |
+| A build that fails or lacks space | Retries, and meanwhile lets evictions proceed |
+
+A rebuild reads only local segments, and only the last 1,024. So on a new replica, after an upgrade, or after an eviction has passed the
+index, the runs start there. A page of an account with too few lines since then also searches the older history. The scrubber does not read runs.
+
+### Measuring
+
+```sh
+cargo run --release -p bursa-storage --example statements -- [SEGMENTS] [ACCOUNTS] [hot]
+```
+
+It builds one shard's history of ten times its cache, checks every answer, and prints the CPU time and the device reads of pages and lookups, also with
+every segment archived, and what the index costs per event.

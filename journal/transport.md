@@ -134,3 +134,18 @@ and the audit from 1.07-1.75 s to 0.81-1.02 s. past-measurements.md has the figu
   caller. With 1,024 shards it took 0.6 s without load and up to 5.4 s on a loaded one-core machine.
 - A row's delegate is always its first member. While that node is silent, each call takes a second
   longer and connects to the whole row.
+
+## Details as of `6731f75a`
+
+### Between shards
+
+Pair messages go to the node that is believed to lead the destination. That is a hint, corrected by
+announcements, by forwarding and by asking the shard's replicas when it stops answering. Above 32
+nodes the messages take two hops over a grid, so a node has about `2 * sqrt(nodes)` connections.
+Relays keep no state, because every value in the protocol is cumulative and is repeated until it is
+acknowledged. After a timeout a sender probes both relays and a few detours over existing connections, and
+takes the best path that answers; replies return on the path of the request.
+
+A gateway that cannot connect to a leader within 1 s also tries a tunnel through two random members. A tunnel lasts up to 60 s. A
+probe that has had only silence for 1 s is repeated on a new connection, which replaces the silent ones if it answers first. Any other silent
+connection is replaced after 10 s. While no replica of a shard answers, a client also asks one other member for the leader every 0.5 s.

@@ -34,3 +34,27 @@ five voters), and the fetch of entries up to the floor (when the leader's disk i
 - A floor from non-voters' logs as well seemed stricter. It leaves the removal unsafe, and needs the fetch in more states.
 - The first liveness failures were the model's. It lacked the commit index that the Raft library puts in vote requests, and its fixed order of
   campaigns made two replicas take the same term in every round.
+
+## Details as of `6731f75a`
+
+### Disk verification
+
+A second model has one abstract Raft group with the verification of rebooted replicas. One replica, or two of five, gets a second process, from an
+earlier image of its disk or from an empty one, while its first process may keep running. No term has two leaders, no leader lacks a commit, and
+no commits conflict. After each fault, the group must also commit again without an operator once its nodes run.
+
+| Membership | Faults | Terms | States |
+|---|---|---|---|
+| Three voters | The second process and one reboot | 2 | 10,308,728 |
+| Three voters | The second process and a power loss | 2 | 1,312,133 |
+| Five voters | The second process | 2 | 10,984,480 |
+| Five voters | After a commit: two images; an image and an empty disk; an image and a clone | 2 | 278,238; 288,783; 1,358,409 |
+| From three voters to five; five to four; four to three | The second process | 2 | 11,262,533; 12,088,052; 1,178,351 |
+| A move | A power loss; the same with the leader's disk lost | 2 | 1,201,487; 4,190,731 |
+| A move | The second process, of each replica in turn | 2 | 6,462,466 |
+| Two moves | An image from before both | 2 | 2,988,059 |
+| From three voters to two | A power loss; the second process | 3; 2 | 2,645,047; 7,958,145 |
+| From two voters to three | The second process | 2 | 889,823 |
+
+A test leaves out each of twelve rules, and requires a violation. The model shares no code with the replica, and omits the runtime record, WAL damage and
+lossy recovery, which the simulator covers. With a move, five voters or a power loss, a replica's comparison is a single step.

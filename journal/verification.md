@@ -68,3 +68,24 @@ and the 0.3, 1 and 5 s of a resumed original. The verification and the node file
   new cluster has its leaders after 0.3 s.
 - Each Raft message and state record grows by about 13 bytes per voter, or 20 for a replica that has been rebuilt. Throughput was not measured.
 - Nodes outside a shard no longer notice that all its disks went back. Other shards do, so a cluster of one shard has lost that defense.
+
+## Details as of `6731f75a`
+
+### Verification
+
+A disk image keeps its inodes, so it looks like a reboot. After any start that cannot prove the WAL current, each replica is *unverified*: it shows as
+`recovering`, and neither votes, acknowledges nor answers. It stays so through restarts, and no timeout ends that.
+
+1. It asks a *quorum* for the highest *incarnation* of itself: all other voters, or with five any three that are verified and lack no entry.
+2. It stores a higher one, and registers that with the quorum. Each peer stores it, forgets that replica's votes and acknowledgements, and reports its log.
+3. It enters the highest term without a vote. The best log becomes its *floor*: it votes for no lower log, and campaigns only once it has reached it.
+
+Raft messages carry the members' incarnations, and are dropped unless they name the latest process of both ends. Each state record in the WAL holds them too.
+
+| Case | What happens |
+|---|---|
+| The voters are changing | The quorum must hold in the newest applied membership, and in every later one in the best log. |
+| A node has no state of its voter, was removed, or is in `--lost-nodes` | That counts as an answer, and the voter is rebuilt if it returns. A quorum of the placed nodes must then answer too, as it must while the voters are fewer than those. |
+| The files are a copy, lack what the last process wrote, or a peer knows a higher incarnation | The replica is also *stale* until it reaches its floor. A running one is verified again. |
+| A majority is stale or has no state | The shard waits for the operator. Copies of what `init` or `restore` wrote start after 3 s, if no log and no node shows that the shard has run. |
+| Damage may have taken the last state record | The replica is unverified, even after a process restart. |

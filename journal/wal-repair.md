@@ -75,3 +75,33 @@ SHA-256 digest, which is read only to confirm the bit that the CRC locates.
 | The last-copy invariant | Replicas that were marked as lost dropped their log at the next checkpoint |
 
 The planted bug `DeleteDamagedWal` restores the old deletion, and the invariant reports it.
+
+## Details as of `6731f75a`
+
+### Damage to the WAL
+
+A start reads every intact append, and deletes or overwrites no damaged file.
+
+| A start finds | What is lost |
+|---|---|
+| A damaged last append after both recorded ends | Nothing: it was torn, and never acknowledged |
+| One flipped bit in an append's header, its directory or a record's header | Nothing: the checksum locates the bit |
+| Any other damage to a record | That record |
+| Any other damage to a header or directory, or an unreadable block | That append |
+| A missing or truncated data file | The appends in the missing part |
+| One bad copy in a slot, or bad start slots | Nothing |
+| A bad end slot, or no `wal-bounds` | Nothing, if the runtime record or an append after the other slot shows where the log ends. Otherwise the end is unknown. If read errors are the cause, the node does not start |
+| One flipped bit in a snapshot | Nothing |
+| Any other damage to a snapshot, or a missing one | The replica's state, unless the WAL was created in format 3 or later and still starts with the empty shard. Its entries remain |
+
+A replica that lost entries still knows its term, its vote and where its log ended. It votes only for a log that is at least as
+good, does not campaign, and shows as `recovering`. A leader fills its gaps. Without one, the replicas send each other the entries that
+they lack, named by index and term, until one has a log that a majority votes for. So a shard resumes by itself if each entry
+that may be committed has one intact copy, in a log or a snapshot. An entry may be committed unless all other replicas know that they never had it.
+
+A replica whose end is unknown never votes under its id again, and is rebuilt by the other two. They can use its entries, but not
+its snapshot. That takes two faults on one node, such as the loss of `wal-bounds` together with the last append or a reboot.
+
+If an entry has no intact copy, the shard serves nothing, on one node too. Put the missing file back and restart the node, or
+recover the shard. The damaged files stay until the replica is repaired or recovered. If other shards append 768 MiB before
+that, its intact entries move to the end of the WAL instead.

@@ -75,3 +75,36 @@ The crash tests passed on their first run, which proves little, so I planted 15 
 
 Rereading the code, I found that `EIO` on a read was a plain I/O error, which stops a node although a peer could
 repair the data. It is now damage. The `wal` fuzz target ran 515,589 inputs without a failure.
+
+## Details as of `6731f75a`
+
+### The WAL
+
+A position is the number of bytes appended since the WAL was created. An append starts on a 4 KiB
+boundary and lies within one data file.
+
+| Part | Fields |
+|---|---|
+| Header | Position (`u64`), record count, directory checksum, header checksum |
+| Directory, per record | Group, record checksum, header length, body length (`u32` each). A last entry of group 2^32 - 1 has the log's salt as its checksum |
+| Records | Each record's header and body |
+
+`wal-bounds` has four 4 KiB slots: two for the end and two for the start. A slot holds two copies,
+2 KiB apart, of `BRSW`, the version, a position and a checksum. The start slots also hold the WAL's nonce.
+
+An append syncs its data, syncs its end to the older end slot, updates the runtime record, and is then acknowledged. A leader sends an
+entry after the first sync, and counts its own copy after the second. So a commit takes three syncs in sequence: one on the leader, and two on a follower. Under load, when
+an append is shorter than the pause between two, the leader sends after both, together with its other messages.
+
+The rest of an end slot, and of the runtime record, holds a second copy of each replica's latest state record: its id, term, vote, commit index and
+last entry. That is about 20 bytes per replica, so 200 fit, and at least 80. Every replica writes a snapshot once it needs 768 MiB of
+WAL, and every 10 minutes.
+
+Data files grow from 64 KiB to 64 MiB as the log is used, and up to 16 released files are kept for
+reuse. In a new file, a small append writes 256 KiB of zeros ahead, which spares the next ones a sync of the metadata. One spare file is always allocated, so a busy node can append at least 64 MiB after another
+program fills the disk. Copy-on-write file systems such as Btrfs and ZFS do not keep that
+reservation, and there a full disk can stop the node.
+
+`reserved-space` is about as large as a snapshot of every replica, and at most 512 MiB. A node deletes it when less than that
+is free. On a full disk it writes snapshots each time the WAL moves to its next file, so the WAL keeps reusing the files that
+it has. If another program also takes that space, the node serves until the spare WAL file is used up.

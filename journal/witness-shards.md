@@ -46,3 +46,15 @@ receipt that continues the stream, and neither can commit. None of these was bui
 | Require a new commit from any process with a new WAL nonce | The same delay after each reboot, and a receiver that has restarted knows no earlier nonce |
 
 Each trades the delay bound after a real double failure for protection against an operator who moves a running drill machine. It stays a stated limit: stop and reboot a drill's machine before it gets a live address.
+
+## Details as of `6731f75a`
+
+### Witnesses
+
+Verification cannot notice that all disks of a shard were rolled back together, and its pairs notice only lost receipts. So the three shards
+before it, by index and wrapping around, are its *witnesses*. After any other change, it commits its height and reports that to each, at most every 0.5 s, and the
+witness commits it too. A shard that hears of a height that it never reported stops until it is recovered, and
+`resume-shard` refuses copies that end below the height that a witness has heard.
+
+After a restart of all its voters, a shard asks every other shard, which takes longer with many, and then waits up to 5 s before it serves. A witness that answers later still stops it. A witness whose
+disks were rolled back too knows nothing, as on a cluster of three nodes, and the last 1 to 2 s of changes may not have been reported.
