@@ -351,3 +351,15 @@ These changes have had no second reader.
 | `promises_hold_while_nodes_fail` left two shards without a leader, in two of three runs | Its fault flips a bit in an entry and one in that append's directory, which costs the whole append. It kept only the chosen entries distinct. An append now holds several entries of a shard, so it destroyed both copies of five entries that the third replica had not received, and the shards rightly stopped. In the other run, all three appends held the same entry | The appends share no entry, as the fault always claimed. The same bits are flipped |
 | `nodes_that_share_a_wrong_copy_replace_no_voter_until_they_mount_the_store` timed out in its setup, twice | Its second `drain-node` had to come before the first drain placed a replica. Afterwards the command rightly refuses, since that replica never votes | One change of the map starts both drains. No assertion changed |
 | `fixed_seeds_keep_every_promise` had no violation, but reached no shortfall | 24 of 3,000 seeds reach one, so 600 seeds miss it after about one change in 120 | Seeds 0..1200, which include the former ones |
+
+### Paced probes, the finalization, the overload test and five replicas
+
+A model that wrote none of them read these.
+
+| Check | Verdict |
+|---|---|
+| `5b5dce11`: the warm-up of `an_uncongested_transfer_takes_three_entries_and_two_messages` is 8 blocks instead of 2 | As strict, and justified. 1,024 shards now probe 16 peers per entry. The test still requires six ticks and exactly two messages, so a probe that is left fails it. It no longer bounds the first contact at 2 blocks, which the pacing gave up on purpose, and `sparse_links.rs` bounds it instead. |
+| `d2c6557c`: `version-7-types.txt` names `SealedBlocks` in place of `VecDeque<BlockSummary>` | As strict together with `version_7.rs`. The type converts to and from `Vec<BlockSummary>`, which encodes like the deque. The list of types no longer pins that conversion, but the recorded snapshots, which are unchanged, compare its bytes. |
+| `6731f75a`: the refusal of a finalization is `Unavailable` instead of `Invalid` | As strict, and justified: the same exact message, and the version must still stay at 7. The command refuses an old binary with exit code 1 before it asks, and the rolling test requires that. No test sends the finalization within a second of the restart. |
+| `1518d706`: `test_overload.py` repeats one batch from 18 senders, with one entry per block | Slightly weaker. No assertion changed, but the gateways' shedding now satisfies each, and the metric's pattern matches theirs too. No test on real nodes still requires a leader's own shedding in the status and the metrics. Unit tests cover its count and the sum. |
+| `6da232dc`: five replicas exclude two images from before the change to five | No check changed: `two_images_from_before_the_higher_count_lose_nothing` stands, and the seeds still draw such images. The promise is weaker, and the commit gives no reason or failing case. By the code it is justified for images that include memory: two of those are a verified majority of the former three voters. |
