@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bursa_client::{Client, FlowPolicy};
-use bursa_protocol::{Audit, BlockSummary, LedgerConfig, NodeId, ShardId};
+use bursa_protocol::{BlockSummary, LedgerConfig, NodeId, ShardId};
 use bursa_server::prefault_heap;
 use bursa_workload::{
     Baseline, FaultWindow, HandoverLimit, OperationLog, Outcome, OutcomeLog, Plan, PlanOptions,
@@ -102,12 +102,6 @@ pub struct Benchmark<'a> {
     history: Option<csv::Writer<File>>,
     /// Evidence that was found outside the checker.
     violations: Vec<(Promise, String)>,
-}
-
-pub struct Results {
-    pub tally: Tally,
-    /// Taken by the part that owns node 0.
-    pub audit: Option<Audit>,
 }
 
 /// Each task returns the first response that contradicted its request.
@@ -264,7 +258,7 @@ impl<'a> Benchmark<'a> {
     }
 
     /// An error means that the cluster failed so badly that the run could not be checked.
-    pub async fn run(mut self) -> anyhow::Result<Results> {
+    pub async fn run(mut self) -> anyhow::Result<Tally> {
         print_status(format_args!(
             "Sending {} transfers over {} s",
             format_count(self.count_transfers()),
@@ -283,11 +277,11 @@ impl<'a> Benchmark<'a> {
         self.wait_for_histories().await?;
         let mut tally = self.check_shards(&windows).await?;
         tally.usage = usage;
-        let audit = self.check_cluster().await?;
+        self.check_cluster().await?;
         for (promise, evidence) in &self.violations {
             tally.add_violation(*promise, evidence);
         }
-        Ok(Results { tally, audit })
+        Ok(tally)
     }
 
     async fn run_load(&mut self) -> anyhow::Result<Vec<FaultWindow>> {
@@ -448,21 +442,21 @@ impl<'a> Benchmark<'a> {
         ))
     }
 
-    /// Checks the nodes and the cluster's own audit, which it returns.
-    async fn check_cluster(&mut self) -> anyhow::Result<Option<Audit>> {
+    /// Checks the nodes and the cluster's own audit.
+    async fn check_cluster(&mut self) -> anyhow::Result<()> {
         if let Some(nodes) = &mut self.cluster.nodes {
             nodes.check_nodes()?;
         }
         let failures = find_replica_failures(&self.client, self.options.part).await;
         self.violations.extend(failures.into_iter().map(|evidence| (Promise::P1, evidence)));
         if !self.options.part.owns(0) {
-            return Ok(None);
+            return Ok(());
         }
         let audit = self.reader.audit().await?;
         if !audit.is_ok() {
             self.violations.push((Promise::P3, format!("the audit fails: {audit:?}")));
         }
-        Ok(Some(audit))
+        Ok(())
     }
 }
 

@@ -21,7 +21,7 @@ mod runtime;
 mod throttles;
 mod usage;
 
-pub use benchmark::{Benchmark, Options, Results};
+pub use benchmark::{Benchmark, Options};
 pub use cluster::{Cluster, LocalOptions};
 pub use history::write_history_rows;
 pub use interactive::{InteractiveBenchmark, run_prefill, run_unchecked_load};

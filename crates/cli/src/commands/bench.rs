@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bursa_bench::{
-    Benchmark, Cluster, InteractiveBenchmark, LocalOptions, Merger, Options, Part, Results,
-    Throttles, encode_tally, print_status, run_prefill, run_until_interrupted,
+    Benchmark, Cluster, InteractiveBenchmark, LocalOptions, Merger, Options, Part, Throttles,
+    encode_tally, print_status, run_prefill, run_until_interrupted,
 };
 use bursa_client::{FlowPolicy, QueueOrder};
 use bursa_protocol::{BATCH_LENGTH_MAX, ReplicaCount};
@@ -201,7 +201,7 @@ async fn run_workload(
         run_benchmark(benchmark.run()).await
     } else {
         let benchmark = Benchmark::prepare(&mut cluster, &workload, options).await?;
-        run_benchmark(benchmark.run()).await.map(|Results { tally, .. }| tally)
+        run_benchmark(benchmark.run()).await
     };
     let Some(mut tally) = tally else { return Ok(Exit::Failed) };
     if existing.part.is_none() {

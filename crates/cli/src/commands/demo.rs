@@ -1,8 +1,7 @@
 use std::path::PathBuf;
 
-use anyhow::Context;
 use bursa_bench::{
-    Benchmark, Cluster, LocalOptions, Options, Results, get_core_count, print_status,
+    Cluster, InteractiveBenchmark, LocalOptions, Options, get_core_count, print_status,
     run_until_interrupted,
 };
 use bursa_client::Client;
@@ -15,8 +14,10 @@ use crate::exit::Exit;
 
 const WORKLOAD: &str = include_str!("demo.toml");
 
-/// A machine with fewer cores gets fewer nodes and a proportional share of the load.
-const FULL_LOAD_CORE_COUNT: usize = 12;
+/// A machine with fewer cores gets a proportional share of the load.
+const FULL_LOAD_CORE_COUNT: usize = 32;
+/// A machine with fewer cores gets three nodes.
+const SIX_NODE_CORE_COUNT: usize = 12;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,7 +37,7 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
     let mut workload = Workload::parse(WORKLOAD)?;
     let scale = (get_core_count() as f64 / FULL_LOAD_CORE_COUNT as f64).min(1.0);
     let options = LocalOptions {
-        node_count: if scale < 1.0 { 3 } else { 6 },
+        node_count: if get_core_count() < SIX_NODE_CORE_COUNT { 3 } else { 6 },
         replica_count: Default::default(),
         // A browser would warn about the cluster's own certificate authority.
         tls: false,
@@ -56,17 +57,16 @@ async fn run_demo(arguments: Arguments) -> anyhow::Result<Exit> {
     let endpoint = choose_dashboard_endpoint(&cluster, &client, &mut workload).await?;
     print_status(format_args!("Dashboard: {endpoint}/\nToken:     {}\n", cluster.config.token));
     print_status(
-        "A normal day comes first. Payday starts at 6 s, when four shards get 80% of the traffic,\n\
-         and at 12 s the node that leads a merchant shard is killed.\n",
+        "It is payday: four shards get 80% of the traffic. Each customer's payment is one HTTP request,\n\
+         with three more for the balance, the status and the statement. Payroll comes in batches.\n\
+         At 10 s, the node that leads a merchant shard is killed.\n",
     );
 
     let options = Options { scale, ..Options::default() };
-    let benchmark = Benchmark::prepare(&mut cluster, &workload, options).await?;
-    let Some(Results { tally, audit }) = run_benchmark(benchmark.run()).await else {
-        return Ok(Exit::Failed);
-    };
+    let benchmark = InteractiveBenchmark::prepare(&mut cluster, &workload, options).await?;
+    let Some(tally) = run_benchmark(benchmark.run()).await else { return Ok(Exit::Failed) };
     let report = tally.into_report();
-    let audit = format_audit(&audit.context("no audit was taken")?, &client.get_assets());
+    let audit = format_audit(&client.audit().await?, &client.get_assets());
     print_line(&format!("\n{report}\n\n{}", audit.trim_end()))?;
     if arguments.keep_running {
         print_status("\nThe cluster keeps running. Ctrl-C stops it and deletes its data.");

@@ -107,7 +107,7 @@ pub enum Command {
     Resend(resend::Arguments),
     /// Create, list or revoke API tokens
     Token(token::Arguments),
-    /// Settle a payday on a temporary local cluster, with a node killed at the peak
+    /// Settle an interactive payday on a temporary local cluster, with a node killed at the peak
     Demo(demo::Arguments),
     /// Run a workload against real nodes and check every transfer
     Bench(bench::Arguments),

@@ -313,6 +313,7 @@ fn demo_settles_payday_outside_the_checkout() {
     let directory = TestDirectory::create();
     let output = directory.run_command("demo --data-dir data").assert_code(0);
     let output = output.assert_contains("Dashboard: http://").assert_contains("kill node");
+    let output = output.assert_contains("statement");
     assert!(output.assert_contains(" 0 violations").stdout.trim_end().ends_with(" ok"));
     assert_data_deleted(&directory);
 }
