@@ -5,7 +5,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 use uuid::Uuid;
 
-/// For `#[serde(flatten)]`.
+// For `#[serde(flatten)]`. A doc comment would appear in the OpenAPI document.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 pub struct DetailsView {
     /// The sender's text. Escape it wherever it is shown.

@@ -1,5 +1,8 @@
 //! The parts of the OpenAPI document that all handlers have in common.
 
+#[cfg(test)]
+mod reference;
+
 use serde_json::{Value, json};
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, Info, OpenApi, Ref, RefOr, ResponseBuilder};

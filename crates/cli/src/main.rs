@@ -21,7 +21,7 @@ use crate::exit::Exit;
 
 /// A sharded, replicated payment ledger.
 #[derive(Parser)]
-#[command(version, after_help = exit::EXIT_CODE_HELP)]
+#[command(name = "bursa", version, after_help = exit::EXIT_CODE_HELP)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -47,4 +47,18 @@ fn run_command(command: Command) -> anyhow::Result<Exit> {
     // A large cluster needs more sockets than the usual soft limit of 1,024.
     rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the open file limit")?;
     command.run()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reference_page_is_current() {
+        let options = clap_markdown::MarkdownOptions::new()
+            .title("Command-line reference".into())
+            .show_footer(false);
+        let page = clap_markdown::help_markdown_custom::<Arguments>(&options);
+        expect_test::expect_file!["../../../docs/reference/cli.md"].assert_eq(&page);
+    }
 }
