@@ -154,7 +154,12 @@ fn render_basic_type(name: &str, schema: &Value) -> String {
 /// utoipa puts the description of an optional reference in its variant.
 fn get_description(value: &Value) -> String {
     let mut candidates = [value].into_iter().chain(get_items(&value["oneOf"]));
-    candidates.find_map(|it| it["description"].as_str()).unwrap_or_default().replace('\n', " ")
+    candidates
+        .find_map(|it| it["description"].as_str())
+        .unwrap_or_default()
+        .split_whitespace()
+        .collect::<Vec<_>>()
+        .join(" ")
 }
 
 fn get_text(value: &Value) -> &str {

@@ -75,6 +75,12 @@ impl From<Closure> for ClosureView {
 }
 
 /// Close an account for ever, and move its balance to another
+///
+/// The request waits up to 10 s for `closed`. The closure continues by itself, and the request is
+/// safe to resend. A frozen account, or one with a spending limit, needs an `admin` token. Status 409
+/// means that `sweep_to` is closing or closed, that `freeze_version` is outdated, or that the closure
+/// has another target, which can change only while `blocked_by` is `sweep_target_closed`. A shard
+/// closes up to 65,536 accounts at a time.
 #[utoipa::path(post, path = "/v1/accounts/{id}/close", tag = "accounts",
     security(("token" = ["transfer"])), params(OrdinaryAccountPath, CloseQuery),
     request_body = CloseBody,

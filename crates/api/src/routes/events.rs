@@ -122,6 +122,18 @@ impl Serialize for EventId {
     }
 }
 
+/// In a `debit`, `from` has paid `amount + fee`, and in a `credit`, `to` has received `amount`. A
+/// transfer is one of each, with the same `id` and, across shards, the same `sequence`. `rejected`
+/// gives an id its final `reason`.
+///
+/// `hold_created` reserves `amount`, and the other `hold_` kinds release all of it. A capture's
+/// `debit` is the next event. `account_created` names the account in `to`. `frozen`, `unfrozen`,
+/// `account_closing` and `account_closed` name it in `from`, and the last two have the sweep's target
+/// in `to`.
+///
+/// The rest follow a recovery. In a `shortfall`, the recovery account pays `to` what it lacks for the
+/// next debit, and in a `repayment`, `from` returns some of that. `pair_resumed` has shards in `from`
+/// and `to`. `recovered` follows the last restored debit and credit.
 #[derive(
     Clone, Copy, PartialEq, Eq, Serialize, ToSchema, EnumString, IntoStaticStr, VariantNames,
 )]

@@ -77,6 +77,9 @@ pub fn create_feed_events(shard: ShardId, event: Event) -> impl Iterator<Item = 
 }
 
 /// Get a page of all shards' events, and wait for one if there is none
+///
+/// With `cursor=latest`, the answer is 503 unless every shard answers. A cursor has up to 800
+/// characters with 64 shards, and 9,600 with 1,024.
 #[utoipa::path(get, path = "/v1/events", tag = "shards",
     security(("token" = ["read"])), params(FeedQuery),
     responses((status = OK, description = "One page of events.", body = FeedView)))]

@@ -297,6 +297,10 @@ pub(super) async fn void_holds(
 /// Pays up to the held amount to the hold's payee, or to `legs`, and releases the rest. The payment
 /// has the hold's `reference` and `code` unless the capture gives its own. Unless the status is
 /// `saved`, `credited` or `unknown`, the hold stays as it was.
+///
+/// The reasons for `rejected` include `unknown_hold`, `hold_captured` (with other fields),
+/// `hold_voided`, `hold_expired` and `amount_exceeds_hold`. A frozen payer gets `retry_later` with
+/// `account_frozen`.
 #[utoipa::path(post, path = "/v1/accounts/{id}/holds/{uuid}/capture", tag = "holds",
     security(("token" = ["transfer"])), params(HoldPath, WaitQuery),
     request_body = Option<SingleCapture>,

@@ -212,6 +212,9 @@ impl From<AssetTotals> for TotalsView {
 }
 
 /// Sum all money at one consistent cut
+///
+/// The answer is 503 unless every shard has a leader and no pair is halted. The outer totals are of
+/// the first asset, and the outer `ok` covers all assets.
 #[utoipa::path(get, path = "/v1/audit", tag = "supply", security(("token" = ["read"])),
     responses((status = OK, description = "The totals.", body = AuditView)))]
 pub(super) async fn run_audit(access: ReadAccess) -> Result<axum::Json<AuditView>, Problem> {

@@ -75,6 +75,9 @@ pub(super) async fn list_tokens(access: AdminAccess) -> Result<axum::Json<Tokens
 }
 
 /// Create a token with a name that is not in use
+///
+/// The token is shown only in this response. If the response is lost, revoke the name and create it
+/// again.
 #[utoipa::path(post, path = "/v1/tokens", tag = "tokens", security(("token" = ["admin"])),
     params(VersionQuery), request_body = Token,
     responses((status = OK, description = "The token with its secret.", body = CreatedToken)))]

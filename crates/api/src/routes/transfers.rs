@@ -356,6 +356,9 @@ pub(super) async fn cancel_transfer(
 #[schema(as = Trace)]
 pub(super) struct TraceView {
     result: ResultView,
+    /// `in_outbox` at the source, `queued` at the destination, `credited` or `rejected`. With
+    /// `destination_unavailable` the receipt waits for a leader, and with `pair_halted` for a rewound
+    /// shard to reconcile. An `incomplete` transaction has lost a posting in a recovery.
     #[schema(
         pattern = "^(rejected|in_outbox|queued|pair_halted|destination_unavailable|credited|incomplete)$"
     )]

@@ -53,18 +53,28 @@ enum Action {
     #[command(mut_group("GroupOptions", |group| group.required(true)))]
     List(GroupOptions),
     /// Block debits from an account. It can still be credited
-    Freeze { account: AccountArgument },
+    Freeze {
+        /// An account id or @EXTERNAL_ID
+        account: AccountArgument,
+    },
     /// Allow debits from an account again
-    Unfreeze { account: AccountArgument },
+    Unfreeze {
+        /// An account id or @EXTERNAL_ID
+        account: AccountArgument,
+    },
     /// Close an account for ever, and move its balance to another. Safe to repeat
     Close {
+        /// An account id or @EXTERNAL_ID
         account: AccountArgument,
         /// The account that gets the balance
         #[arg(long, value_name = "ACCOUNT")]
         sweep_to: AccountArgument,
     },
     /// Show the progress of an account's closure
-    Closure { account: AccountArgument },
+    Closure {
+        /// An account id or @EXTERNAL_ID
+        account: AccountArgument,
+    },
 }
 
 #[derive(clap::Args)]

@@ -33,9 +33,13 @@ enum Action {
         full: bool,
     },
     /// List the backups in a store, oldest first, and exit with 2 if it has none. Needs no cluster
-    List { url: String },
+    List {
+        /// The store of the backups
+        url: String,
+    },
     /// Read every object of the backups, and exit with 1 if one is damaged or missing
     Verify {
+        /// The store of the backups
         url: String,
         /// Verify only this backup
         #[arg(long, value_name = "ID")]

@@ -15,6 +15,7 @@ use crate::submission::{format_cancel_command, report_result};
 pub struct Arguments {
     /// The payer: an account id, @EXTERNAL_ID, issuer (for a mint) or fees:SHARD
     account: AccountArgument,
+    /// The transfer's id
     #[arg(value_name = "UUID")]
     id: TransferId,
     /// Assert that ACCOUNT is the payer, which skips the search for a payment to it

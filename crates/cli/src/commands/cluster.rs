@@ -48,6 +48,7 @@ enum Action {
     },
     /// Move every replica off a node, and wait until it holds none
     DrainNode {
+        /// The node's index, as in `bursa status`
         node: NodeId,
         /// Return once the drain has started
         #[arg(long)]
@@ -58,6 +59,7 @@ enum Action {
     },
     /// Remove a drained or dead node for good
     RemoveNode {
+        /// The node's index, as in `bursa status`
         node: NodeId,
         /// Also remove a dead node that retains a history, which may hold confirmed transfers
         #[arg(long)]

@@ -29,6 +29,7 @@ enum Action {
     },
     /// Move every shard's fees in an account's asset to that account. Safe to repeat
     Collect {
+        /// The account that receives the fees
         #[arg(long, value_name = "ACCOUNT")]
         to: AccountArgument,
     },

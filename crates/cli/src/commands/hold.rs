@@ -84,6 +84,7 @@ struct Creation {
 struct HoldName {
     /// The payer: an account id or @EXTERNAL_ID
     account: AccountArgument,
+    /// The hold's id
     #[arg(value_name = "UUID")]
     id: TransferId,
 }

@@ -17,10 +17,14 @@ pub struct Arguments {
 #[derive(clap::Subcommand)]
 enum Action {
     /// Show an account's limits, and how much of them it has used
-    Show { account: AccountArgument },
+    Show {
+        /// An account id or @EXTERNAL_ID
+        account: AccountArgument,
+    },
     /// Replace both limits of an account. An omitted one is removed
     #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
     Set {
+        /// An account id or @EXTERNAL_ID
         account: AccountArgument,
         /// The most that it may pay or hold per day (UTC), in major units
         #[arg(long, value_name = "AMOUNT", group = "limits", allow_negative_numbers = true)]
@@ -30,7 +34,10 @@ enum Action {
         month: Option<String>,
     },
     /// Remove both limits of an account
-    Clear { account: AccountArgument },
+    Clear {
+        /// An account id or @EXTERNAL_ID
+        account: AccountArgument,
+    },
 }
 
 pub async fn run(Arguments { action, client }: Arguments) -> anyhow::Result<Exit> {

@@ -7,8 +7,10 @@ use crate::table::format_fields;
 
 #[derive(clap::Args)]
 pub struct Arguments {
+    /// The payer: an account id or @EXTERNAL_ID
     #[arg(long, value_name = "ACCOUNT")]
     from: AccountArgument,
+    /// The payee: an account id or @EXTERNAL_ID
     #[arg(long, value_name = "ACCOUNT")]
     to: AccountArgument,
     #[command(flatten)]

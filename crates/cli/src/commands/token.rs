@@ -21,6 +21,7 @@ pub struct Arguments {
 enum Action {
     /// Create a token and print it. It cannot be shown again
     Create {
+        /// The token's name: 1 to 64 letters, digits, dots, hyphens or underscores
         name: String,
         /// What the token may do. `admin` includes every scope, `transfer` includes `read`, and `read`
         /// includes `metrics`
@@ -34,7 +35,10 @@ enum Action {
     List,
     /// Revoke a token, and wait until every shard has confirmed that. For an `admin` or `metrics`
     /// token, also wait for every node. Safe to repeat
-    Revoke { name: String },
+    Revoke {
+        /// The token's name: 1 to 64 letters, digits, dots, hyphens or underscores
+        name: String,
+    },
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {

@@ -13,6 +13,7 @@ use crate::table::format_fields;
 pub struct Arguments {
     /// The payer: an account id, @EXTERNAL_ID, issuer (for a mint) or fees:SHARD
     account: AccountArgument,
+    /// The transfer's id
     #[arg(value_name = "UUID")]
     id: TransferId,
     #[command(flatten)]
