@@ -1,5 +1,5 @@
 # Three nodes in the namespace `bursa`. It needs Kubernetes 1.28 and the secret `bursa-nodes`.
-# docs/deploying.md has the commands.
+# docs/operating.md has the commands.
 apiVersion: v1
 kind: Service
 metadata: { name: bursa-nodes, namespace: bursa }

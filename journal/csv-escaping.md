@@ -19,3 +19,18 @@ The `csv` crate cannot be told to quote on two more characters, so `format_csv_c
 
 Payroll removes the inner apostrophes only from a results file. In any other file they are part of the reference, and removing them would change the ids of
 rows that 0.3.0 has paid.
+
+## Details as of `6731f75a`
+
+### References
+
+`"reference": "order 1042"` is your own text, of up to 64 bytes in UTF-8, and `"code": 5411` your own category, from 0 to 65,535. Null, and `""`, mean none.
+Neither need be unique, and statements filter by both. Every movement takes them, mints and holds too, but a payroll row does not.
+
+- Both statements show them, and so do the `debit`, `credit` and `rejected` events, the trace and the export.
+  JSON has it exactly as sent, and omits the field if there is none.
+- A reference can hold any character, so escape it where you show it. No log has it. The command line escapes control characters, except in CSV that goes to a file or a pipe.
+- Every CSV file has an apostrophe before what a spreadsheet could take for a formula: `=`, `+`, `-` or `@`, also behind spaces, apostrophes or control
+  characters. That applies at the start of a reference or an external id, where a tab or a carriage return counts too, and after each semicolon, tab or line break
+  in it, since Excel splits there in some locales. So `a;=1` is written as `"a;'=1"`.
+- They are fields of the transfer. **A resend with another reference or code, or without it, is `id_conflict`,** and the first use stands.

@@ -44,3 +44,22 @@ speed and keeps its typed check.
 With schemathesis's check of schema-valid requests on, the first run still failed twice. utoipa writes the format
 `u-int32`, so the code that added upper bounds to `uint32` had matched nothing. And JSON Schema counts `12.0` as an
 integer. That stays refused: a sender of `12.00` probably means major units, and would pay a hundredth.
+
+## Details as of `6731f75a`
+
+### Cursors
+
+Omit `cursor` or leave it empty for the first page, then pass each `next_cursor`. A page may be shorter than `limit`.
+Only an empty page means caught up, and its `next_cursor` resumes from there.
+
+A cursor is opaque text. It is valid on every node and does not expire. The server compares it with the history, so
+these get a 400 with the field `cursor` instead of a page that skips events:
+
+| The cursor | What to do |
+|---|---|
+| Was altered, or is of another shard, account or history. A restored cluster has the same history up to the cut | Use the cursor that this resource returned |
+| Follows events that a recovery or a restore removed | Read again from an earlier cursor, or from the start, and compare by `id` |
+
+Cursors that version 0.1.0 issued are accepted up to the end of the history. They cannot be compared with it, so one that
+follows a recovery of its shard is refused. The same holds for a statement cursor of 0.2.0 with a token that is limited to
+accounts. Store the `next_cursor` of the first response.

@@ -27,3 +27,11 @@ A repayment lowers the balance and the debt alike, so it never changes what is a
 A debit gains one lookup in a `BTreeMap` that is empty unless a recovery had a shortfall, like the existing one for frozen accounts. Followers do nothing more per transfer.
 The ledger's `throughput` example built an entry in 414, 540 and 470 ns per transfer with the lookup, and in 499, 610 and 607 ns without it, in alternation. That was a development
 build on a busy machine, so it shows only that the cost is below that noise.
+
+## Details as of `6731f75a`
+
+### Debts
+
+If a recovery restores a debit but not its funds, the recovery account pays the shortfall, and the payer owes that amount as its `debt`. It can spend only what exceeds the debt,
+though its open holds can be captured. Each block repays what the balance covers, even from a frozen account. So a complete `resend` brings
+`recovery_adjustment` to zero. The debt of an account that is closed first stays in it, as do shortfalls from before 0.4.0, which are no debts.

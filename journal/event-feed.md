@@ -96,3 +96,70 @@ starved of CPU, and the nodes used 0.4 to 0.7 cores without any consumer.
 
 Shared pages alone were a wrong guess. Pages that are planned milliseconds apart end at different cursors, so consumers that diverged once never met again, and each read
 every shard.
+
+## Details as of `6731f75a`
+
+### Event feed
+
+`GET /v1/events?cursor=&limit=&wait_ms=&shards=` returns the events of all shards, with one cursor. It needs a token that
+is not limited to accounts. `bursa relay` delivers it to a webhook.
+
+```json
+{"events": [{"event_id": "1-419-0-7d20c3e5", "shard": 1, "index": 419, "kind": "debit", "height": 812,
+             "unix_ms": 1799345678123, "id": "...", "from": 1, "to": 2, "amount": "1250", "fee": "3", "sequence": 17}],
+ "next_cursor": "AQQCAAkAo0cBAAAgABkEr2Ye", "unavailable_shards": []}
+```
+
+| Parameter | Meaning |
+|---|---|
+| `cursor` | The previous `next_cursor`, from any node. Empty starts at the first event. `latest` starts after the newest, and is a 503 unless every shard answers. |
+| `limit` | The most records in the page. The halves of a local transfer are one record, with one `index`, and no page splits them. |
+| `wait_ms` | If there is no event, how long to wait for one. Default 0. The answer comes as soon as one is committed. From 32, 64 and 128 waiting requests, a node answers in rounds of 10, 20 and 40 ms, unless the page is full. |
+| `shards` | Only these, as in `0-15,32`, so that consumers can divide the feed. The cursor keeps its position in the others, which is their start after `latest`. |
+
+- **Each event comes exactly once** to a reader that passes each `next_cursor`, through any failover. Store the cursor together with the
+  effects of its page. A repeated request may return another selection of the events after its cursor.
+- **`event_id` is the key to deduplicate by.** It is opaque, unique in the cluster and the same on every read, also in a shard's own events. `(shard, index)` is
+  no such key: the halves of a local transfer share it, and a recovery or a restore gives it to new events.
+- Each shard's events come in apply order, with consecutive `index` from 0. Different shards have no order, so a `credit` can
+  come before its `debit`.
+- **Caught up** is a page with no `events` and no `unavailable_shards`. The reader has then seen everything that was committed before
+  it sent the request.
+- **A shard that is down holds up no other.** It is listed in `unavailable_shards` after 3 s without an answer, as is one whose unread events
+  need an archive that is down. Its events follow when it returns. Until it is listed, a response can be up to 3 s late. If no shard answers, the response is a 503.
+- A slow shard gets twice its last response time instead of 3 s, up to 10 s. A node that has never had an answer from any shard waits 10 s.
+- Shards with unread events take turns and share a page equally, so a busy one delays a quiet one by a few pages at most.
+- The cursor is checked against the history like a shard's own. It stays valid after a recovery or a restore that kept every event
+  before it. Otherwise it is a 400 that names the shard, and nothing is skipped.
+- The cursor has at most 800 characters with 64 shards, and 9,600 with 1,024. Allow for that in a proxy's limit on URLs.
+
+A waiting request costs the shards nothing. A node keeps one request open at each shard for all of its readers, and renews it every 2 s.
+
+### Events
+
+`GET /v1/shards/{index}/events?cursor=&limit=` is the shard's whole history in apply order, in pages.
+
+```json
+{"events": [{"event_id": "1-419-0-7d20c3e5", "kind": "debit", "height": 812, "unix_ms": 1799345678123, "id": "...",
+             "from": 1, "to": 2, "amount": "1250", "fee": "3", "sequence": 17}], "next_cursor": "1a4_7d20c3e5_c8a61f09"}
+```
+
+| `kind` | Meaning |
+|---|---|
+| `debit` | `from`, on this shard, paid `amount + fee`. |
+| `credit` | `to`, on this shard, received `amount`. Its `fee` is 0. |
+| `rejected` | The id got the final `reason`. `id_conflict` is not recorded. |
+| `hold_created` | `from` reserved `amount` for `to`. |
+| `hold_captured`, `hold_voided`, `hold_expired` | The hold ended, and its whole `amount` is no longer held. A capture's `debit` is the next event. |
+| `account_created` | Account `to` was created. |
+| `frozen`, `unfrozen` | Account `from` was frozen or unfrozen. |
+| `account_closing`, `account_closed` | The closure of account `from`, with the sweep target `to`, began or is complete. The first repeats if a request changes the target or overrides a freeze. |
+| `pair_resumed` | The halted pair from shard `from` to shard `to` has resumed. |
+| `shortfall` | The recovery account paid `amount` to `to`, which lacked it for the restored debit that follows. |
+| `repayment` | `from` returned `amount` of its debt to the recovery account. Its `id` is nil. |
+| `recovered` | A recovery has restored its last debit and credit. |
+
+A cross-shard transfer is a `debit` on one shard and a `credit` on the other, with the same `id` and `sequence`. A local
+transfer is a `debit` directly followed by its `credit`, with a null `sequence`; the two count once toward `limit`, so
+no page splits them. Other fields that a kind does not use are zero. Genesis accounts have no events. `unix_ms` is the
+leader's wall clock, and never goes back within a shard. Entries of 0.2.0 and earlier may.

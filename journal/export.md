@@ -64,3 +64,49 @@ dev profile and 0.3.0 the release profile, so the times overstate the cost: CSV,
 | Parquet, now | 0.39 to 0.87 s | 1.69 to 2.56 s | 416 to 479 MiB | 74 MiB |
 | CSV, 0.3.0 | 0.40 to 0.82 s | 1.17 to 1.31 s | 286 to 315 MiB | 202 MiB |
 | CSV, now | 0.65 to 1.38 s | 1.50 to 2.00 s | 301 to 331 MiB | 203 MiB |
+
+## Details as of `6731f75a`
+
+### Export
+
+`bursa export DIRECTORY` needs a `read` token that is not limited to accounts, and a leader for every shard. Transfers go on meanwhile.
+
+| Flag | Default | Meaning |
+|---|---|---|
+| `--format` | `parquet` | Or `csv` |
+| `--from TIME` | The first event | Only the events at or after this time |
+| `--to TIME` | Now | Only the events before this time, and the balances after them. A time in the future is refused. |
+| `--only` | | `events`, or `balances` for the other two tables |
+
+| File | One row per | Columns |
+|---|---|---|
+| `events.parquet` | Event, by shard and `index`. A local transfer has two. | `shard`, `index`, `kind`, `height`, `time`, `id`, `from_account`, `from_name`, `to_account`, `to_name`, `amount`, `fee`, `sequence`, `reason`, `reference`, `refund_of`, `leg_index`, `leg_count`, `code`, `first_payer`, `is_partial` (0 or 1), `asset` |
+| `balances.parquet` | Account that existed at `--to`, and fee account. The issuer has none. | `shard`, `account`, `name`, `external_id`, `balance`, `asset`, `group_name` |
+| `in_flight.parquet` | Receipt that was debited and not yet credited at `--to` | `source_shard`, `destination_shard`, `sequence`, `time`, `id`, `from_account`, `to_account`, `amount`, `from_name`, `to_name`, `asset` |
+| `summary.json` | | `cluster_id`, `currency_decimals`, `from`, `to`, `row_counts`, and the audit's `supply`, `balances`, `fees`, `in_flight` and `recovery_adjustment` at `--to`. Those are of the first asset, and `assets` has each one's. `--json` prints the same. |
+
+In DuckDB, this gives `supply` plus `recovery_adjustment`. With several assets, filter both tables by `asset`:
+
+```sql
+SELECT (SELECT sum(balance) FROM 'january/balances.parquet')
+     + (SELECT coalesce(sum(amount), 0) FROM 'january/in_flight.parquet');
+```
+
+- Amounts, in minor units, and account ids are signed 64-bit integers. A larger value in a rejected transfer is null.
+- A system account has a null id, and a name such as `issuer` or `fees:0` in the `name`, `from_name` or `to_name` column.
+- `id` and `refund_of` are text, as in the API.
+- `time` is in UTC, with milliseconds. In CSV it is RFC 3339, and null is an empty cell.
+- In CSV, the header is quoted, and text is escaped so that no spreadsheet evaluates it. Parquet has the text unchanged.
+- With the same `--from` and `--to`, a later export has the same rows.
+
+DuckDB, pyarrow, pandas, Polars and fastparquet read the Parquet files with their default options. CSV has no types, so a reader guesses them from
+the first rows, and may take a reference or an external id such as `007` for a number. Prefer Parquet, or name the types:
+
+| Reader | Call |
+|---|---|
+| DuckDB | `read_csv('january/events.csv', types = {'reference': 'VARCHAR'})` |
+| pandas | `read_csv(path, dtype={"reference": "string"}, dtype_backend="numpy_nullable", keep_default_na=False, na_values="")` |
+| Polars | `read_csv(path, schema_overrides={"reference": String})` |
+
+`DIRECTORY` must not exist. It is written as `DIRECTORY.XXXXXX.partial`, with mode 0700, and renamed once every file is synced. An error
+or Ctrl-C removes it. After a kill, delete it yourself. The exit code is 1 if the rows do not sum to the supply, or a shard was recovered meanwhile.

@@ -62,3 +62,38 @@ one keeps a gap of its own.
 A node with an old map receives packets from members that it does not know, but has no address to answer to, so the
 member never learns that the map is old. Putting addresses into the health message would have given the transport a second
 source of them. Instead a member sends its map once a second to a silent peer with a lower id; only those can lack it.
+
+## Details as of `6731f75a`
+
+### Health
+
+`bursa status` gives one of four verdicts. `--wait 10m` waits for one of the first two. Use it before you stop, erase or
+restore the next node; no further delay is needed.
+
+| Verdict | Meaning |
+|---|---|
+| `healthy` | Every kind of transfer can be paid now, and still can after any one node fails or loses its disk, or any two with five replicas |
+| `no_redundancy` | Nothing is wrong, but with one or two nodes the cluster survives no failure |
+| `degraded` | Every shard takes transfers, but some may fail now or after one more failure. The notes below the tables name the cause. |
+| `unavailable` | A shard has no leader, is closed by a recovery, has halted a pair, or has no disk space. The exit code is 1. |
+
+`healthy` requires all of these. Congestion and overload do not affect it.
+
+- Every node is ready, has no fault, has a working disk with free space, and can use the archive if there is one. A node is `disk_stalled` while a
+  WAL write hangs, or once writes of its segments, snapshots, `node` file or cluster map have kept failing for 3 s, as without a free inode.
+- Each shard's members are the placed nodes, all are caught-up voters, and each of them knows that.
+- Every replica has its id index, and no file or archived object is known to be damaged.
+- No receipt is unacknowledged after twice the delay bound.
+
+A rebuilt replica reads its id index from the archive. Until it has, it votes, but leads only if no replica with an index
+can. If it has the longest log, it wins the election and hands over once a peer has caught up.
+
+`/readyz` is for load balancers. It is 200 while each replica of the node is a committed, caught-up voter. It stays 200
+while another node is down and through the election that follows, for up to 3 s without a leader. It is 503 once the node
+hears from no majority, or is much slower than its peers. A node that has no replica assigned is ready while it hears from any other member.
+
+### Zones
+
+The verdict is about one node. If nodes have zones, the `zones` line says `any one may fail`, or names each zone whose
+failure would now stop shards, as in `losing east stops 32 shard(s)`. That happens while a node is down, and for good with
+fewer than three zones; `drain-node` then prints a warning. With `--json`, see `survives_zone_failure` and `critical_zones`.

@@ -108,3 +108,76 @@ mid-sized payers. In addition, a payer's first 16 holds may use a reserve, which
 the worst-case memory of holds. A token without that limit can still exhaust it, but can also spend every account's money.
 
 The limit on closures needs no such rule: a limited token names at most 16,384 of the 65,536 accounts that may be closing.
+
+## Details as of `6731f75a`
+
+### Create a hold
+
+```
+POST /v1/holds
+{"holds": [{"id": "019b7c1e-5b10-7a44-8c21-0e6f3d9a1b52", "from": 1, "to": 2, "amount": "5000", "expires_in_ms": 900000}]}
+
+{"results": [{"id": "019b7c1e-5b10-7a44-8c21-0e6f3d9a1b52", "status": "held", "state": "held", "expires_at_ms": 1799346578123, "replayed": false}]}
+```
+
+All five fields are required, and `reference` and `code` are optional. `expires_in_ms` is from 1 to 2,592,000,000 (30 days), and counts from the attempt that is saved. A hold is rejected
+for a transfer's reasons, such as `insufficient_funds` or an unknown payee. It pays no fee, and congestion does not affect it.
+
+A resend with the same `to`, `amount`, `reference` and `code` is `held` with `"replayed": true`, even after the hold has ended. It reserves nothing and does not
+extend the hold: `state` says whether that is still `held`, or `captured`, `voided` or `expired`. Only an open hold has `expires_at_ms`.
+
+An account can have 131,072 open holds, and no more than are left of its shard's 1,048,576. Its first 16 may also use a reserve of another 1,048,576, which all
+tokens that are limited to accounts cannot exhaust together. Beyond that, a new hold gets `retry_later` with `too_many_holds`.
+
+### End a hold
+
+| Request | Result |
+|---|---|
+| `POST /v1/accounts/{id}/holds/{uuid}/capture?wait=` `{"amount": "4200", "max_fee": "5"}` | The payment's: `saved` or `credited` |
+| `POST /v1/accounts/{id}/holds/{uuid}/void` | `voided` |
+| `POST /v1/holds/capture?wait=` `{"captures": [{"id": "<uuid>", "from": 1, "amount": "4200", "max_fee": "5"}]}` | `{"results": [...]}` |
+| `POST /v1/holds/void` `{"voids": [{"id": "<uuid>", "from": 1}]}` | `{"results": [...]}` |
+
+`{id}` is the payer. A capture pays `amount` to the hold's payee, and releases the rest. Without `amount`, or without a body, it pays the whole
+hold; `null` is a 400. The payment is an ordinary transfer with the hold's id. Its fee comes from the available balance or the released rest.
+With `"legs": [{"to": 2, "amount": "3700"}, {"to": 7, "amount": "500"}]` it pays those payees instead, all or none, as a split does.
+The payment has the hold's `reference` and `code`, unless the capture gives its own.
+A resend of the void, or of the same capture, returns the same outcome with `"replayed": true`.
+
+None of these results changes an open hold, and none is recorded as an event except the first `unknown_hold`:
+
+| `status` | `reason` | Cause |
+|---|---|---|
+| `rejected` | `unknown_hold` | The payer has no hold with this id, or it was rejected. An unused id becomes `cancelled`, so a delayed creation cannot land. |
+| | `id_conflict` | The id is a transfer's. A shard that was recovered or restored may have lost the hold and kept its payment, so it answers as for a captured hold. |
+| | `hold_captured` | The hold was captured. For a capture, with other fields. |
+| | `hold_voided`, `hold_expired` | The hold has ended without a payment. |
+| | `amount_exceeds_hold`, `invalid_amount` | `amount` is above the hold's, or is 0. |
+| | `account_closed` | The payee is closing or closed. Void the hold, or it stays until it expires. |
+| `retry_later` | `fee_too_low`, `congested`, `destination_unavailable`, `disk_full` | As for a transfer. The hold can expire meanwhile. |
+| | `account_frozen` | The payer is frozen. Its holds can still be voided, and expire. |
+
+A hold expires when the time of its shard's log reaches `expires_at_ms`. No capture succeeds from then on, and the funds are available within two blocks;
+a block expires at most 131,072, and none while the shard reconciles after a recovery. That time is the leader's clock, and never goes back. A clock that jumps ahead expires holds early. While the log's
+time then stands still, new holds expire after their lifetime in blocks.
+
+### Read a hold
+
+`GET /v1/accounts/{id}/holds/{uuid}` is a 404 unless the hold was created. `{id}` is the payer, but a token that is limited to the payee may read it too.
+`GET /v1/accounts/{id}/holds?cursor=&limit=` has the payer's open `holds` by ascending id, up to 1,000, and `next_cursor`, which is null on the last page.
+
+```json
+{"id": "...", "from": 1, "to": 2, "amount": "5000", "state": "captured", "captured_amount": "4200",
+ "capture": {"id": "...", "status": "credited", "fee": "0", "sequence": 17, "replayed": false}}
+```
+
+`state` is `held` (with `expires_at_ms`), `captured` (with `captured_amount` and the payment's result), `voided` or `expired`.
+
+A payer's holds and transfers share one id space, and a transfer with a hold's id is always an `id_conflict`. The routes that take a transfer's id describe the
+hold's payment:
+
+| The hold is | Look up | Cancel |
+|---|---|---|
+| `held` | `unknown` with `hold_open`; its trace is a 404 | Voids it: `rejected` with `hold_voided` |
+| `captured` | `saved` or `credited` | The same |
+| `voided`, `expired` | `rejected` with `hold_voided` or `hold_expired` | The same |

@@ -202,3 +202,66 @@ hyper closes a connection whose body is dropped unread, and the kernel resets it
 
 Where the node must close, it says so, shuts down its side, and discards input until the client closes, for at most 30 s. It does not linger on other closes,
 since idle connections would delay every shutdown. Through nginx, nine refused batches of 935 kB now all get 403, and the next read 200.
+
+## Details as of `6731f75a`
+
+### Conventions
+
+- Requests need `Authorization: Bearer TOKEN`. Tokens explains the scopes.
+- A later version may add fields to a response, and values to a `status`, `reason`, `kind`, `scope` or `health`. Accept both.
+- Every route refuses a query parameter or a body field that it does not know, and one that is repeated, with 400.
+- Bodies are JSON objects in UTF-8, whatever their `Content-Type`. A route without a body also accepts `{}`.
+- Amounts are in minor units. Responses use decimal strings; requests may use strings of digits or integers.
+  A number with a decimal point is a 400, even `12.00`.
+- Account ids are integers, and an account belongs to shard `id % shard_count`. The system accounts
+  also have names.
+- Reads of accounts, transfers, statements, events and shards are linearizable per shard.
+- A node retries internally for up to 10 s, so set the HTTP client's timeout above that.
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Transfers, holds or external ids per request | 16,384 | 400 |
+| Request body | 4 MiB, received within 30 s | 413, 408 |
+| Request line and headers | 32 KiB; 64 KiB above 2,048 shards | 431 |
+| Open streams of an HTTP/2 connection | 256 | The client waits, or the stream is refused |
+| Unread request bodies of an HTTP/2 connection | 512 KiB, and 128 KiB per stream | Flow control stops the client |
+| Streams that are reset before the node has started them | 256 at once | The connection is closed |
+| Memory for the requests in progress on a node | 192 MiB | A large request waits 3 s, then 503 |
+| Memory for the pages in progress on a node | 192 MiB | A large page waits 30 s, then 503 |
+| `limit` of a page | 1 to 65,536; default 1,000 | 400 |
+| `wait_ms` | 0 to 60,000 | 400 |
+| Requests with `wait_ms` that are open on a node | 4,096, and 1,024 per token | 503 |
+| `external_id` | 1 to 128 bytes | 400 |
+| `reference` | 64 bytes | 400 |
+| `legs`, `postings` | 1 to 16 | 400 |
+| Payers named in one transaction | 64 | 400 |
+
+### Errors
+
+An error is an RFC 9457 document of type `application/problem+json`. `field` names the parameter, header or
+body field at fault, or is `body`, `query` or `path` if the fault is in the whole.
+
+```json
+{"type": "about:blank", "title": "Bad Request", "status": 400, "field": "transfers[1].to",
+ "detail": "transfers[1].to: required unless there are legs"}
+```
+
+| Status | Meaning |
+|---|---|
+| 400 | The request is malformed. One malformed transfer refuses its whole batch. |
+| 401, 403 | The token is missing, unknown or revoked; it lacks the scope or the account. |
+| 404, 405 | No such route, account, transfer, shard or token; the route lacks this method. |
+| 409 | A precondition does not hold, or the request contradicts an earlier one. |
+| 408, 413 | The body is too slow; too large. |
+| 503 | No leader answered in time, the node is overloaded, or a refusal followed an attempt that may have taken effect. Carries `Retry-After`. |
+
+A request that got a 4xx changed nothing, except for a cancel that names a payee and a bulk creation. After a 5xx or a broken connection it may have taken effect: resend
+it unchanged, to any node. A well-formed transfer that fails is not an HTTP error, but a result with status 200.
+
+An error can precede the end of the request's body. The node then discards the rest for up to 30 s, and keeps the connection. After a 408, a 413, or an error for a
+request with `Expect`, it sends `Connection: close`, and discards input before it closes, so that the client can read the status.
+
+A 4xx covers only its own request: an earlier one that got no answer may have taken effect, or still may. If a token is revoked while
+its request is open, the transfers keep their known results and the others are `unknown`.
+
+A 401 holds on every node. A node that does not know a token asks shard 0 first, and answers 503 if that takes over 3 s.

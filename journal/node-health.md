@@ -59,7 +59,7 @@ on a 32-core machine with a load average of 190 to 330. That starved all nodes, 
 ## On a quiet machine
 
 `workloads/faults.py` ran at 30,000 transfers/s, and at half of that for the slow faults, before and after three changes. The first series had a prefill of a million and the second none,
-and other work on the gateway lies between them. The changes were not measured apart, but each concerns other rows. [The manual](../docs/node-health.md#measured) has the second series.
+and other work on the gateway lies between them. The changes were not measured apart, but each concerns other rows. [The manual](../docs/performance.md#failures) has the second series.
 
 | Case | Before | Cause | Change | After |
 |---|---|---|---|---|

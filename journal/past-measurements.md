@@ -406,7 +406,7 @@ as do the six leader kills.
 
 At 0.2.0, payday at 2,700,000/s was sustained in three of three runs, at 456,000 to 504,000 per CPU-second. One run of the normal day gave 33,000.
 
-An earlier alternation on one machine, by the [same method](../docs/performance.md#one-machine), favoured 0.3.0 where the current one favours 0.2.0:
+An earlier alternation on one machine, by the [same method](#performance-one-machine), favoured 0.3.0 where the current one favours 0.2.0:
 
 | Workload | Version | Runs | Result |
 |---|---|---|---|

@@ -80,3 +80,66 @@ A file of up to 64 KiB now runs on one thread. That change was not timed by itse
 
 A batch is downloaded whole, so 10 rows took about 600 ms in the day after the payer's ten million (load average 95). Reading only the
 chunks that hold the run's payees would fix that, and was not built.
+
+## Details as of `6731f75a`
+
+### Command line
+
+```sh
+bursa payroll run january.csv --from @acme --batch 2027-01 --expected-total 7400.50
+```
+
+| Action | Does |
+|---|---|
+| `check` | Lists every problem with its line number. Changes nothing |
+| `run` | Does the same check, has the shard pay the pending rows, and waits for them |
+| `status` | Reads each row's result from the ledger |
+| `list`, `show`, `cancel` | Need no file. They print the payer's batches with their latest runs, print one, or stop one that is scheduled or paying |
+
+| Flag | Meaning |
+|---|---|
+| `--expected-rows N`, `--expected-total X` | Control totals. A mismatch stops the command |
+| `--skip-line 1,2,40` | Skips those rows |
+| `--column amount="Net Pay"` | Reads a column under another header. `--column account=` ignores one |
+| `--decimal-separator point` or `comma` | How to read `1,234` |
+| `--sheet NAME` | The worksheet, if several could hold payments |
+| `--trust-columns` | `100,40` is two cells, and ignored numbers are not a second row. Account ids of 16 digits that end with 0 are not rounded. |
+| `--results FILE` | Writes every row's result as CSV. `--json` also lists them |
+| `--max-fee X` | The highest congestion fee per row. Default 0 |
+| `--allow-partial` | Pays despite unknown or closed payees, a frozen payer, too little money, or rows that were paid with other values. Overrides no guard |
+| `--stall-timeout 30s` | Cancels the unpaid rows once none has settled for this long |
+
+Ctrl-C or `SIGTERM` cancels the unpaid rows, writes the results and exits with 130. After a second signal or a kill, the shard may continue. Repeat the command to resume;
+it first waits for the batch's unfinished run, and never cancels one that was committed over HTTP. Stopping one of two concurrent commands leaves the other paying, and `payroll cancel` stops both.
+
+| `status` | Meaning | Exit code |
+|---|---|---|
+| `credited`, `saved` | Paid. A `saved` row's credit will follow | 0 |
+| `pending` | Not sent. With `unknown_external_id`, the payee was not found | 1 |
+| `rejected` | Refused for good, with a reason. `payee_already_paid` and `batch_not_open` are not recorded: a concurrent run or a recovery came first, so run again to see why | 1 |
+| `retry_later` | Unpaid at the stall timeout. Run again, perhaps with `--max-fee` | 3 |
+| `unknown` | The payer's shard did not answer. Run again | 4 |
+
+The command exits with its rows' highest code. A malformed file gives 1 from `check`, and 2 otherwise. The `--results` file is escaped, replaced atomically once
+the rows are looked up, and is itself a payroll file for the same batch.
+
+If a payee's shard does not answer within the timeout, `run` and a commit go on without checking that it exists. They pay nobody if they cannot look up an `external_id`.
+Ids that are plain numbers need every shard, and decimal, non-ASCII or padded ones need the shards of their other spellings.
+
+### Guards
+
+Another name or reference gives new ids. So the shard also records each batch, and each debit claims its payee in the same log entry. The first three guards also hold for concurrent runs.
+
+| Refused | Override |
+|---|---|
+| A name that differs from an earlier batch's only in case, spacing, punctuation, leading zeros or invisible characters | `--allow-similar-name` |
+| Pending rows whose payees and amounts match at least half of the smaller of them and another batch, which is unfinished or was active within a day | `--allow-same-content` |
+| A second payment to a payee in one batch | `--allow-repeated-payee` |
+| Pending rows after a recovery | `--pay-pending`, which `--retry-rejected` implies |
+| New or changed rows for a batch that has been inactive for over a day | `--reopen` |
+| An `external_id` that may be a rewritten form of another account's: `123` beside `00123` or `+123`, `1.1` beside `1.10`, two encodings of `é`, or `"ann "` beside `ann` | Give the `account` too |
+| A file whose rows were all paid over a day ago, or whose batch is scheduled | None |
+
+Resuming with the same rows needs no override again, except after a day or to retry rejected rows. A guard expires only once both the shard's clock and its count of blocks show that its time has passed.
+
+Rows that 0.1.0 paid keep their ids, and running their file adopts the batch. Batches of 0.1.0 and 0.2.0 are compared through the payer's statement, which may need the archive for a day after an upgrade.

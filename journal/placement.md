@@ -148,3 +148,34 @@ A new replica catches up without a vote, and only then replaces the old one. At 
 two nodes, or four if that is more, is moving or lagging before further moves wait. So a node that is
 down, but not yet for 5 minutes, can hold up a drain or a higher replica count, though not a rebuild. A node that is silent, or whose disk is full or
 stalled, receives a replica only if no other can. Replicas do not move because of load.
+
+### Drain a node
+
+```sh
+bursa cluster drain-node 2
+```
+
+It returns once every shard has a leader and none has a replica on the node. With `--no-wait`, or after Ctrl-C, the drain
+goes on in the background. `--cancel` ends it, and a command that still waits then exits with 1. It is refused if, for 5 s, any shard has no leader or one of the node's
+shards has no caught-up majority without it. It is also refused if a replica of this or another draining node would have
+no node to go to.
+
+### Remove a node
+
+```sh
+bursa cluster remove-node 2
+```
+
+The node must be drained or down. Its peers refuse it from then on, and its id is never used again.
+The replicas of a node that is down are all rebuilt elsewhere at once. Removal is refused while any
+shard has no leader, if a majority depends on the node, or if no other node can take its replicas:
+in a cluster of three, add the replacement first, and wait until it is ready. Only voters that the command reaches count toward a majority.
+If a replica is moving to the node while another voter is down, the command first redirects that move, and then checks that the node got no vote.
+The move stays redirected if that check refuses.
+It is also refused while the node has a retained history, of which `drain-node` warns. For a node that is
+down, the shards' logs tell; pass `--accept-data-loss` if its disk is gone.
+A removed node that still runs answers `/readyz` with 503; stop it. `bursa up` does not start it.
+
+The command also lists the node under `removed_nodes` in the `client.toml` that it used. Clients cannot trust a node to report its own removal, so copy that line to your other
+clients' files: the command line and the Rust and Python clients then send their token to no holder of that node's
+certificate. Without the line, the command line and the Rust client refuse it only once they have the cluster map.

@@ -35,3 +35,23 @@ that names an account.
 | Every action needs the total | `status` does not | It moves no money |
 
 A damaged file with the bytes of a valid one stays a limit: only a total from elsewhere reveals it.
+
+## Details as of `6731f75a`
+
+### Skipped rows
+
+Every row that is not blank is paid, refused, or listed under `skipped` with a reason: `title`, `no_amount`, `zero_amount`, `control_total` or `skip_line`. A control total is an amount with no payee. It must equal
+the sum of all payments, of those above it, or of those since the previous total. Headings have no meaning: the rows under `On hold` are paid.
+
+A skipped row whose payee cell names an account other than the payer, or that resembles a damaged payment, stops the run until you pass `--skip-line`. That flag drops a valid payment only together with `--expected-total`.
+
+### Workbooks
+
+The stored amounts are paid, and a payee is the text that its number format gives. A workbook needs `--expected-total`, or a typed confirmation on a terminal, if a paid row's reference, payee or amount:
+
+- is under a drawing, or has a conditional format
+- has a number format that rounds or scales it
+- is invisible, or may not fit its column
+
+It is refused even with a total if such a cell is hidden, merged, struck through, formatted as a date or in another currency, or has a formula without a current result.
+So is a format that would change a payee or a reference in a CSV export.

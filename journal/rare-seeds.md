@@ -180,7 +180,7 @@ Two seeds failed at `0b6b7a9`. In both the [checker was wrong](changed-checks.md
 | Seed | Report | Cause |
 |---|---|---|
 | 9725847 | Last copy | Two commands, 5 ms apart, recovered shard 0 in one epoch: node 3 at index 156, and node 1 at index 196. The checker kept one start per epoch, the lower, and so missed entry 193 in node 1's snapshot. |
-| 9722260 | Recovery report | Shard 2 was recovered at 16.656 s and opened at 16.706 s. Node 2 started at 16.698 s, and had not heard of that when old files replaced all other nodes' at 16.749 s. No disk then knew of the recovery, which is a [documented limit](../docs/promises.md#limits). The checker took node 2 for a witness because it ran at the opening. |
+| 9722260 | Recovery report | Shard 2 was recovered at 16.656 s and opened at 16.706 s. Node 2 started at 16.698 s, and had not heard of that when old files replaced all other nodes' at 16.749 s. No disk then knew of the recovery, which is a [documented limit](../docs/guarantees.md#limits). The checker took node 2 for a witness because it ran at the opening. |
 
 The first trace also showed a product bug that no check had reported: [both recoveries of shard 1 kept serving](bugs/tied-recovery-outside-placement.md).
 

@@ -83,3 +83,32 @@ Peak RSS of the leader around one batch, one run each. The earlier figures are t
 | 1,000,000 | 1 | 293 to 912 MiB | 313 to 330 MiB |
 
 The time of a sum still grows with the original's refunds.
+
+## Details as of `6731f75a`
+
+### Refunds
+
+```json
+{"id": "<a new uuid>", "from": 2, "to": 1, "amount": "500", "refund_of": "019b7c1e-4a52-7c3e-9f10-5d2a8b6c4e71"}
+```
+
+A refund is a transfer from the payee of an original back to its payer. Ids are scoped to the payer, so the original is the
+transfer `refund_of` of account `to`. The refund has an id of its own, and the results, fees, lookup and cancel of any transfer.
+
+- Refunds may be partial and repeated. **They never total more than the original's `amount`,** however many are sent at once and
+  however old it is. One that would is rejected whole, with `refund_exceeds_original`. Fees count on neither side.
+- The original is any payment from `to` to `from`: a transfer, the captured amount of a hold, or what `to` has paid `from` in a split or a transaction.
+- If there is no such payment when the refund arrives, the refund is rejected with `unknown_original`, which is final for the
+  refund's id. So send it once the original is `saved`. A refund that is rejected or refused uses up nothing.
+- A refund of a `saved` original waits for that credit, and the payee funds it from its balance like any transfer.
+- Both statements, the events and the trace have `refund_of`. A transfer back without `refund_of` is not counted.
+
+A refund waits for about 3 s, or 6 blocks if that is longer, and other transfers of its batch do not wait with it:
+
+| What it waits for | Result after that |
+|---|---|
+| The payer's shard, which may need the archive to find the original | `retry_later` with `destination_unavailable` |
+| Its own shard's history or archive, for the earlier refunds or a local original | `unknown` with `timeout` |
+| The original's credit | `retry_later` with `congested` |
+
+Beyond 32,768 waiting refunds from one shard to another, or 131,072 from one shard, a refund gets `congested` at once.

@@ -97,3 +97,34 @@ cargo nextest run -p bursa --run-ignored only --no-capture rolling_upgrade::six_
 
 Under checked load, it upgrades each node, rolls each back, upgrades again and finalizes. Each phase has a kill, and a wiped node that gets its
 snapshots from the other binary. It prints the longest stall of each kind of step. CI runs it on three nodes.
+
+### Tests
+
+`cargo test -p bursa-storage` crashes the WAL, files and segment writer at every write, damages them,
+fills the disk, compares every history query with a plain list of events, and pins the formats.
+
+`crates/cli/tests/fixtures/` has data directories without their credentials. Each has three shards, snapshots, a history
+segment, later WAL entries, created accounts and over 132,000 transfers.
+
+| Fixture | Written by | Has |
+|---|---|---|
+| `format-1.tar.gz` | 0.1.0 | One node, and plain blocks |
+| `format-1-three-nodes.tar.gz` | 0.1.0 | Three nodes, paired blocks, and a payroll run |
+| `format-2.tar.gz` | 0.2.0 | One node, an id index, and a recorded payroll batch |
+| `format-6.tar.gz` | 0.3.0 | The same, with the batch's rows, a freeze version, log entries of format 4 and ledger snapshots of format 6 |
+| `format-6-three-nodes.tar.gz` | 0.3.0 | The same on three nodes |
+| `format-6-wallet.tar.gz` | 0.3.0 | One node with holds, references, refunds, splits and closed accounts, from `create_wallet_fixture.py` |
+
+`backup-format-1.tar.gz` has a backup and an archive of 0.2.0 instead, from `create_backup_fixture.py`.
+`payroll-format-1-*.tar.gz` have only payroll runs of 0.1.0, from `create_payroll_fixtures.py`.
+
+`cargo test -p bursa --test cli format::` runs nodes on a copy, also with kills and reboots during the upgrade, and checks balances, history
+and id deduplication. **Never regenerate a fixture.** It stands for the data that users already have, so if the
+test fails, fix the reader. A new format gets its own from `create_fixture.py`.
+
+`fuzz/` has a target for each decoder. They need `cargo-fuzz` and a nightly toolchain:
+
+```sh
+cargo fuzz list
+cargo +nightly fuzz run --sanitizer none wal -- -max_total_time=60
+```

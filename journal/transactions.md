@@ -44,6 +44,40 @@ short pages for the end. A search now fills its page, and stops at a million lin
 
 ## Cost
 
-See [performance](../docs/performance.md#references-refunds-splits-and-transactions). A plain transfer has no details and takes none of these paths. Every payment of a transaction has details,
+See [performance](past-measurements.md#performance-references-refunds-splits-and-transactions). A plain transfer has no details and takes none of these paths. Every payment of a transaction has details,
 which are rows of 120 bytes beside the bit-packed columns, and which are encoded in the entry, the receipt and both histories. No single function takes over 6% of the
 instructions. Storing the position of a leg in a column would remove the largest part.
+
+## Details as of `6731f75a`
+
+### Transactions
+
+```
+POST /v1/transactions?wait=credited
+{"transactions": [{"id": "<uuid>", "reference": "order 1042", "postings": [
+  {"sources": [{"account": 41, "max": "500"}, {"account": 105}], "to": 2, "amount": "950"},
+  {"from": 105, "to": 7, "amount": "50"}]}]}
+```
+
+**All of up to 16 postings are saved, in order, or none is.** A transaction takes `max_fee`, `reference` and `code`, and has one result, like a transfer.
+
+- **Payers** are the accounts of one group, and house accounts of its shard. Any other set is `payers_not_colocated`. Accounts without an external id count as house accounts.
+  Payees may be anywhere. The token must be allowed to debit every payer, also one that ends up paying nothing.
+- **Each posting** has one asset. It may spend what an earlier one has paid to its payer.
+- **`sources`** replaces `from`. Each account pays what it has available, up to its `max`, before the next one is drawn on. One that is frozen or over its limit rejects the transaction if it would pay.
+- **The id is scoped to the first payer of the first posting.** Look the transaction up, trace and cancel it as that account's transfer, and never change that account in a resend.
+
+| Part | For a transaction |
+|---|---|
+| `rejected` | Some posting has that reason. Nothing is paid. |
+| `retry_later` | Some destination is unavailable, has no room for all of its postings, or costs too much. Nothing is paid. |
+| `saved`, `credited` | Every posting is debited; every one is credited. Between the two, one payee may have its money before another. |
+| `max_fee`, `fee`, `current_fee` | Totals, in the asset of the first cross-shard posting. Each payment to a congested shard costs its current fee, up to the fee ceiling in total. The payers of the cross-shard postings in that asset pay it. |
+| `sequence` | That of the first payment to another shard |
+| A resend | Is `id_conflict` unless what was paid is a way to pay it. That of a rejected one may get the first rejection instead. |
+| Statements and events | One line for each source that pays, with the transaction's `id`, its posting's `leg_index` from 0, and `leg_count`. It has `first_payer` if that is not `from`, and `is_partial` if a later source pays the rest. A rejection is one event, with the first payer and payee and the total in that payee's asset. |
+| Trace | Has `legs`, a trace for each line, and needs a token that may read all their payers. Its own `to` is the first payee, `amount` is the total in its asset, and `stage` is that of the line furthest from its credit. |
+
+A transaction waits for all its destinations without holding room at any. So it stays `congested`, whatever it bids, while it has more payments to one shard than
+its own shard is granted there per block: about `receipt_quota` divided by the number of flooding sources.
+After a recovery, it can be `incomplete` until it is resent. If the payee of a missing posting is closed or was lost, resend it under the same id with another payee there.

@@ -149,3 +149,23 @@ takes the best path that answers; replies return on the path of the request.
 A gateway that cannot connect to a leader within 1 s also tries a tunnel through two random members. A tunnel lasts up to 60 s. A
 probe that has had only silence for 1 s is repeated on a new connection, which replaces the silent ones if it answers first. Any other silent
 connection is replaced after 10 s. While no replica of a shard answers, a client also asks one other member for the leader every 0.5 s.
+
+### Network
+
+| Port | Default | Used by | Security |
+|---|---|---|---|
+| Client | 7400 | HTTP API, binary protocol, dashboard, metrics | TLS and a bearer token |
+| Peer | 7401 | Other nodes | Mutual TLS |
+
+Further nodes on the same host take the next pairs of ports. A cluster wholly on loopback listens on
+loopback only, and serves clients without TLS unless `init` had `--tls`. Any other cluster listens on
+all interfaces. Any node answers any HTTP request. The Rust client and the CLI connect to every node directly.
+
+A node's certificate names its id. Keys are ECDSA P-256. Those of 0.2.0 and earlier are P-384, and keep working with slower handshakes. The client port exchanges keys with X25519 or P-256, or with P-384 if the client has neither. Certificates never expire, so a wrong clock cannot split the
+cluster. To revoke one, remove the node. The CA can be replaced, also by your own. A restore creates a new one.
+
+A node accepts a peer's process only after it has dialed that peer's host name and reached the same process. Each pair of nodes therefore needs connections in both
+directions, and a replaced machine or a drill's copy is refused.
+
+A firewall should let connections to a closed peer port be refused. A refusal starts elections at
+once, while silence takes 0.25 s to detect.

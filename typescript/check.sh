@@ -27,7 +27,7 @@ archive=$(npm pack --silent --pack-destination "$consumer")
 cp test/package/*.ts "$consumer"
 # The manual's examples.
 extract_example() { sed -n '/^```ts$/,/^```$/{/^```/!p}' "../docs/$1"; }
-extract_example typescript-client.md >"$consumer/example.ts"
+extract_example clients.md >"$consumer/example.ts"
 extract_example testing.md >"$consumer/fixture.test.ts"
 compiler=$PWD/node_modules/.bin/tsc
 type_roots=$PWD/node_modules/@types

@@ -3,7 +3,7 @@
 
 usage: faults.py BINARY RATE_SCALE CASE... [-- BENCH_ARGUMENT...]
 
-RATE_SCALE is the `--scale` that the machine sustains. See docs/node-health.md.
+RATE_SCALE is the `--scale` that the machine sustains. See docs/performance.md.
 """
 
 import json

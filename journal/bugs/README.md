@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found the bug, its cause, its fix and its test. K, R, W, D and N ids were found in 0.2.0 (`af38788`), and the others while
-0.3.0 was tested. The statuses are those of 0.3.0; [losses](../losses-0.4.0.md) says what 0.4.0 has ended. *Narrowed* means that a case remains, which the file describes. The [known issues](../../README.md#known-issues) list
+0.3.0 was tested. The statuses are those of 0.3.0; [losses](../losses-0.4.0.md) says what 0.4.0 has ended. *Narrowed* means that a case remains, which the file describes. The [known issues](../../README.md#open-losses-and-wrong-answers) list
 what is left for users, and [limits](../limits-0.3.0.md) covers what 0.2.0 had documented.
 
 The status of a bug that is not wholly fixed says which of these holds for what remains, or for each part of it:

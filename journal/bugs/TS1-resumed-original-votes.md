@@ -59,7 +59,7 @@ down, and the other two have no leader or ignore each other, they wait for that 
 **What remains.**
 
 - The third voter must have stored the record, or another witness must reach the original first. That is the limit of any
-  [rollback without a witness](../../docs/promises.md#limits). A told original keeps voting while it has a leader.
+  [rollback without a witness](../../docs/guarantees.md#limits). A told original keeps voting while it has a leader.
 - An image still passes for a drill's if its first report takes over 5 s from its query, and the original reports between those 5 s and that report. No timeout
   can exclude that: the witness sees the same after a drill's stray query ([UW4](UW4-stray-query-stops-live-nodes.md)), and only a change of the protocol could tie a report to its query.
 - An image that [never writes its node file](VW2-image-without-inodes-passes-for-drill.md) leaves no record.

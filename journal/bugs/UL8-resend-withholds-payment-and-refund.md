@@ -16,6 +16,6 @@
 | Borrow from another account, such as the restored debit's payee | It debits an account that ordered nothing, and an interrupted command leaves it short |
 | Mint and burn inside `resend` | It creates money, and cannot tell a cycle from a missing funding transfer, after which the burn never succeeds |
 
-**Remedy.** The operator [lists a mint and a burn](../../docs/backup.md#what-resend-cannot-pay), which are then paid once like the other rows. The test runs that twice, and checks the balances and the supply.
+**Remedy.** The operator [lists a mint and a burn](../../docs/recovery.md#resend), which are then paid once like the other rows. The test runs that twice, and checks the balances and the supply.
 
 **Test.** `known_issue_resend_withholds_a_payment_and_its_refund_after_a_restored_debit` in `crates/cli/tests/lost_transfers/mod.rs`.

@@ -17,6 +17,6 @@ Once the income was added, the salary was unfunded, and the purchase needed the 
 `resend_reserves_a_balance_that_does_not_yet_cover_the_withheld_row`. The payer's balance and queue do not tell the two cases apart.
 That takes a search over the orders of all payers' transfers, which was not built.
 
-**Remedy.** The operator [lists a mint and a burn](../../docs/backup.md#what-resend-cannot-pay). Removing the unpaid rows from the list also worked for the tester, but lets later transfers spend their funds.
+**Remedy.** The operator [lists a mint and a burn](../../docs/recovery.md#resend). Removing the unpaid rows from the list also worked for the tester, but lets later transfers spend their funds.
 
 **Test.** `known_issue_resend_reserves_the_funds_of_the_transfer_that_funds_the_withheld_rows` in `crates/cli/tests/lost_transfers/mod.rs`, which also checks the remedy.

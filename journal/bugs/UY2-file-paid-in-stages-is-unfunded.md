@@ -13,6 +13,6 @@ With the rows in the other order, it paid the second stage out of the first one'
 It also paid a part of an unfunded file that had never been run, without `--allow-partial`. `an_unfunded_file_pays_no_row_after_a_recovery` shows that.
 Only the list has the order of the stages, and `resend` cannot pay its rows without [the risk of paying twice](P1-resend-bypasses-payroll-guards.md).
 
-**Remedy.** The operator [runs a file of only the first stage's rows](../../docs/backup.md#what-resend-cannot-pay), and continues the runbook.
+**Remedy.** The operator [runs a file of only the first stage's rows](../../docs/recovery.md#resend), and continues the runbook.
 
 **Test.** `known_issue_a_withheld_file_that_was_paid_in_stages_is_unfunded` in `crates/cli/tests/lost_transfers/mod.rs`, which shows it after a recovery and also checks the remedy.

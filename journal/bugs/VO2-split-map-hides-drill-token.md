@@ -5,7 +5,7 @@
   `token revoke` exited with 1, and `status` was `healthy`, so the documented check of the tokens found nothing.
   If shard 1 had moved to nodes that were added after the copy, `status` listed 7 of 10 nodes and advised `bursa restore`, while both shards paid.
 - **Cause:** Only the nodes outside shard 0 adopt the drill's map. Token commands read shard 0's map. `status` shows the one with the highest version, and does not compare versions.
-- **Fix:** None. The split's one fix [was undone](drill-map-splits-cluster.md#the-attempt), and no other was tried for this bug. [The documentation](../../docs/cluster-map.md#unverified-maps) gives the symptoms, the check and a remedy.
+- **Fix:** None. The split's one fix [was undone](drill-map-splits-cluster.md#the-attempt), and no other was tried for this bug. [The documentation](../one-map.md#details-as-of-6731f75a) gives the symptoms, the check and a remedy.
 - **Test:** `known_issue_a_drills_token_is_valid_outside_the_map_shard_which_cannot_revoke_it`.
   `known_issue_a_cluster_that_is_split_between_two_maps_is_healthy` and `known_issue_a_drills_map_hides_a_shard_that_has_moved_to_added_nodes` cover the verdict and the survey
   from which `status` takes its advice. No test covers the remedy.

@@ -21,5 +21,5 @@
 
   A safe fix needs a pending removal and a unique identity per node in the map, and retained histories in the report, so new stored and wire layouts. It would still miss removals
   between two recoveries, and could do nothing while every informed node is down. The first two failures are worse than the bug, which `bursa status` shows and one command corrects.
-- **Open:** The archive's URL, and the removal of a node, stay reverted until the operator repeats the command. A store is not retired if it cannot be written, which the command reports, or if the command is interrupted between the switch and that write. [The manual](../../docs/cluster-map.md#after-a-recovery-of-shard-0) has the steps.
+- **Open:** The archive's URL, and the removal of a node, stay reverted until the operator repeats the command. A store is not retired if it cannot be written, which the command reports, or if the command is interrupted between the switch and that write. [The manual](../../docs/recovery.md#the-cluster-map) has the steps.
 - **Test:** `recovered_map.rs` in the simulator, with three `known_issue_a_recovery_reverts_*` tests, two `a_reverted_removal_*` tests that the attempt failed, `a_map_that_lost_its_archive_accepts_only_a_complete_store` and `a_recovery_that_reverts_a_move_uploads_nothing_to_the_former_store`.

@@ -9,6 +9,6 @@
 **Options.** An id shows neither its batch nor its row, so `resend` cannot derive the one that was paid. Choosing a payroll debit by payee and amount could take
 another month's salary, whose refund limit would be used up for good, while this one could be refunded again. Dropping `refund_of` has that second effect too.
 
-**Remedy.** The operator [replaces `refund_of`](../../docs/backup.md#what-resend-cannot-pay) with the id in the rerun's results. The test runs that.
+**Remedy.** The operator [replaces `refund_of`](../../docs/recovery.md#resend) with the id in the rerun's results. The test runs that.
 
 **Test.** `known_issue_resend_withholds_the_refund_of_a_row_that_a_rerun_has_paid` in `crates/cli/tests/lost_transfers/mod.rs`.

@@ -30,7 +30,7 @@ def test_metrics_match_alert_rules_and_manual(cluster: LocalCluster) -> None:
         return set(re.findall(r"\bbursa_\w+", (REPOSITORY / path).read_text()))
 
     assert read_names("deploy/alerts.yml") <= names
-    assert read_names("docs/monitoring.md") == names
+    assert read_names("docs/operating.md") == names
 
 
 def test_metrics_follow_transfers_and_failures(cluster: LocalCluster, client: Client) -> None:

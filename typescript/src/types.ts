@@ -1,4 +1,4 @@
-/** The API's types. docs/api.md describes each field. */
+/** The API's types. docs/reference/api.md describes each field. */
 
 import type { components, operations } from "./generated/types.js";
 

@@ -1,7 +1,7 @@
 //! An exhaustive check of the receipt and window protocol over the real `Ledger` and `Leader`, and
 //! one of disk verification over an abstract Raft group.
 //!
-//! `docs/model-check.md` describes the models and their limits.
+//! `journal/model-check.md` describes the models and their limits.
 
 #![cfg(test)]
 

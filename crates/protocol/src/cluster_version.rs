@@ -1,4 +1,4 @@
-//! The version that selects the formats which a cluster writes. See docs/versions.md.
+//! The version that selects the formats which a cluster writes. See docs/architecture.md.
 
 use std::fmt;
 

@@ -1,5 +1,5 @@
 //! Requires that no type which cluster version 7 stores or sends has changed. New types, variants at
-//! the end of an enum and new operations pass. See docs/versions.md.
+//! the end of an enum and new operations pass. See docs/architecture.md.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -135,7 +135,7 @@ fn the_types_of_version_7_are_unchanged() {
     assert!(
         missing.is_empty(),
         "These have changed, which older binaries cannot decode. Add a type or a last variant \
-         instead (docs/versions.md). After a mere rename, edit tests/version-7-types.txt.\n{missing}"
+         instead (docs/architecture.md). After a mere rename, edit tests/version-7-types.txt.\n{missing}"
     );
 }
 

@@ -1,4 +1,4 @@
-"""Requests and responses. docs/api.md describes each field.
+"""Requests and responses. docs/reference/api.md describes each field.
 
 They form no reference cycles, so `gc=False` spares the collector from scanning large pages.
 A later server may add fields and enumeration values, so a response's enumerations take any string.

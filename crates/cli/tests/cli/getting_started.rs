@@ -10,18 +10,13 @@ use bursa_server::find_free_base_port;
 const PRELUDE: &str = "set -e; trap 'kill -9 $(jobs -p) 2>/dev/null || true; wait' EXIT\n";
 
 #[test]
-fn the_guide_leads_from_an_empty_directory_to_a_clean_audit() {
-    assert_guide(include_str!("../../../../docs/getting-started.md"));
+fn the_tutorial_leads_from_an_empty_directory_to_a_clean_audit() {
+    assert_guide(include_str!("../../../../docs/tutorial.md"));
 }
 
 #[test]
 fn the_wallet_guide_leads_from_sign_up_to_a_clean_audit() {
     assert_guide(include_str!("../../../../docs/wallet.md"));
-}
-
-#[test]
-fn the_assets_guide_matches_its_commands() {
-    assert_guide(include_str!("../../../../docs/assets.md"));
 }
 
 fn assert_guide(guide: &str) {

@@ -188,7 +188,7 @@ fn drain_and_removal_refuse_to_risk_a_majority() {
 #[test]
 fn the_documented_rolling_restart_fails_no_transfer() {
     let page = include_str!("../../../../docs/operating.md");
-    let (_, section) = page.split_once("## Restart or upgrade").unwrap();
+    let (_, section) = page.split_once("## Restart a node").unwrap();
     let block = section.split("```").nth(1).unwrap().strip_prefix("sh\n").unwrap();
     let mut cluster = start_cluster(3, &Tuning::default());
     let load = start_load(&cluster);

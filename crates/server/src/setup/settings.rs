@@ -42,7 +42,7 @@ pub enum LogFormat {
     Json,
 }
 
-/// Overrides of the defaults. docs/deploying.md describes each one.
+/// Overrides of the defaults. docs/operating.md describes each one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Tuning {

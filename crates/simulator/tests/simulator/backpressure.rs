@@ -1,4 +1,4 @@
-//! The backpressure targets of docs/backpressure.md. `--nocapture` prints every measurement.
+//! The backpressure targets of journal/backpressure.md. `--nocapture` prints every measurement.
 
 mod neighbors;
 

@@ -184,14 +184,14 @@ fn the_store_of_the_backups_cannot_become_the_archive() {
     create_backup(&cluster, &store);
 }
 
-/// Returns the shell block that follows `heading` in docs/archive.md.
+/// Returns the shell block that follows `heading` in docs/operating.md.
 fn get_shell_block(heading: &str) -> &'static str {
-    let section = include_str!("../../../../../docs/archive.md").split_once(heading).unwrap().1;
+    let section = include_str!("../../../../../docs/operating.md").split_once(heading).unwrap().1;
     section.split_once("```sh\n").unwrap().1.split_once("```").unwrap().0
 }
 
 pub fn run_documented_move(cluster: &TestCluster, archive: &Store, new_archive: &Store) {
-    let script = get_shell_block("## Moving it")
+    let script = get_shell_block("### Move the archive")
         .replace("/mnt/ledger-archive", archive.0.path().to_str().unwrap())
         .replace("/mnt/new-archive", new_archive.0.path().to_str().unwrap());
     run_script(cluster.directory.get_path(), &script);

@@ -1,4 +1,4 @@
-//! The procedure of docs/backup.md, and the resending of what came after the cut.
+//! The restore of docs/recovery.md, and the resending of what came after the cut.
 
 use bursa_protocol::{ISSUER_ACCOUNT, format_account};
 
@@ -30,17 +30,21 @@ pub fn format_csv<'a>(transfers: impl IntoIterator<Item = &'a Transfer>) -> Stri
     format!("id,from,to,amount\n{}", String::from_iter(rows))
 }
 
-/// Runs the shell blocks of docs/backup.md in order.
+/// Runs the backup and the restore of docs/recovery.md, onto more nodes and without an archive.
 #[test]
 fn the_runbook_ends_with_every_transfer_paid_once() {
     let [archive, store] = [(); 2].map(|()| Store::create());
     let (mut cluster, early_transfers) = start_archived_cluster(&archive, 4, 1000, 0);
-    let page = include_str!("../../../../../docs/backup.md")
+    let base_port = find_free_base_port(5).unwrap();
+    let page = include_str!("../../../../../docs/recovery.md")
         .replace("file:///mnt/backups/bursa", &store.get_url())
-        .replace("7500", &find_free_base_port(5).unwrap().to_string());
+        .replace(" --backup \"$BACKUP_ID\"", "")
+        .replace("--archive file:///mnt/ledger-archive", "")
+        .replace("--hosts db5,db6,db7", &format!("--nodes 5 --base-port {base_port}"))
+        .replace(" 10m", " 60s");
     let blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
-    let [back_up, restore, resend] = Vec::from_iter(blocks)[..] else {
-        panic!("the page must have three shell blocks")
+    let [back_up, _, _, _, restore] = Vec::from_iter(blocks)[..] else {
+        panic!("the page must have five shell blocks")
     };
     let names = Vec::from_iter((0..=CHAIN_LENGTH).map(|index| format!("customer-{index}")));
     let mut chain_accounts = create_accounts(&cluster, &names[..CHAIN_LENGTH - 1]);
@@ -71,7 +75,7 @@ fn the_runbook_ends_with_every_transfer_paid_once() {
     let rows = names[CHAIN_LENGTH - 1..].iter().zip(&late_accounts);
     let rows = String::from_iter(rows.map(|(name, account)| format!("{name},{account}\n")));
     directory.write_file("accounts.csv", format!("external_id,account\n{rows}"));
-    let output = run_script(directory.get_path(), &format!("{restore}{resend}"));
+    let output = run_script(directory.get_path(), restore);
     assert!(output.contains("events after the cut. They are of 4 shards"), "{output}");
 
     let restored = TestCluster::launch(directory);

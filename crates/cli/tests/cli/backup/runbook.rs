@@ -1,9 +1,9 @@
-//! Runs the shell blocks of docs/runbook.md in order, each after the loss that it is for.
+//! Runs the shell blocks of docs/recovery.md in order, each after the loss that it is for.
 
 use super::resend::format_csv;
 use super::*;
 
-const PAGE: &str = include_str!("../../../../../docs/runbook.md");
+const PAGE: &str = include_str!("../../../../../docs/recovery.md");
 
 /// What the application knows: every confirmed transfer, and every account that it created.
 #[derive(Default)]
