@@ -456,7 +456,7 @@ No node logged a step-down or an unfit link in the payday runs of `af9cd2a` or `
 
 | Workload | Version | Runs | Result |
 |---|---|---|---|
-| [Interactive payday](benchmarking.md) with 4 million accounts | `3902c80`, of 0.4.0 | 3 | **Sustained at 10,000/s in all**, with a p99 of 29 to 42 ms for customers, and at 20,000/s in none |
+| [Interactive payday](interactive-benchmark.md) with 4 million accounts | `3902c80`, of 0.4.0 | 3 | **Sustained at 10,000/s in all**, with a p99 of 29 to 42 ms for customers, and at 20,000/s in none |
 | The same, in alternation | 0.3.0 | 3 | Sustained at 10,000/s in one; the host was contended in the others |
 | Payday at 2,400,000/s, on a busy machine | `63e12e7`, of 0.4.0 | 1 | Not sustained; the worst stream was 91.0% on time. 2.9% of the transfers were refused. The killed leader's shards resumed after 228 ms |
 | Payday at 2,400,000/s | `5cada46`, of 0.4.0 | 3 | **Sustained in none**; the worst stream was 84.8 to 98.97% on time. 0.3 to 4.9% of the transfers were refused. 469,000 to 475,000 per CPU-second, with 97 to 149 elections |

@@ -9,7 +9,7 @@ const INTRODUCTION: &str = "\
 # HTTP API reference
 
 This page is generated from the OpenAPI document, which every node serves at `/openapi.json`.
-[Clients](../clients.md) explains ids, outcomes and errors. Send the token as
+[Concepts](../concepts.md) explains ids, outcomes and errors. Send the token as
 `Authorization: Bearer TOKEN`. Any node answers any request, and refuses an undeclared query
 parameter or body field with status 400.
 
