@@ -14,6 +14,24 @@ without asking the payee's.
 
 Smaller ids were not free: those after a recovery reach 2^50. So ids of later assets have 16 digits, which a spreadsheet rounds.
 
+## A rounded id names no account
+
+With consecutive ids, a payroll file that had been through a spreadsheet paid other accounts. The first guard refused a file in which more ids ended with 0
+than chance explained. It passed a file with a few rounded ids, and refused a correct file of one or two rows.
+
+| Option | Verdict |
+|---|---|
+| Later assets below 10^15 | A recovery of 0.3.0 with a wrong clock can have put first-asset ids anywhere below 2^50, and they would change their asset |
+| Refuse every id that ends with 0 | Exact, but up to a fifth of the correct ids do, so every run would pass `--trust-columns` |
+| Never assign an id that ends with 0 | With 10 shards, every id of shard 0 does |
+| **Assign every tenth value of `id / shard_count`, offset by 3 on the shards that end with 0** | Chosen |
+
+An id then either does not end with 0, or is over 10 away from every other account. A test checks both directions of rounding for every shard of every shard count.
+The rule also protects transfers and payrolls over HTTP, which no check of a file sees. It costs nine tenths of the id space: a later asset has 429 million accounts, not 4.3 billion.
+
+The first asset keeps consecutive ids. A recovery now ignores a clock past 2053, so its ids have 15 digits. Payroll refuses each first-asset id of 16 digits that ends with 0,
+since 0.3.0 can have stored such ids.
+
 ## How a source knows that a payee exists
 
 For the first asset it compares the payee's index with the destination's account count. One index space for all assets would keep that,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use bursa_client::Currency;
-use bursa_protocol::{AccountId, Amount, SUPPLY_MAX};
+use bursa_protocol::{AccountId, Amount, FIRST_ASSET_ID_END, SUPPLY_MAX};
 use compact_str::CompactString;
 use rayon::prelude::*;
 
@@ -156,7 +156,9 @@ pub fn read_unconfirmed_rows(
     joined_rows.overridable_problems.extend(truncations.next().flatten());
     // No total shows that a payee is complete.
     problems.extend(truncations.flatten());
-    problems.extend(find_rounded_ids(rows).filter(|_| !options.trusts_columns));
+    if !options.trusts_columns {
+        problems.extend(find_rounded_ids(rows));
+    }
     if problems.is_empty() {
         problems = check_totals(rows, options);
     }
@@ -177,26 +179,23 @@ pub fn read_unconfirmed_rows(
     Ok((parser.file, problem))
 }
 
-/// A spreadsheet replaces the 16th digit of a number with 0, which can give another account's id.
-fn find_rounded_ids(rows: &[Row]) -> Option<Problem> {
-    let long_ids = rows.iter().filter_map(|row| match row.payee {
-        Payee::Account(id) if id >= 10_u64.pow(15) => Some((row.line, id)),
+/// Whether a spreadsheet can have replaced the 16th digit of `account` with 0.
+pub(crate) const fn may_be_rounded(account: AccountId) -> bool {
+    account >= 10_u64.pow(15) && account.is_multiple_of(10)
+}
+
+/// A rounded id of a later asset names no account. One of the first asset can, but has 16 digits
+/// only after a recovery with a clock that was decades ahead.
+fn find_rounded_ids(rows: &[Row]) -> impl Iterator<Item = Problem> {
+    let problems = rows.iter().filter_map(|row| match row.payee {
+        Payee::Account(id) if id < FIRST_ASSET_ID_END && may_be_rounded(id) => {
+            let cause = "has 16 digits and ends with 0, so a spreadsheet may have rounded it; add \
+                         its external_id, or if it is right, pass --trust-columns";
+            Some(Problem::for_cell(row.line, ACCOUNT, &id.to_string(), cause))
+        }
         _ => None,
     });
-    let suspect_ids = long_ids.clone().filter(|(_, id)| id % 10 == 0);
-    let (line, id) = suspect_ids.clone().next()?;
-    let (id_count, suspect_count) = (long_ids.count(), suspect_ids.count());
-    // One id in 5 ends with 0 if the payees' shards and the shard count are even. The bound is 4
-    // standard deviations above that.
-    let chance_count_max = 0.2 * id_count as f64 + 1.6 * (id_count as f64).sqrt();
-    (2 * suspect_count >= id_count || suspect_count as f64 > chance_count_max).then(|| {
-        let cause = format!(
-            "ends with 0, like {suspect_count} of the file's {id_count} account ids of 16 digits, \
-             so a spreadsheet may have rounded them; add an external_id column, or if they are \
-             right, pass --trust-columns"
-        );
-        Problem::for_cell(line, ACCOUNT, &id.to_string(), cause)
-    })
+    problems.take(PROBLEM_COUNT_MAX)
 }
 
 /// A results file has its own headers, whatever the options of the file that it came from.

@@ -400,6 +400,10 @@ impl Payroll {
                 Some(format!("{} has another asset than the payer", entry.describe_payee(account)))
             }
             (RowState::Pending, Some(account)) => match payee_status {
+                None if crate::file::may_be_rounded(account) => Some(format!(
+                    "account {account} does not exist; a spreadsheet may have rounded its 16th \
+                     digit, so format the column as text and enter the ids again"
+                )),
                 None => Some(format!("account {account} does not exist")),
                 Some(AccountStatus::Open) => None,
                 Some(status) => {

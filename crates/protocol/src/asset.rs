@@ -5,8 +5,11 @@
 //! | Below 2^52 | Of the first asset |
 //! | 2^52 + asset * 2^44, and up to 2^44 more | Of a later asset |
 //! | A system account of the first asset + asset * 2^16 | That system account of a later asset |
+//!
+//! The ids of later assets have 16 digits, and a spreadsheet keeps 15. So only a tenth of them are
+//! assigned, such that no rounded id is that of another account.
 
-use crate::{AccountId, Amount, RECOVERY_ACCOUNT, SHARD_COUNT_MAX};
+use crate::{AccountId, Amount, RECOVERY_ACCOUNT, SHARD_COUNT_MAX, ShardId, split_account};
 
 /// An index into the cluster's assets, in order of creation.
 pub type AssetId = u8;
@@ -21,6 +24,9 @@ pub const FIRST_ASSET_ID_END: AccountId = 1 << 52;
 
 /// A later asset has 2 to the power of this many ids.
 pub const ASSET_ID_BITS: u32 = 44;
+
+/// The distance in `id / shard_count` between consecutive accounts of a later asset on one shard.
+pub const LATER_ASSET_STRIDE: u64 = 10;
 
 /// The distance between the system accounts of consecutive assets.
 pub(crate) const SYSTEM_ACCOUNT_STRIDE: u64 = 1 << 16;
@@ -49,12 +55,34 @@ pub const fn have_same_asset(left: AccountId, right: AccountId) -> bool {
     (left | right) < FIRST_ASSET_ID_END || get_asset(left) == get_asset(right)
 }
 
-/// Returns the lowest `id / shard_count` that an ordinary account of `asset` can have.
-pub const fn get_first_account_index(asset: AssetId, shard_count: u32) -> u64 {
-    match asset {
-        FIRST_ASSET => 0,
-        _ => (FIRST_ASSET_ID_END + ((asset as u64) << ASSET_ID_BITS)).div_ceil(shard_count as u64),
-    }
+/// Returns the id of the account of the later `asset` that has `index` on `shard`.
+pub const fn get_later_account(
+    asset: AssetId,
+    index: u64,
+    shard: ShardId,
+    shard_count: u32,
+) -> AccountId {
+    let quotient = get_first_quotient(asset, shard, shard_count) + index * LATER_ASSET_STRIDE;
+    quotient * shard_count as u64 + shard as u64
+}
+
+/// The inverse of [`get_later_account`]. Returns `None` if no account of a later asset can have this id.
+pub fn find_later_account_index(account: AccountId, shard_count: u32) -> Option<u64> {
+    let (asset, (quotient, shard)) = (get_asset(account), split_account(account, shard_count));
+    let offset = quotient.checked_sub(get_first_quotient(asset, shard, shard_count))?;
+    (asset != FIRST_ASSET && account < crate::ACCOUNT_ID_END && offset % LATER_ASSET_STRIDE == 0)
+        .then_some(offset / LATER_ASSET_STRIDE)
+}
+
+/// Returns `id / shard_count` of the first account of the later `asset` on `shard`.
+///
+/// A rounded id ends with 0. With a quotient that is a multiple of 10, an id ends like its shard, so
+/// only the shards that end with 0 need another. Adding 3 changes their last digit, unless
+/// `shard_count` ends with 0 too. Those ids are then over 10 away from every other account's.
+const fn get_first_quotient(asset: AssetId, shard: ShardId, shard_count: u32) -> u64 {
+    let first_id = FIRST_ASSET_ID_END + ((asset as u64) << ASSET_ID_BITS);
+    let quotient = first_id.div_ceil(shard_count as u64).next_multiple_of(LATER_ASSET_STRIDE);
+    if shard.is_multiple_of(10) { quotient + 3 } else { quotient }
 }
 
 /// Converts between the fees of one asset and prices, in which bids of all assets compare. A price
@@ -108,10 +136,10 @@ mod tests {
             seed: u64,
         ) {
             let shard = seed as u32 % shard_count;
-            let index_count = (1 << ASSET_ID_BITS) / u64::from(shard_count) - 1;
-            for offset in [0, seed % index_count, index_count - 1] {
-                let index = get_first_account_index(asset, shard_count) + offset;
-                let account = index * u64::from(shard_count) + u64::from(shard);
+            let index_count = (1 << ASSET_ID_BITS) / u64::from(shard_count) / LATER_ASSET_STRIDE - 2;
+            for index in [0, seed % index_count, index_count - 1] {
+                let account = get_later_account(asset, index, shard, shard_count);
+                prop_assert_eq!(find_later_account_index(account, shard_count), Some(index));
                 prop_assert!(account < ACCOUNT_ID_END && !is_system_account(account));
                 prop_assert_eq!((get_asset(account), get_shard(account, shard_count)), (asset, shard));
             }
@@ -139,12 +167,27 @@ mod tests {
     }
 
     #[test]
+    fn no_rounded_id_is_that_of_another_account() {
+        for shard_count in 1..=SHARD_COUNT_MAX {
+            let asset = (shard_count % 254 + 1) as AssetId;
+            // The last digit of an id does not depend on its index.
+            for account in (0..shard_count).map(|it| get_later_account(asset, 1, it, shard_count)) {
+                for rounded in [account / 10 * 10, account.next_multiple_of(10)] {
+                    let index = find_later_account_index(rounded, shard_count);
+                    assert_eq!(index.is_some(), rounded == account, "{account} of {shard_count}");
+                }
+            }
+        }
+    }
+
+    #[test]
     fn ids_from_before_assets_and_unusable_ids_are_of_the_first_asset() {
         let system_accounts = [RECOVERY_ACCOUNT, ISSUER_ACCOUNT, get_fee_account(4095)];
         let unusable_ids = [1 << 52, ACCOUNT_ID_END - 1, ACCOUNT_ID_END, get_fee_account(4096)];
         for account in [0, 1 << 50, u64::MAX].into_iter().chain(system_accounts).chain(unusable_ids)
         {
             assert_eq!(get_asset(account), FIRST_ASSET, "account {account}");
+            assert_eq!(find_later_account_index(account, 1), None, "account {account}");
         }
     }
 }

@@ -12,8 +12,8 @@ use crate::{AccountId, Amount, NODE_COUNT_MAX, NodeId, ShardId, Stamp, Time};
 /// 2025-01-01T00:00:00Z.
 pub const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
 
-/// About 34 years. A clock beyond it is taken to be wrong.
-pub const RECOVERY_CLOCK_MS_MAX: u64 = 1 << 40;
+/// About 28 years. A clock beyond it is taken to be wrong, since its account ids could reach 16 digits.
+pub const RECOVERY_CLOCK_MS_MAX: u64 = 900_000_000_000;
 
 /// The low bits of a term count elections. The rest are its recovery epoch.
 const ELECTION_BITS: u32 = 28;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use bursa_protocol::{AccountId, AssetId, get_asset, get_first_account_index, split_account};
+use bursa_protocol::{AccountId, AssetId, find_later_account_index, get_asset};
 use serde::{Deserialize, Serialize};
 
 /// Every index below `end`, except those that recoveries have skipped.
@@ -17,7 +17,8 @@ pub struct AccountSet {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Gaps(pub Vec<Range<u64>>);
 
-/// A shard's accounts of each later asset, by ascending asset. The indexes count from the asset's first.
+/// A shard's accounts of each later asset, by ascending asset. The indexes are those of
+/// [`find_later_account_index`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AssetAccountSets(pub Vec<(AssetId, AccountSet)>);
 
@@ -28,9 +29,9 @@ impl AssetAccountSets {
         let Ok(position) = self.0.binary_search_by_key(&asset, |&(asset, _)| asset) else {
             return false;
         };
-        let (set, (index, _)) = (&self.0[position].1, split_account(account, shard_count));
-        let index = index.wrapping_sub(get_first_account_index(asset, shard_count));
-        index < set.end && !set.gaps.contains(index)
+        let set = &self.0[position].1;
+        find_later_account_index(account, shard_count)
+            .is_some_and(|index| index < set.end && !set.gaps.contains(index))
     }
 
     /// It grows with each new account, so it orders the sets of one history.

@@ -11,8 +11,8 @@ use bursa_protocol::*;
 use super::AssetAccountSets;
 use super::account_table::AccountTable;
 
-/// After a recovery, a later asset continues at the first asset's index shifted right by this.
-const RECOVERY_INDEX_SHIFT: u32 = FIRST_ASSET_ID_END.ilog2() - ASSET_ID_BITS;
+/// After a recovery, a later asset continues at the first asset's index divided by this.
+const RECOVERY_INDEX_DIVISOR: u64 = (FIRST_ASSET_ID_END >> ASSET_ID_BITS) * LATER_ASSET_STRIDE;
 
 /// Returns the least that a recovery adds to the first asset's index. With that, every later asset
 /// skips the indexes that the lost state can have issued.
@@ -24,7 +24,7 @@ pub const fn get_recovery_index_step(shard_count: u32) -> u64 {
 pub fn get_account_count_max(asset: AssetId, shard_count: u32) -> u64 {
     let index_step = get_recovery_index_step(shard_count);
     ACCOUNTS_PER_SHARD_MAX
-        .min(index_step >> if asset == FIRST_ASSET { 0 } else { RECOVERY_INDEX_SHIFT })
+        .min(index_step / if asset == FIRST_ASSET { 1 } else { RECOVERY_INDEX_DIVISOR })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,8 +42,6 @@ pub struct LaterAssets {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct AssetAccounts {
-    /// The indexes of `table` are relative to it.
-    first_index: u64,
     table: AccountTable,
     balances: Vec<Amount>,
 }
@@ -57,10 +55,10 @@ impl LaterAssets {
     /// Returns the asset and the offset of an ordinary account.
     #[inline]
     fn find_offset(&self, account: AccountId) -> Option<(usize, usize)> {
-        let (asset, (index, shard)) =
-            (get_asset(account).into(), split_account(account, self.shard_count));
+        let (asset, shard) = (get_asset(account).into(), get_shard(account, self.shard_count));
         let accounts: &AssetAccounts = self.assets.get(asset).filter(|_| shard == self.shard)?;
-        Some((asset, accounts.table.get_offset(index.checked_sub(accounts.first_index)?)?))
+        let index = find_later_account_index(account, self.shard_count)?;
+        Some((asset, accounts.table.get_offset(index)?))
     }
 
     fn get_initial_system_balance(&self, account: AccountId) -> Option<Amount> {
@@ -110,15 +108,12 @@ impl LaterAssets {
     }
 
     fn get_id(&self, asset: AssetId, index: u64) -> AccountId {
-        let index = self.assets[usize::from(asset)].first_index + index;
-        index * u64::from(self.shard_count) + u64::from(self.shard)
+        get_later_account(asset, index, self.shard, self.shard_count)
     }
 
     fn get_accounts_mut(&mut self, asset: AssetId) -> &mut AssetAccounts {
-        for asset in self.assets.len() as AssetId..=asset {
-            let first_index = get_first_account_index(asset, self.shard_count);
-            let (table, balances) = (AccountTable::new(0), Vec::new());
-            self.assets.push(AssetAccounts { first_index, table, balances });
+        while self.assets.len() <= usize::from(asset) {
+            self.assets.push(AssetAccounts { table: AccountTable::new(0), balances: Vec::new() });
         }
         &mut self.assets[usize::from(asset)]
     }
@@ -126,17 +121,15 @@ impl LaterAssets {
     /// `recovery_index` is the index that the latest recovery has skipped to in the first asset.
     pub fn create_account(&mut self, asset: AssetId, recovery_index: u64) -> AccountId {
         let accounts = self.get_accounts_mut(asset);
-        let index = accounts.table.get_end().max(recovery_index >> RECOVERY_INDEX_SHIFT);
+        let index = accounts.table.get_end().max(recovery_index / RECOVERY_INDEX_DIVISOR);
         accounts.insert(index);
         self.get_id(asset, index)
     }
 
     /// Creates the missing `account` of this shard. Returns false if no account can have that id.
     pub fn recreate_account(&mut self, account: AccountId) -> bool {
-        let (index, _) = split_account(account, self.shard_count);
-        let accounts = self.get_accounts_mut(get_asset(account));
-        let index = index.checked_sub(accounts.first_index).filter(|_| account < ACCOUNT_ID_END);
-        index.map(|index| accounts.insert(index)).is_some()
+        let index = find_later_account_index(account, self.shard_count);
+        index.map(|index| self.get_accounts_mut(get_asset(account)).insert(index)).is_some()
     }
 
     /// Returns `None` if there is no ordinary account.

@@ -21,7 +21,7 @@ use crate::receipt::{Receipt, fold_checksum};
 use crate::stream::{PageRequest, Side, StreamPage, StreamRead};
 
 /// After a recovery, account ids continue from this many per millisecond of the recovery clock.
-/// They have at most 15 digits until 2055, which a spreadsheet holds exactly.
+/// They have at most 15 digits, which a spreadsheet holds exactly.
 const ACCOUNT_IDS_PER_MS: u64 = 1024;
 
 #[derive(Clone, Debug)]
@@ -366,6 +366,16 @@ mod tests {
             Body::StateReport(report) => Some(*report),
             _ => None,
         })
+    }
+
+    #[test]
+    fn no_clock_gives_an_account_id_of_16_digits() {
+        let ledger = Ledger::new(LedgerConfig::new(2, 100), 0);
+        for day in 0..200 * 365 {
+            let now = Time { unix_ms: day * 86_400_000, ..Time::default() };
+            let account = 2 * choose_first_account_index(&ledger, 100, now, day);
+            assert!(account < 10_u64.pow(15), "account {account} on day {day}");
+        }
     }
 
     #[test]

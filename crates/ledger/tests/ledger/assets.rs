@@ -89,7 +89,7 @@ fn a_payment_stays_within_its_asset_and_needs_an_existing_payee() {
         let payer = open_account(&mut cluster, 1, USD, 100);
         let [local, remote] = [1, 0].map(|shard| open_account(&mut cluster, shard, USD, 0));
         let [local_jpy, remote_jpy] = [1, 0].map(|shard| open_account(&mut cluster, shard, JPY, 0));
-        let step = u64::from(shard_count);
+        let step = LATER_ASSET_STRIDE * u64::from(shard_count);
         let cases = [
             (payer, local, "credited"),
             (payer, remote, "credited"),
@@ -120,10 +120,28 @@ fn a_payment_stays_within_its_asset_and_needs_an_existing_payee() {
 }
 
 #[test]
+fn a_payment_to_a_rounded_id_reaches_no_other_account() {
+    for shard_count in [1, 3, 10] {
+        let mut cluster = create_cluster(shard_count, 100);
+        let payer = open_account(&mut cluster, 0, USD, 100);
+        let payees = Vec::from_iter(
+            (0..30).map(|index| open_account(&mut cluster, index % shard_count, USD, 0)),
+        );
+        for (id, payee) in (0..).zip(payees).filter(|(_, payee)| payee % 10 != 0) {
+            let rounded_ids = [payee / 10 * 10, payee.next_multiple_of(10)];
+            for (id, rounded) in (2 * id..).zip(rounded_ids) {
+                assert_eq!(pay(&mut cluster, id, payer, rounded, 1), "unknown_account", "{payee}");
+            }
+        }
+        assert_eq!(cluster.get_balance(payer), 100);
+    }
+}
+
+#[test]
 fn before_version_8_an_id_of_a_later_asset_is_an_unknown_account() {
     let mut cluster = Cluster::new(2, 100);
-    let account = get_first_account_index(USD, 2) * 2;
-    for (id, to) in (0..).zip([account, account + 1, get_issuer_account(USD)]) {
+    let [account, remote] = [0, 1].map(|shard| get_later_account(USD, 0, shard, 2));
+    for (id, to) in (0..).zip([account, remote, get_issuer_account(USD)]) {
         assert_eq!(pay(&mut cluster, id, 1, to, 1), "unknown_account");
     }
     assert_eq!(pay(&mut cluster, 0, get_issuer_account(USD), account, 1), "unknown_account");
@@ -142,12 +160,12 @@ fn a_hold_and_a_closure_refuse_another_asset() {
 
     // The leader has yet to hear of the target.
     cluster.start_leader(0);
-    let responses = [other, target + 2, target].map(|sweep_to| {
+    let responses = [other, target + 20, target].map(|sweep_to| {
         let request = CloseRequest { account: payer, sweep_to, may_sweep_frozen: false };
         cluster.execute(0, LedgerOperation::CloseAccount { request, freeze_version: 0 })
     });
     assert!(matches!(responses[0], Response::Failed(RequestError::Invalid(_))), "{responses:?}");
-    assert_eq!(responses[1], Response::Failed(CloseError::SweepTargetUnknown(target + 2).into()));
+    assert_eq!(responses[1], Response::Failed(CloseError::SweepTargetUnknown(target + 20).into()));
     cluster.run_blocks(8);
     assert_eq!([payer, target].map(|id| cluster.get_balance(id)), [0, 100]);
     assert_eq!(cluster.get_ledger(0).get_account(payer).unwrap().status, AccountStatus::Closed);

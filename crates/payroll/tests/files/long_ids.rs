@@ -8,29 +8,29 @@ use crate::{OPTIONS, assert_refused, read_payments};
 
 const FIRST_ID: u64 = 4_521_191_813_414_912;
 
-/// The ids are even and far apart, and the first `rounded_count` have lost their last digit.
-fn create_file(row_count: u64, rounded_count: u64) -> String {
-    let rows = (0..row_count).map(|index| {
-        let id = FIRST_ID + 64 * index;
-        format!("E{index},{},10.00\n", if index < rounded_count { id / 10 * 10 } else { id })
+/// 0.3.0 assigned such ids after a recovery whose clock was past 2055.
+const FIRST_ASSET_ID: u64 = 1_100_000_000_000_001;
+
+/// Returns a file of 1,000 rows, of which only that on line 502 has an id that ends with 0.
+fn create_file(first_id: u64) -> String {
+    let rows = (0..1000).map(|index| {
+        let id = first_id + 10 * index;
+        format!("E{index},{},10.00\n", if index == 500 { id / 10 * 10 } else { id })
     });
     format!("reference,account,amount\n{}", String::from_iter(rows))
 }
 
 #[test]
-fn a_file_in_which_too_many_ids_end_with_0_is_refused() {
-    for (row_count, rounded_count) in [(1, 1), (2, 1), (3, 2), (20, 10), (100, 25), (10_000, 300)] {
-        let text = create_file(row_count, rounded_count);
-        assert_refused(&text, "line 2", "may have rounded");
-        assert!(read_payments(&text, &FileOptions { trusts_columns: true, ..OPTIONS }).is_ok());
-    }
+fn one_id_of_the_first_asset_that_may_be_rounded_is_refused() {
+    let text = create_file(FIRST_ASSET_ID);
+    assert_refused(&text, "line 502", "may have rounded");
+    assert!(read_payments(&text, &FileOptions { trusts_columns: true, ..OPTIONS }).is_ok());
 }
 
 #[test]
-fn a_file_in_which_every_fifth_id_ends_with_0_is_read() {
-    for row_count in [1, 3, 10, 100, 10_000] {
-        let payments = read_payments(create_file(row_count, 0), &OPTIONS).unwrap();
-        assert_eq!(payments.len() as u64, row_count);
+fn an_id_that_rounding_cannot_turn_into_another_account_is_read() {
+    for first_id in [FIRST_ID, 999_999_999_000_001] {
+        assert_eq!(read_payments(create_file(first_id), &OPTIONS).unwrap().len(), 1000);
     }
 }
 

@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 
 use bursa_ledger::Limits;
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, AssetId, Details, Event, FIRST_ASSET, LedgerConfig,
-    Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId, Transfer, TransferId, get_asset,
-    get_asset_fee_account, get_first_account_index, get_shard, have_same_asset, is_system_account,
+    Account, AccountId, AccountStatus, Amount, AssetId, Details, Event, FIRST_ASSET,
+    LATER_ASSET_STRIDE, LedgerConfig, Record, RecordKind, RejectReason, SUPPLY_MAX, ShardId,
+    Transfer, TransferId, get_asset, get_asset_fee_account, get_later_account, get_shard,
+    have_same_asset, is_system_account,
 };
 
 pub use self::details::select_legs;
@@ -107,9 +108,11 @@ impl Model {
         }
         for (index, shard) in (0..).zip(&mut shards) {
             let count = shard.ordinary_accounts.len() as u64;
-            for asset in 0..ASSET_COUNT {
-                let first = get_first_account_index(asset, config.shard_count).max(count);
-                shard.next_accounts.insert(asset, first * u64::from(config.shard_count) + index);
+            let first_account = count * u64::from(config.shard_count) + u64::from(index);
+            shard.next_accounts.insert(FIRST_ASSET, first_account);
+            for asset in 1..ASSET_COUNT {
+                let first_account = get_later_account(asset, 0, index, config.shard_count);
+                shard.next_accounts.insert(asset, first_account);
             }
         }
         let (settled, restored_payments, holds, pairs) = Default::default();
@@ -460,7 +463,8 @@ impl Model {
         let state = &mut self.shards[shard as usize];
         let asset = get_asset(account);
         state.ordinary_accounts.extend((asset == FIRST_ASSET).then_some(account));
-        state.next_accounts.insert(asset, account + u64::from(self.config.shard_count));
+        let stride = if asset == FIRST_ASSET { 1 } else { LATER_ASSET_STRIDE };
+        state.next_accounts.insert(asset, account + stride * u64::from(self.config.shard_count));
         state.accounts.insert(account, vec![(state.events.len() + 1, AccountState::default())]);
     }
 

@@ -174,16 +174,11 @@ fn commands_read_and_print_amounts_in_the_asset_of_their_account() {
     run("fees show --asset BTC", 0).assert_contains("0.00000000");
 
     cluster.directory.write_file("pay.csv", format!("reference,account,amount\na,{payee},0.001\n"));
-    run(
-        &format!(
-            "payroll run pay.csv --from {payer} --batch jan --trust-columns --results out.csv"
-        ),
-        0,
-    )
-    .assert_contains("0.00100000");
+    run(&format!("payroll run pay.csv --from {payer} --batch jan --results out.csv"), 0)
+        .assert_contains("0.00100000");
     assert!(cluster.directory.read_file("out.csv").contains(",0.00100000,credited,"));
     wait_until("the row is credited", || cluster.get_balance(payee) == 200_100_001);
-    let rounded = format!("reference,account,amount\na,{},1\n", payee / 10 * 10);
+    let rounded = format!("reference,account,amount\na,{},0.001\n", payee / 10 * 10);
     cluster.directory.write_file("rounded.csv", rounded);
     run(&format!("payroll check rounded.csv --from {payer} --batch feb"), 1)
         .assert_contains("may have rounded");
@@ -191,7 +186,7 @@ fn commands_read_and_print_amounts_in_the_asset_of_their_account() {
     run(&format!("payroll check mixed.csv --from {payer} --batch feb"), 1).assert_contains("asset");
 
     run(&format!("limits set {payer} --month 0"), 0);
-    run(&format!("payroll check pay.csv --from {payer} --batch mar --trust-columns"), 1)
+    run(&format!("payroll check pay.csv --from {payer} --batch mar"), 1)
         .assert_contains("spending limits leave 0.00000000");
 
     run(&format!("account close {payee} --sweep-to {payer}"), 0).assert_contains("2.00100001");
