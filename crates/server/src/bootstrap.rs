@@ -28,7 +28,7 @@ pub enum BootstrapStage {
     Empty,
     /// It ignores its peers, also after a restart.
     Prepared,
-    /// It has state, knows a peer that has, or restarts in order to create its own.
+    /// It has or has had state, knows a peer that has, or restarts in order to create its own.
     Started,
 }
 
@@ -47,7 +47,7 @@ impl BootstrapStage {
 }
 
 impl Bootstrap {
-    /// `is_empty` is the core's verdict on `disk`.
+    /// `is_empty` means that the core finds no state on `disk`, and that the node has never had any.
     pub fn open(disk: Arc<dyn Disk>, is_empty: bool) -> anyhow::Result<Self> {
         let stage = match is_empty && !has_started_with_state(&*disk)? {
             true => read_stage(&*disk)?,

@@ -31,7 +31,7 @@ pub use process::run_node;
 pub use setup::{
     ADMIN_TOKEN_NAME, Authority, CaRotation, Host, InitOptions, NodeProvisioner, OpenNodeDisk,
     RotationStep, TlsNames, Tuning, clear_node_removal, get_client_config_path, get_node_directory,
-    has_bootstrap_record, holds_cluster, init_cluster, init_cluster_with, record_removed_nodes,
-    write_bootstrap_record, write_tuning,
+    has_bootstrap_permit, has_bootstrap_record, holds_cluster, init_cluster, init_cluster_with,
+    record_removed_nodes, use_bootstrap_permit, write_tuning,
 };
 pub use usage::measure_process;

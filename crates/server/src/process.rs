@@ -288,6 +288,7 @@ impl Process {
             (self.directory.settings.node, self.directory.open_runtime_store()?);
         let disk = self.directory.open_disk()?;
         bursa_replica::check_stored_genesis(&*disk, &self.directory.initial_map)?;
+        let has_had_state = self.directory.record_start()?;
         let is_first_state = create_requested_state(
             &disk,
             runtime_store.as_deref(),
@@ -309,7 +310,7 @@ impl Process {
         };
         let core = Node::open(config, Arc::clone(&disk), clock.get_time())
             .context("cannot open the state directory")?;
-        let bootstrap = Bootstrap::open(disk, !core.is_map_confirmed())?;
+        let bootstrap = Bootstrap::open(disk, !core.is_map_confirmed() && !has_had_state)?;
         Ok((core, Arc::new(bootstrap)))
     }
 }

@@ -14,6 +14,7 @@ use bursa_storage::{Archive, Disk};
 use rayon::prelude::*;
 
 use super::certificates::Authority;
+use super::first_start::{mark_state_unused, write_bootstrap_permit};
 use super::host::{format_endpoint, get_machine_name, is_loopback};
 use super::*;
 
@@ -210,12 +211,17 @@ fn write_cluster<T>(
     let result = write_shards(map, &open_disk)?;
     // A bootstrap would replace a restored ledger with an empty one.
     let has_files = |node| open_disk(node).and_then(|disk| Ok(!disk.list_files()?.is_empty()));
-    if has_files(map.placement[0][0])? {
-        write_bootstrap_record(directory)?;
+    let allows_bootstrap = !has_files(map.placement[0][0])?;
+    if allows_bootstrap {
+        write_bootstrap_permit(directory)?;
     }
     let create_state = |node| {
         bursa_replica::create_state(open_disk(node)?, node, map)
-            .with_context(|| format!("cannot create the state of node {node}"))
+            .with_context(|| format!("cannot create the state of node {node}"))?;
+        match allows_bootstrap {
+            true => mark_state_unused(&directories[node as usize].get_state_path()),
+            false => Ok(()),
+        }
     };
     writers.install(|| nodes().try_for_each(create_state))?;
 

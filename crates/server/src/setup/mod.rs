@@ -1,6 +1,7 @@
 //! The files of a cluster's data directory and of its node directories.
 
 mod certificates;
+mod first_start;
 mod host;
 mod init;
 mod node_directory;
@@ -20,6 +21,7 @@ use anyhow::{Context, bail};
 use bursa_protocol::NodeId;
 
 pub use certificates::{Authority, Credentials};
+pub use first_start::{has_bootstrap_permit, has_bootstrap_record, use_bootstrap_permit};
 pub use host::{Host, parse_endpoint};
 pub use init::{
     ADMIN_TOKEN_NAME, InitOptions, OpenNodeDisk, holds_cluster, init_cluster, init_cluster_with,
@@ -40,9 +42,6 @@ const FORMAT: u32 = 1;
 const CA_CERTIFICATE_FILE: &str = "ca.pem";
 const CA_KEY_FILE: &str = "ca.key";
 
-/// Beside the CA key. It refuses a second bootstrap, which would give a used cluster an empty ledger.
-const BOOTSTRAP_RECORD_FILE: &str = "bootstrapped";
-
 const PUBLIC_MODE: u32 = 0o644;
 const SECRET_MODE: u32 = 0o600;
 
@@ -52,15 +51,6 @@ pub fn get_client_config_path(data_directory: &Path) -> PathBuf {
 
 pub fn get_node_directory(data_directory: &Path, node: NodeId) -> PathBuf {
     data_directory.join(format!("node-{node}"))
-}
-
-pub fn has_bootstrap_record(data_directory: &Path) -> bool {
-    data_directory.join(BOOTSTRAP_RECORD_FILE).exists()
-}
-
-pub fn write_bootstrap_record(data_directory: &Path) -> anyhow::Result<()> {
-    replace_file(&data_directory.join(BOOTSTRAP_RECORD_FILE), "", PUBLIC_MODE)?;
-    sync_directory(data_directory)
 }
 
 fn read_text(path: &Path) -> anyhow::Result<String> {

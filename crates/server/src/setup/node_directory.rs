@@ -119,6 +119,11 @@ impl NodeDirectory {
         lock_directory(self.get_writable_path())
     }
 
+    /// Precedes the use of the state. Returns whether the node has ever started with one from `init`.
+    pub(crate) fn record_start(&self) -> anyhow::Result<bool> {
+        super::first_start::record_start(&self.path, &self.get_state_path())
+    }
+
     /// Returns `None` if this process can keep no runtime record.
     pub fn open_runtime_store(&self) -> anyhow::Result<Option<Arc<dyn RuntimeStore>>> {
         let variable = std::env::var_os(RUNTIME_DIRECTORY_VARIABLE).filter(|it| !it.is_empty());

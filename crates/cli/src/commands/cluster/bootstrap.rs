@@ -6,7 +6,8 @@ use std::time::Duration;
 use anyhow::{Context as _, ensure};
 use bursa_protocol::{ClusterMap, ClusterVersion, NodeId};
 use bursa_server::{
-    BootstrapStage, OperatorKey, find_started_state, has_bootstrap_record, write_bootstrap_record,
+    BootstrapStage, OperatorKey, find_started_state, has_bootstrap_permit, has_bootstrap_record,
+    use_bootstrap_permit,
 };
 use futures::future::try_join_all;
 use serde_json::json;
@@ -29,6 +30,14 @@ pub async fn bootstrap_cluster(options: &ClientOptions, directory: &Path) -> any
     };
     let mut stages = advance_nodes(&nodes, BootstrapStage::Empty).await?;
     if !has_bootstrap_record(directory) {
+        ensure!(
+            has_bootstrap_permit(directory),
+            Refusal(format!(
+                "{} lacks the file bootstrap-permit, which `init` writes for a cluster that has never \
+                 run. Start the nodes with their state, or restore a backup",
+                directory.display()
+            ))
+        );
         require_no_state(&stages)?;
         if let Some(path) = find_started_state(directory, &nodes)? {
             let path = path.display();
@@ -41,14 +50,14 @@ pub async fn bootstrap_cluster(options: &ClientOptions, directory: &Path) -> any
         }
         stages = advance_nodes(&nodes, BootstrapStage::Prepared).await?;
         require_no_state(&stages)?;
-        write_bootstrap_record(directory)?;
+        use_bootstrap_permit(directory)?;
     }
     let prepared = (0..).zip(stages).filter(|&(_, stage)| stage == BootstrapStage::Prepared);
     let prepared_nodes = Vec::from_iter(prepared.map(|(node, _)| node));
     ensure!(
         !prepared_nodes.is_empty(),
         Refusal(
-            "this cluster has had its first state, from an earlier bootstrap or from a restore. An \
+            "this cluster has had its first state, from an earlier bootstrap. An \
              empty node rejoins by itself. If all are empty, restore a backup"
                 .into()
         )
@@ -87,7 +96,8 @@ fn require_no_state(stages: &[BootstrapStage]) -> Result<(), Refusal> {
     match stages.iter().position(|&stage| stage == BootstrapStage::Started) {
         None => Ok(()),
         Some(node) => Err(Refusal(format!(
-            "node {node} has state, or knows a node that has. An empty node joins it by itself"
+            "node {node} has state, has had some, or knows a node that has. An empty node rejoins \
+             by itself. If all are empty, mount their volumes or restore a backup"
         ))),
     }
 }

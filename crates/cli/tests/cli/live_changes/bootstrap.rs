@@ -77,6 +77,19 @@ fn empty_nodes_wait_for_one_bootstrap_and_write_nothing_to_their_configuration()
     (0..3).for_each(|node| erase_volume(&mut cluster.nodes, &cluster.directory, node));
     (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
     cluster.run_command(BOOTSTRAP).assert_code(1).assert_contains("restore a backup");
+    fs::remove_file(cluster.directory.get_data_directory().join("bootstrapped")).unwrap();
+    cluster
+        .run_command(BOOTSTRAP)
+        .assert_code(1)
+        .assert_contains("lacks the file bootstrap-permit");
+}
+
+#[test]
+fn nodes_that_have_run_with_copied_states_refuse_the_bootstrap_of_their_empty_volumes() {
+    let mut cluster = TestCluster::start(&create_init_flags());
+    (0..3).for_each(|node| cluster.nodes.wipe_node(node).unwrap());
+    (0..3).for_each(|node| cluster.nodes.start_node(node).unwrap());
+    cluster.run_command(BOOTSTRAP).assert_code(1).assert_contains("has had some");
 }
 
 #[test]
@@ -99,6 +112,11 @@ fn one_node_with_state_refuses_the_bootstrap() {
 fn a_state_that_has_run_beside_the_ca_key_refuses_the_bootstrap_of_other_volumes() {
     let mut cluster = TestCluster::start(&create_init_flags());
     (0..3).for_each(|node| cluster.nodes.kill_node(node).unwrap());
+    // The nodes run from a copy of their configuration that has only the files of `init`.
+    for node in 0..3 {
+        let path = get_node_directory(&cluster.directory.get_data_directory(), node);
+        fs::remove_file(path.join("started")).unwrap();
+    }
     let _nodes = start_nodes(&cluster.directory);
     cluster.run_command(BOOTSTRAP).assert_code(1).assert_contains("node-0/state has state");
 }
@@ -129,7 +147,7 @@ fn an_interrupted_bootstrap_is_finished_by_a_repeat() {
         for node in 0..3 {
             advance_stage(&directory, node, BootstrapStage::Prepared);
         }
-        bursa_server::write_bootstrap_record(&directory.get_data_directory()).unwrap();
+        bursa_server::use_bootstrap_permit(&directory.get_data_directory()).unwrap();
         for node in 0..started_count {
             advance_stage(&directory, node, BootstrapStage::Started);
         }
