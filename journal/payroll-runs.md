@@ -79,3 +79,18 @@ Concurrent commits, cancels, pages and files, killed gateways, a lossy recovery 
 | A second commit was `complete` while its payees' shard was down | Its run forgot the earlier one's uncredited rows | It inherits their sequences |
 | A row whose `external_id` got its account later was `payee_already_paid`, and one with a scheduled retry was `rejected` | Both were guessed from the missing record | The claims and the run decide |
 | Ctrl-C in a duplicate command ended the first with unpaid rows, and a duplicate undid `payroll cancel` | Both cancels had one cause | A command resumes after `interrupted`, and stops after `request`. Not cancelling at all would leave a killed command's run paying |
+
+## Delayed requests
+
+A draft's writes had no precondition, on the argument that the control totals would show a stale page. They do not if the correction only changes a payee: the delayed copy of
+the first upload then undid it, and the commit paid the wrong account. A delayed `PUT` could also restore an earlier `execute_at`, and a delayed commit could pay a later draft.
+
+| Option | Verdict |
+|---|---|
+| The request names the draft's exact version, like a freeze | Pages could no longer be sent concurrently |
+| The commit names a digest of all pages | The client must keep state between its calls |
+| A page cannot be replaced | A correction would need a new draft, which a delayed page reaches too |
+| **The request names a revision, and fails if its own part was written since** | Chosen. Concurrent pages share one revision |
+
+As with freezes, a write that changes nothing still advances the revision, and a node reads the revision itself if the request has none. That costs one read per page.
+A commit starts nothing if another has followed its revision, so a delayed `retry_rejected` does not retry twice. A cancel has no precondition, since it pays nobody and must not fail.

@@ -237,6 +237,7 @@ export const SHAPES: Record<string, Shape> = {
     pending_count: true,
     rejected_count: true,
     reserved: true,
+    revision: true,
     row_count: true,
     uploaded_count: true,
     uploaded_total: true,

@@ -408,6 +408,7 @@ export interface components {
       reason: string | null;
       rejected_count: bigint;
       reserved: components["schemas"]["Amount"];
+      revision: bigint;
       row_count: bigint;
       state: components["schemas"]["PayrollState"];
       uploaded_count: bigint;
@@ -954,6 +955,7 @@ export interface operations {
     parameters: {
       query?: {
         replace?: boolean;
+        revision?: bigint;
       };
       header?: never;
       path: {
@@ -1010,6 +1012,7 @@ export interface operations {
         reopen?: boolean;
         pay_pending?: boolean;
         retry_rejected?: boolean;
+        revision?: bigint;
       };
       header?: never;
       path: {
@@ -1057,7 +1060,9 @@ export interface operations {
   };
   upload_payroll_rows: {
     parameters: {
-      query?: never;
+      query?: {
+        revision?: bigint;
+      };
       header?: never;
       path: {
         id: components["schemas"]["OrdinaryAccount"];

@@ -87,6 +87,18 @@ struct OpenQuery {
     /// Replaces a committed payroll that has ended with an empty draft. Its paid rows stay paid.
     #[serde(default)]
     replace: bool,
+    /// The payroll's `revision`, or 0 if it does not exist. If its terms were written since, other
+    /// terms get 409, so a delayed copy of the request changes nothing.
+    revision: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct PageQuery {
+    /// The payroll's `revision`. If this page was written since, other rows get 409, so a delayed
+    /// copy of the request changes nothing. Concurrent pages can share one revision.
+    revision: Option<u64>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -138,6 +150,9 @@ struct CommitQuery {
     /// Treats rejected rows as pending, under new ids. Implies `pay_pending`.
     #[serde(default)]
     retry_rejected: bool,
+    /// The payroll's `revision`. The commit gets 409 if the terms or a page have changed since, and
+    /// starts nothing if there was a commit since.
+    revision: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -195,7 +210,7 @@ async fn create_exact_view(
 async fn open_payroll(
     access: TransferAccess,
     Path(path): Path<PayrollPath>,
-    Query(OpenQuery { replace }): Query<OpenQuery>,
+    Query(OpenQuery { replace, revision }): Query<OpenQuery>,
     Json(body, _reservation): Json<PayrollTerms>,
 ) -> PayrollResult {
     check_range("row_count", "the count", body.row_count, DRAFT_ROW_COUNT_MAX)?;
@@ -205,7 +220,7 @@ async fn open_payroll(
         execute_at_ms: body.execute_at.map(Timestamp::ceil_to_unix_ms),
         max_fee: body.max_fee.0,
     };
-    let draft = path.create_draft(&access.client)?;
+    let draft = path.create_draft(&access.client)?.with_revision(revision);
     let progress = draft.open(terms, replace).await?;
     create_exact_view(path.batch, draft, progress).await
 }
@@ -214,11 +229,12 @@ async fn open_payroll(
 ///
 /// It replaces the page with the same number. Pages may be sent concurrently and in any order.
 #[utoipa::path(put, path = "/v1/accounts/{id}/payrolls/{batch}/rows/{page}", tag = "payroll",
-    security(("token" = ["transfer"])), params(PagePath), request_body = PayrollRows,
+    security(("token" = ["transfer"])), params(PagePath, PageQuery), request_body = PayrollRows,
     responses((status = OK, description = "The payroll.", body = PayrollView)))]
 async fn upload_payroll_rows(
     access: TransferAccess,
     Path(PagePath { id, batch, page }): Path<PagePath>,
+    Query(PageQuery { revision }): Query<PageQuery>,
     Json(PayrollRows { rows }, _reservation): Json<PayrollRows>,
 ) -> PayrollResult {
     if page >= PAYROLL_PAGE_COUNT_MAX {
@@ -226,7 +242,7 @@ async fn upload_payroll_rows(
         return Err(Problem::invalid("page", detail).into());
     }
     let path = PayrollPath { id, batch };
-    let draft = path.create_draft(&access.client)?;
+    let draft = path.create_draft(&access.client)?.with_revision(revision);
     let create_row = |(index, Object(row)): (usize, Object<NewPayrollRow>)| {
         let payee = Payee::from_fields(row.account.map(|it| it.0), row.external_id.map(Into::into));
         let payee = payee.ok_or_else(|| {
@@ -270,7 +286,9 @@ async fn commit_payroll(
         retries_rejected: query.retry_rejected,
     };
     let draft = path.create_draft(&access.client)?;
-    let row_count = draft.get_row_count().await?;
+    let summary = draft.get_summary().await?;
+    let row_count = summary.uploaded.row_count;
+    let draft = draft.with_revision(query.revision.or(Some(summary.revision)));
     let commit = async move || draft.commit(overrides, row_count).await;
     let progress = run_job(row_count, commit).await??;
     Ok(PayrollView::create_json(path.batch, progress))

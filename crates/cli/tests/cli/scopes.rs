@@ -232,8 +232,11 @@ fn list_payroll_run_cases() -> Vec<(LedgerOperation, &'static str)> {
             (GetStatus, read),
             (ListRecoveryCancels { after: None }, READ_ALL),
             (ReadDraftPages { first_index: 0, row_count: 1 }, read),
-            (OpenDraft { terms: DraftTerms::default(), replaces_committed: false }, write),
-            (StoreDraftPage { index: 0, page }, write),
+            (
+                OpenDraft { terms: DraftTerms::default(), replaces_committed: false, revision: 0 },
+                write,
+            ),
+            (StoreDraftPage { index: 0, page, revision: 0 }, write),
             (create_upload(payer, 3), write),
             (Start(Box::default()), write),
             (Cancel { run_id: None }, write),

@@ -62,12 +62,18 @@ impl PayrollClient {
         &self,
         terms: DraftTerms,
         replaces_committed: bool,
+        revision: u64,
     ) -> RunResult<PayrollStatus> {
-        self.call_for_status(RunAction::OpenDraft { terms, replaces_committed }).await
+        self.call_for_status(RunAction::OpenDraft { terms, replaces_committed, revision }).await
     }
 
-    pub async fn store_draft_page(&self, index: u32, page: DraftPage) -> RunResult<PayrollStatus> {
-        self.call_for_status(RunAction::StoreDraftPage { index, page }).await
+    pub async fn store_draft_page(
+        &self,
+        index: u32,
+        page: DraftPage,
+        revision: u64,
+    ) -> RunResult<PayrollStatus> {
+        self.call_for_status(RunAction::StoreDraftPage { index, page, revision }).await
     }
 
     pub async fn read_draft_pages(

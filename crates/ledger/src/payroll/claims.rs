@@ -1,6 +1,6 @@
 //! The payees that the payroll debits of the entry being built claim.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bursa_protocol::{
@@ -62,6 +62,8 @@ pub struct EntryClaims {
     pub encoded_bytes: usize,
     /// The batches whose draft or run the entry writes, each with whether it only stores pages.
     pub written_batches: BTreeMap<BatchKey, bool>,
+    /// The index of each draft page that the entry writes.
+    pub written_pages: BTreeSet<(BatchKey, u32)>,
 }
 
 impl BatchTag {

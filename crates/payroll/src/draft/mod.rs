@@ -27,6 +27,7 @@ pub struct Draft {
     client: Client,
     batch_client: PayrollClient,
     payer: AccountId,
+    revision: Option<u64>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -53,7 +54,20 @@ pub enum DraftError {
 impl Draft {
     pub fn new(client: &Client, payer: AccountId, batch_name: &str) -> Self {
         let batch_client = client.create_payroll_client(payer, batch_name);
-        Self { client: client.clone(), batch_client, payer }
+        Self { client: client.clone(), batch_client, payer, revision: None }
+    }
+
+    /// Makes each write and the commit conditional on this [`BatchProgress::revision`], and not on
+    /// the one at the start of the call.
+    pub fn with_revision(self, revision: Option<u64>) -> Self {
+        Self { revision, ..self }
+    }
+
+    async fn resolve_revision(&self) -> Result<u64, ClientError> {
+        match self.revision {
+            Some(revision) => Ok(revision),
+            None => Ok(self.batch_client.get_status().await?.draft.map_or(0, |it| it.revision)),
+        }
     }
 
     /// Creates the draft, or changes the terms of an open one. See
@@ -63,7 +77,8 @@ impl Draft {
         terms: DraftTerms,
         replaces_committed: bool,
     ) -> Result<BatchProgress, DraftError> {
-        create_progress(self.batch_client.open_draft(terms, replaces_committed).await??)
+        let revision = self.resolve_revision().await?;
+        create_progress(self.batch_client.open_draft(terms, replaces_committed, revision).await??)
     }
 
     /// Replaces the page `index` with up to [`bursa_protocol::BATCH_LENGTH_MAX`] rows.
@@ -72,17 +87,16 @@ impl Draft {
         index: u32,
         rows: &[DraftRow],
     ) -> Result<BatchProgress, DraftError> {
-        create_progress(self.batch_client.store_draft_page(index, encode_page(rows)?).await??)
+        let (page, revision) = (encode_page(rows)?, self.resolve_revision().await?);
+        create_progress(self.batch_client.store_draft_page(index, page, revision).await??)
     }
 
     pub async fn get_progress(&self) -> Result<BatchProgress, DraftError> {
         create_progress(self.batch_client.get_status().await?)
     }
 
-    /// Returns the number of uploaded rows.
-    pub async fn get_row_count(&self) -> Result<u64, DraftError> {
-        let draft = self.batch_client.get_status().await?.draft;
-        Ok(draft.ok_or(RunRefusal::NoDraft)?.uploaded.row_count)
+    pub async fn get_summary(&self) -> Result<DraftSummary, DraftError> {
+        Ok(self.batch_client.get_status().await?.draft.ok_or(RunRefusal::NoDraft)?)
     }
 
     /// Stops the rows that are not paid, and frees their reservation.
@@ -105,6 +119,10 @@ impl Draft {
             }
             Some((draft, _)) => draft,
         };
+        let revision = self.revision.unwrap_or(draft.revision);
+        if !(draft.change_revision..=draft.revision).contains(&revision) {
+            return Err(RunRefusal::RevisionConflict.into());
+        }
         let is_own = |run: &&RunSummary| run.start.draft_version == Some(draft.version);
         // After a day, the guards must report that the batch's name is being reused.
         let recent_since_ms =
@@ -115,7 +133,7 @@ impl Draft {
                     && !overrides.retries_rejected
                     && run.ended_unix_ms >= Some(recent_since_ms)
         });
-        if is_repeat {
+        if is_repeat || draft.commit_revision > revision {
             return create_progress(status);
         }
         check_totals(draft.terms, draft.uploaded)?;

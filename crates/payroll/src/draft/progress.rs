@@ -39,6 +39,8 @@ pub struct BatchProgress {
     /// Whether only [`super::Draft::recount_rows`] gives the counts of the committed draft. A recovery
     /// restores debits without their run, and the run of a file may have other rows.
     pub needs_recount: bool,
+    /// See [`DraftSummary::revision`]. It is 0 without a draft.
+    pub revision: u64,
 }
 
 /// Returns the batch's latest run, if it pays the present draft.
@@ -72,6 +74,7 @@ impl BatchProgress {
             (_, Some(run)) => Self::from_run(run),
             (_, None) => return status.batch.as_ref().map(Self::from_record),
         };
+        progress.revision = status.draft.map_or(0, |draft| draft.revision);
         progress.needs_recount = match progress.state {
             _ if status.draft.is_none() => false,
             BatchState::Draft | BatchState::Scheduled | BatchState::Paying => false,
@@ -82,12 +85,13 @@ impl BatchProgress {
     }
 
     fn from_draft(draft: DraftSummary, record: Option<&PayrollBatch>) -> Self {
-        let DraftSummary { terms, stage, uploaded, .. } = draft;
+        let DraftSummary { terms, stage, uploaded, revision, .. } = draft;
         let progress = Self {
             expected: RowTotal { row_count: terms.row_count, amount: terms.expected_total.into() },
             uploaded,
             pending: uploaded,
             execute_at_ms: terms.execute_at_ms,
+            revision,
             ..Self::default()
         };
         if stage == DraftStage::Open {
@@ -136,6 +140,7 @@ impl BatchProgress {
             committed_unix_ms: Some(run.started_unix_ms),
             retry_reason: run.retry_reason.filter(|_| run.state == RunState::Paying),
             needs_recount: false,
+            revision: 0,
         }
     }
 

@@ -39,11 +39,15 @@ pub enum RunAction {
     OpenDraft {
         terms: DraftTerms,
         replaces_committed: bool,
+        /// It changes nothing if the terms were written after this [`DraftSummary::revision`].
+        revision: u64,
     },
     /// Replaces one page of the open draft.
     StoreDraftPage {
         index: u32,
         page: DraftPage,
+        /// It changes nothing if this page was written after this [`DraftSummary::revision`].
+        revision: u64,
     },
     /// Reads pages from `first_index` on, until they have `row_count` rows or the response is full.
     /// Answered with `DraftPages`.
@@ -144,6 +148,12 @@ pub struct DraftSummary {
     /// Changes with the terms and the pages.
     pub version: u64,
     pub uploaded: RowTotal,
+    /// Increases with each write and each commit, also from one draft of the batch to the next.
+    pub revision: u64,
+    /// The revision of the last write that changed the terms or a page.
+    pub change_revision: u64,
+    /// The revision of the last commit, or 0.
+    pub commit_revision: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -226,6 +236,8 @@ pub enum RunRefusal {
          limits leave {remaining}"
     )]
     LimitExceeded { required: u128, remaining: Amount },
+    #[error("another request has changed this part of the draft since the request's revision")]
+    RevisionConflict,
 }
 
 impl RunAction {

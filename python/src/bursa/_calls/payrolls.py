@@ -54,6 +54,7 @@ class PayrollRowResult(Struct, frozen=True, gc=False):
 class Payroll(Struct, frozen=True, gc=False):
     batch: str
     state: PayrollState | str
+    revision: int
     row_count: int
     expected_total: int
     uploaded_count: int
@@ -95,7 +96,8 @@ class PayrollCalls(BaseCalls):
             "execute_at": execute_at and _format_time("execute_at", execute_at),
             "max_fee": max_fee,
         }
-        query = {"replace": "true"} if replace else {}
+        query = await self._create_precondition(payer, batch)
+        query |= {"replace": "true"} if replace else {}
         request = Request("PUT", _get_payroll_path(payer, batch), body, query)
         return await self._transport.send(request, Payroll)
 
@@ -103,10 +105,10 @@ class PayrollCalls(BaseCalls):
         self, payer: int, batch: str, rows: Iterable[PayrollRow], *, first_page: int = 0
     ) -> int:
         """Replace the draft's pages from `first_page` on. Return the number of the next page."""
-        page = first_page
+        page, query = first_page, await self._create_precondition(payer, batch)
         for page_rows in split_batches(rows, PAGE_LENGTH):
             path = f"{_get_payroll_path(payer, batch)}/rows/{page}"
-            await self._transport.send(Request("PUT", path, {"rows": page_rows}), Payroll)
+            await self._transport.send(Request("PUT", path, {"rows": page_rows}, query), Payroll)
             page += 1
         return page
 
@@ -120,7 +122,7 @@ class PayrollCalls(BaseCalls):
         request = Request(
             "POST",
             f"{_get_payroll_path(payer, batch)}/commit",
-            query=dict.fromkeys(overrides, "true"),
+            query=await self._create_precondition(payer, batch) | dict.fromkeys(overrides, "true"),
             attempt_timeout=COMMIT_TIMEOUT_SECONDS,
             needs_health_check=True,
         )
@@ -160,6 +162,11 @@ class PayrollCalls(BaseCalls):
         """Stop the rows that are not paid, and free their reservation."""
         request = Request("POST", f"{_get_payroll_path(payer, batch)}/cancel")
         return await self._transport.send(request, Payroll)
+
+    async def _create_precondition(self, payer: int, batch: str) -> dict[str, str]:
+        """Return the query with which a delayed copy of a request cannot follow a later write."""
+        payroll = await self.get_payroll(payer, batch)
+        return {"revision": str(payroll.revision if payroll else 0)}
 
     async def _read_payroll(self, payer: int, batch: str) -> Payroll:
         return await self._transport.send(Request("GET", _get_payroll_path(payer, batch)), Payroll)

@@ -65,6 +65,9 @@ impl From<DraftError> for Refusal {
                 Problem::invalid(format_args!("rows[{index}].{field}"), cause)
             }
             DraftError::Refused(RunRefusal::NoDraft) => Problem::not_found("batch", error),
+            DraftError::Refused(RunRefusal::RevisionConflict) => {
+                Problem::for_field(StatusCode::CONFLICT, "revision", error)
+            }
             DraftError::Refused(RunRefusal::Committed) | DraftError::Cancelled => {
                 create_conflict(format!("{error}; once it has ended, PUT it with replace=true"))
             }

@@ -24,6 +24,8 @@ enum PayrollState {
 pub(super) struct PayrollView {
     batch: String,
     state: PayrollState,
+    /// Increases with each write and each commit. It is 0 without a draft.
+    revision: u64,
     row_count: u64,
     expected_total: Decimal,
     /// The sum of the pending, paid, rejected and cancelled rows.
@@ -92,6 +94,7 @@ impl PayrollView {
         axum::Json(Self {
             batch,
             state,
+            revision: progress.revision,
             row_count: progress.expected.row_count,
             expected_total: create_decimal(progress.expected.amount),
             uploaded_count: progress.uploaded.row_count,

@@ -537,3 +537,57 @@ fn bad_input_names_its_field_and_a_token_reaches_only_its_own_payrolls() {
     owner.wait_for_completion("jan");
     assert_eq!(reader.read_statuses("jan"), ["credited"]);
 }
+
+#[test]
+fn a_delayed_request_neither_changes_nor_commits_a_later_revision_of_a_draft() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    let get_revision = || api.get_payroll("jan")["revision"].clone();
+    let create_route =
+        |method, suffix| format!("{method} {PATH}/jan{suffix}?revision={}", get_revision());
+    let assert_conflict =
+        |route: &str, body| api.assert_problem(route, body, 409, Some("revision"));
+    let [wrong_rows, rows] = [1, 2].map(|payee| json!({"rows": [create_row("a", payee, 10)]}));
+    let terms = json!({"row_count": 1, "expected_total": "10"});
+    let mut wrong_terms = terms.clone();
+    wrong_terms["execute_at"] = EXECUTE_AT.into();
+
+    // Each delayed request is the copy of one that was answered.
+    let delayed_open = format!("PUT {PATH}/jan?revision=0");
+    api.fetch_json(&delayed_open, wrong_terms.clone());
+    let delayed_page = create_route("PUT", "/rows/0");
+    api.fetch_json(&delayed_page, wrong_rows.clone());
+    api.fetch_json(&delayed_page, wrong_rows.clone());
+    let delayed_commit = create_route("POST", "/commit");
+    assert_eq!(api.fetch_json(&delayed_commit, Value::Null)["state"], "scheduled");
+    api.cancel_payroll("jan");
+
+    api.fetch_json(&(create_route("PUT", "") + "&replace=true"), terms);
+    assert_conflict(&delayed_page, wrong_rows.clone());
+    let delayed_page = create_route("PUT", "/rows/0");
+    api.fetch_json(&delayed_page, wrong_rows.clone());
+    assert_conflict(&delayed_commit, Value::Null);
+    api.fetch_json(&create_route("PUT", "/rows/0"), rows);
+    assert_conflict(&delayed_page, wrong_rows);
+    assert_conflict(&delayed_open, wrong_terms);
+    assert_eq!(api.get_payroll("jan")["state"], "draft");
+
+    let balances = [1, 2].map(|payee| cluster.get_balance(payee));
+    api.fetch_json(&create_route("POST", "/commit"), Value::Null);
+    api.wait_for_completion("jan");
+    assert_eq!([1, 2].map(|payee| cluster.get_balance(payee)), [balances[0], balances[1] + 10]);
+}
+
+#[test]
+fn a_delayed_commit_does_not_retry_the_rows_that_its_copy_has_rejected() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    api.upload_rows("jan", &[create_row("a", 1, FUNDS + 1)]);
+    let revision = api.get_payroll("jan")["revision"].clone();
+    let query = format!("allow_partial=true&retry_rejected=true&revision={revision}");
+    api.commit_draft("jan", &query);
+    let payroll = api.wait_for_completion("jan");
+    assert_eq!(payroll["rejected_count"], 1);
+    cluster.run_json("mint --to 0 --amount 1", 0);
+    assert_eq!(api.commit_draft("jan", &query), payroll);
+}

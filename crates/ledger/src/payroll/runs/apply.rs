@@ -6,7 +6,7 @@ use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
 use super::pages::{PaymentPage, RowSet, list_segments};
-use super::state::{Draft, Payout, Run};
+use super::state::{Draft, DraftRevisions, Payout, Run};
 use crate::payroll::{BatchKey, Cutoffs, PayrollBatches};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -145,20 +145,16 @@ impl PayrollBatches {
 impl Payout {
     fn apply_update(&mut self, update: &RunUpdate, unix_ms: u64, version: u64) -> Result {
         match *update {
-            RunUpdate::OpenDraft(terms) => {
-                let stage = DraftStage::Open;
-                let open = self.draft.take().filter(|draft| draft.stage == stage);
-                let pages = open.map(|draft| draft.pages).unwrap_or_default();
-                self.draft = Some(Draft { terms, stage, version, changed_unix_ms: unix_ms, pages });
-            }
+            RunUpdate::OpenDraft(terms) => self.open_draft(terms, unix_ms, version),
             RunUpdate::StoreDraftPage { index, ref page } => {
                 let draft = self.draft.as_mut().filter(|draft| draft.stage == DraftStage::Open);
                 let draft = draft.ok_or("has no open draft")?;
-                (draft.version, draft.changed_unix_ms) = (version, unix_ms);
-                match page.total.row_count {
-                    0 => draft.pages.remove(&index),
-                    _ => draft.pages.insert(index, page.clone()),
-                };
+                let revision = draft.revisions.advance(unix_ms);
+                if !draft.has_page(index, page) {
+                    (draft.version, draft.revisions.change) = (version, revision);
+                }
+                draft.changed_unix_ms = unix_ms;
+                draft.pages.insert(index, (revision, page.clone()));
             }
             RunUpdate::StorePayments { run_id, index, ref page } => {
                 let upload = self.uploads.entry(run_id).or_default();
@@ -181,6 +177,29 @@ impl Payout {
             RunUpdate::Cancel { run_id, cause } => self.cancel(run_id, cause, unix_ms),
         }
         Ok(())
+    }
+
+    fn open_draft(&mut self, terms: DraftTerms, unix_ms: u64, version: u64) {
+        let mut previous = self.draft.as_ref().map(|draft| draft.revisions).unwrap_or_default();
+        let revision = previous.advance(unix_ms);
+        self.draft.take_if(|draft| draft.stage != DraftStage::Open);
+        let draft = self.draft.get_or_insert_with(|| Draft {
+            terms,
+            stage: DraftStage::Open,
+            version,
+            changed_unix_ms: unix_ms,
+            pages: BTreeMap::new(),
+            revisions: DraftRevisions {
+                creation: revision,
+                change: revision,
+                ..Default::default()
+            },
+        });
+        if draft.terms != terms {
+            (draft.terms, draft.version, draft.revisions.change) = (terms, version, revision);
+        }
+        draft.changed_unix_ms = unix_ms;
+        (draft.revisions.latest, draft.revisions.terms) = (revision, revision);
     }
 
     fn start_run(
@@ -218,7 +237,9 @@ impl Payout {
             run.end(RunState::Complete, unix_ms);
         }
         if start.draft_version.is_some() {
-            self.draft.as_mut().ok_or("has no draft")?.stage = DraftStage::Committed;
+            let draft = self.draft.as_mut().ok_or("has no draft")?;
+            draft.stage = DraftStage::Committed;
+            draft.revisions.commit = draft.revisions.advance(unix_ms);
         }
         // A discarded draft would hide the run from the batch's state.
         self.draft.take_if(|draft| draft.stage == DraftStage::Discarded);

@@ -39,7 +39,7 @@ pub fn validate_request(request: &RunRequest) -> Result<usize, String> {
             check_range("row_count", terms.row_count as usize, 1..=DRAFT_ROW_COUNT_MAX as usize)?;
             0
         }
-        RunAction::StoreDraftPage { index, page } => {
+        RunAction::StoreDraftPage { index, page, .. } => {
             check_index(*index)?;
             check_range("the length of rows", page.total.row_count as usize, 0..=BATCH_LENGTH_MAX)?;
             check_range("the byte length of rows", page.rows.len(), 0..=DRAFT_PAGE_BYTES_MAX)?
@@ -78,7 +78,12 @@ pub fn plan_request(
         request.action,
         RunAction::StoreDraftPage { .. } | RunAction::StorePayments { .. }
     );
-    // A write is decided from the applied state, so only pages of one batch may share an entry.
+    // A write is decided from the applied state, so only distinct pages of one batch may share an entry.
+    if let RunAction::StoreDraftPage { index, .. } = request.action
+        && !builder.claims.written_pages.insert((key.clone(), index))
+    {
+        return Query::Deferred(LedgerOperation::PayrollRun(request));
+    }
     if request.action.is_write() {
         match builder.claims.written_batches.get(&key) {
             Some(&has_only_pages) if !(has_only_pages && is_page) => {
@@ -99,10 +104,12 @@ pub fn plan_request(
             let runs = ledger.payroll.runs.list_recovery_cancels(after);
             return Query::Payroll(PayrollResponse::CancelledRuns(runs));
         }
-        RunAction::OpenDraft { terms, replaces_committed } => {
-            planner.open_draft(terms, replaces_committed)
+        RunAction::OpenDraft { terms, replaces_committed, revision } => {
+            planner.open_draft(terms, replaces_committed, revision)
         }
-        RunAction::StoreDraftPage { index, page } => planner.store_draft_page(index, page),
+        RunAction::StoreDraftPage { index, page, revision } => {
+            planner.store_draft_page(index, page, revision)
+        }
         RunAction::StorePayments { run_id, index, transfers } => {
             planner.store_payments(run_id, index, &transfers)
         }
@@ -160,7 +167,8 @@ fn read_draft_pages(payout: &Payout, first_index: u32, row_count: u64) -> Payrol
     let Some(draft) = &payout.draft else { return PayrollResponse::Refused(RunRefusal::NoDraft) };
     let (mut pages, mut next_index) = (Vec::new(), None);
     let (mut read_bytes, mut read_row_count) = (0, 0);
-    for (&index, page) in draft.pages.range(first_index..) {
+    let stored = draft.pages.range(first_index..).map(|(&index, (_, page))| (index, page));
+    for (index, page) in stored.filter(|(_, page)| page.total.row_count > 0) {
         if read_bytes >= PAYROLL_READ_BYTES_MAX as u64 || read_row_count >= row_count.max(1) {
             next_index = Some(index);
             break;
@@ -180,10 +188,21 @@ struct Planner<'a, 'b> {
 }
 
 impl Planner<'_, '_> {
-    fn open_draft(&mut self, terms: DraftTerms, replaces_committed: bool) -> Result<(), Failure> {
-        match self.payout.draft.as_ref().map(|draft| (draft.stage, draft.terms == terms)) {
+    /// A write with the current revision is applied also if it changes nothing, since it supersedes
+    /// those that are still on their way. So is that of a page.
+    fn open_draft(
+        &mut self,
+        terms: DraftTerms,
+        replaces_committed: bool,
+        revision: u64,
+    ) -> Result<(), Failure> {
+        let draft = self.payout.draft.as_ref();
+        let is_current =
+            draft.is_none_or(|it| it.revisions.includes_write(revision, it.revisions.terms));
+        match draft.map(|draft| (draft.stage, draft.terms == terms)) {
             None => self.reserve_memory(get_object_bytes(self.key))?,
-            Some((DraftStage::Open, true)) => return Ok(()),
+            Some((stage, true)) if !is_current && stage != DraftStage::Discarded => return Ok(()),
+            Some(_) if !is_current => return Err(RunRefusal::RevisionConflict.into()),
             Some((DraftStage::Open | DraftStage::Discarded, _)) => {}
             Some((_, true)) if !replaces_committed => return Ok(()),
             Some(_) if !replaces_committed => return Err(RunRefusal::Committed.into()),
@@ -196,17 +215,25 @@ impl Planner<'_, '_> {
         Ok(())
     }
 
-    fn store_draft_page(&mut self, index: u32, page: DraftPage) -> Result<(), Failure> {
+    fn store_draft_page(
+        &mut self,
+        index: u32,
+        page: DraftPage,
+        revision: u64,
+    ) -> Result<(), Failure> {
         let draft = self.payout.draft.as_ref().filter(|it| it.stage != DraftStage::Discarded);
         let draft = draft.ok_or(RunRefusal::NoDraft)?;
         let stored = draft.pages.get(&index);
-        if stored.map_or(page.total.row_count == 0, |stored| *stored == page) {
-            return Ok(());
+        let write_revision = stored.map_or(draft.revisions.creation, |&(revision, _)| revision);
+        let refusal = match draft.stage {
+            DraftStage::Open if draft.revisions.includes_write(revision, write_revision) => None,
+            DraftStage::Open => Some(RunRefusal::RevisionConflict),
+            _ => Some(RunRefusal::Committed),
+        };
+        if let Some(refusal) = refusal {
+            return if draft.has_page(index, &page) { Ok(()) } else { Err(refusal.into()) };
         }
-        if draft.stage != DraftStage::Open {
-            return Err(RunRefusal::Committed.into());
-        }
-        let stored_bytes = stored.map_or(0, get_draft_page_bytes);
+        let stored_bytes = stored.map_or(0, |(_, page)| get_draft_page_bytes(page));
         self.reserve_memory(get_draft_page_bytes(&page).saturating_sub(stored_bytes))?;
         self.add_update(RunUpdate::StoreDraftPage { index, page });
         Ok(())

@@ -41,7 +41,21 @@ pub struct Draft {
     /// The ledger's digest at the last change, which no history after a recovery repeats.
     pub version: u64,
     pub changed_unix_ms: u64,
-    pub pages: BTreeMap<u32, DraftPage>,
+    /// Each with the revision of its last write. An empty one keeps that of a removal.
+    pub pages: BTreeMap<u32, (u64, DraftPage)>,
+    pub revisions: DraftRevisions,
+}
+
+/// A delayed write names an earlier revision than that of the write which it would undo.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DraftRevisions {
+    pub latest: u64,
+    /// The draft's creation counts as the last write of each page that has had none.
+    pub creation: u64,
+    pub terms: u64,
+    /// See [`DraftSummary::change_revision`].
+    pub change: u64,
+    pub commit: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -119,7 +133,7 @@ impl Payout {
         let payment_pages = uploaded_pages.chain(self.run.iter().flat_map(|run| &run.pages));
         let sequence_count = self.run.as_ref().map_or(0, |run| run.last_sequences.len());
         object_count as u64 * get_object_bytes(key)
-            + draft_pages.map(get_draft_page_bytes).sum::<u64>()
+            + draft_pages.map(|(_, page)| get_draft_page_bytes(page)).sum::<u64>()
             + payment_pages.map(PaymentPage::get_bytes).sum::<u64>()
             + (sequence_count * 2 * size_of::<(ShardId, u64)>()) as u64
     }
@@ -156,8 +170,34 @@ impl Upload {
 
 impl Draft {
     pub fn get_summary(&self) -> DraftSummary {
-        let uploaded = self.pages.values().map(|page| page.total).sum();
-        DraftSummary { terms: self.terms, stage: self.stage, version: self.version, uploaded }
+        DraftSummary {
+            terms: self.terms,
+            stage: self.stage,
+            version: self.version,
+            uploaded: self.pages.values().map(|(_, page)| page.total).sum(),
+            revision: self.revisions.latest,
+            change_revision: self.revisions.change,
+            commit_revision: self.revisions.commit,
+        }
+    }
+
+    /// Whether `page` has the rows of the page at `index`.
+    pub fn has_page(&self, index: u32, page: &DraftPage) -> bool {
+        self.pages.get(&index).map_or(page.total.row_count == 0, |(_, stored)| stored == page)
+    }
+}
+
+impl DraftRevisions {
+    /// Returns the next revision. The entry's time sets it apart from those of a draft that has
+    /// expired, or that a recovery has lost.
+    pub fn advance(&mut self, unix_ms: u64) -> u64 {
+        self.latest = self.latest.saturating_add(1).max(unix_ms);
+        self.latest
+    }
+
+    /// Whether a client that has read `revision` has seen the write with `write_revision`.
+    pub fn includes_write(&self, revision: u64, write_revision: u64) -> bool {
+        (write_revision..=self.latest).contains(&revision)
     }
 }
 

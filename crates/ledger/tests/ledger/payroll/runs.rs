@@ -28,9 +28,9 @@ fn parse_status(response: Response) -> Result<PayrollStatus, RunRefusal> {
     }
 }
 
-fn create_page(byte: u8) -> RunAction {
+fn create_page(byte: u8, revision: u64) -> RunAction {
     let page = DraftPage { total: RowTotal { row_count: 1, amount: 10 }, rows: vec![byte].into() };
-    RunAction::StoreDraftPage { index: 0, page }
+    RunAction::StoreDraftPage { index: 0, page, revision }
 }
 
 fn activate_runs(mut cluster: Cluster) -> Cluster {
@@ -44,6 +44,12 @@ fn activate_runs(mut cluster: Cluster) -> Cluster {
 impl Cluster {
     fn send_action(&mut self, name: &str, action: RunAction) -> Result<PayrollStatus, RunRefusal> {
         parse_status(self.execute(0, create_run_operation(name, action)))
+    }
+
+    /// Returns the draft's revision.
+    fn open_draft(&mut self, name: &str) -> u64 {
+        let open = RunAction::OpenDraft { terms: TERMS, replaces_committed: false, revision: 0 };
+        self.send_action(name, open).unwrap().draft.unwrap().revision
     }
 
     fn get_run(&mut self, name: &str) -> RunSummary {
@@ -278,7 +284,7 @@ fn a_run_that_is_scheduled_beyond_the_retention_keeps_its_guards_and_its_reserva
 #[test]
 fn an_open_draft_expires_after_a_day_and_a_committed_one_a_week_after_its_run() {
     let mut cluster = activate_runs(create_slow_cluster(create_config(1, 1000)));
-    let open = RunAction::OpenDraft { terms: TERMS, replaces_committed: false };
+    let open = RunAction::OpenDraft { terms: TERMS, replaces_committed: false, revision: 0 };
     cluster.send_action("open", open.clone()).unwrap();
     let draft_version = cluster.send_action("jan", open).unwrap().draft.map(|it| it.version);
     cluster.store_run("jan", 1, &[1], 10);
@@ -299,12 +305,15 @@ fn an_open_draft_expires_after_a_day_and_a_committed_one_a_week_after_its_run() 
 
 #[test]
 fn a_draft_that_changes_or_is_cancelled_during_its_commit_starts_no_run() {
-    for change in [create_page(2), RunAction::Cancel { run_id: None }] {
+    for is_cancel in [false, true] {
         let mut cluster = activate_runs(Cluster::new(1, 1000));
-        let open = RunAction::OpenDraft { terms: TERMS, replaces_committed: false };
-        cluster.send_action("jan", open).unwrap();
-        let draft_version =
-            cluster.send_action("jan", create_page(1)).unwrap().draft.map(|it| it.version);
+        let revision = cluster.open_draft("jan");
+        let draft = cluster.send_action("jan", create_page(1, revision)).unwrap().draft.unwrap();
+        let draft_version = Some(draft.version);
+        let change = match is_cancel {
+            true => RunAction::Cancel { run_id: None },
+            false => create_page(2, draft.revision),
+        };
         cluster.store_run("jan", 1, &[1], 10);
         // Both arrive for the same entry.
         cluster.submit(0, create_run_operation("jan", change));
@@ -316,16 +325,47 @@ fn a_draft_that_changes_or_is_cancelled_during_its_commit_starts_no_run() {
 }
 
 #[test]
+fn of_two_writes_of_a_page_with_one_revision_only_the_first_is_applied() {
+    let mut cluster = activate_runs(Cluster::new(1, 1000));
+    let revision = cluster.open_draft("jan");
+    // Both arrive for the same entry.
+    cluster.submit(0, create_run_operation("jan", create_page(1, revision)));
+    let result = cluster.send_action("jan", create_page(2, revision));
+    assert_eq!(result, Err(RunRefusal::RevisionConflict));
+    let draft = cluster.send_action("jan", create_page(1, revision)).unwrap().draft.unwrap();
+
+    // A write that changes no row supersedes a delayed one too, and disturbs no commit.
+    let repeated =
+        cluster.send_action("jan", create_page(1, draft.revision)).unwrap().draft.unwrap();
+    assert_eq!((repeated.version, repeated.change_revision), (draft.version, draft.revision));
+    for revision in [draft.revision, repeated.revision + 1] {
+        let result = cluster.send_action("jan", create_page(2, revision));
+        assert_eq!(result, Err(RunRefusal::RevisionConflict));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the later draft is Discarded")]
+fn known_issue_a_delayed_cancel_discards_a_later_draft_of_its_batch() {
+    let mut cluster = activate_runs(Cluster::new(1, 1000));
+    let (revision, cancel) = (cluster.open_draft("jan"), RunAction::Cancel { run_id: None });
+    cluster.send_action("jan", cancel.clone()).unwrap();
+    let open = RunAction::OpenDraft { terms: TERMS, replaces_committed: false, revision };
+    cluster.send_action("jan", open).unwrap();
+    let stage = cluster.send_action("jan", cancel).unwrap().draft.unwrap().stage;
+    assert!(stage == DraftStage::Open, "the later draft is {stage:?}");
+}
+
+#[test]
 fn drafts_count_against_the_memory_of_their_payer_until_they_are_cancelled() {
     let config = LedgerConfig { initial_balance: 0, ..create_config(1, 1000) };
     let mut cluster = activate_runs(Cluster::with_options(config, Default::default()));
     let mut fill_draft = |name| {
-        let open = RunAction::OpenDraft { terms: TERMS, replaces_committed: false };
-        cluster.send_action(name, open).unwrap();
+        let revision = cluster.open_draft(name);
         let total = RowTotal { row_count: 1, amount: 1 };
         let page = DraftPage { total, rows: vec![0; 1 << 20].into() };
         let stored_count = (0..100).position(|index| {
-            let action = RunAction::StoreDraftPage { index, page: page.clone() };
+            let action = RunAction::StoreDraftPage { index, page: page.clone(), revision };
             matches!(cluster.execute(0, create_run_operation(name, action)), Response::Failed(_))
         });
         cluster.send_action(name, RunAction::Cancel { run_id: None }).unwrap();
