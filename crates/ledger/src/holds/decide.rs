@@ -183,7 +183,10 @@ fn find_captured_hold(
     id: &HoldId,
 ) -> Option<DetailedRecord> {
     match id.id_use {
-        IdUse::EndedHold { hold, payment: Some(_), .. } => Some(hold.into()),
+        // A resend may change the legs that a recovery has lost, but not beyond the hold.
+        IdUse::EndedHold { hold, payment: Some(_), .. } if row.amount <= hold.amount => {
+            Some(hold.into())
+        }
         IdUse::Transfer(payment) if may_be_restored_capture(builder, &payment.details, details) => {
             Some(Record::new(RecordKind::Hold(HoldState::Captured), row.from, row.to).into())
         }

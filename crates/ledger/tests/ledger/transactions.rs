@@ -431,6 +431,21 @@ fn a_resend_completes_a_capture_whether_or_not_its_hold_was_lost() {
 }
 
 #[test]
+fn a_resend_that_completes_a_capture_cannot_exceed_its_hold() {
+    let mut cluster = create_cluster(100);
+    execute_rows(&mut cluster, Create, &[create_hold(1, 100, Memo::default())]);
+    let backup = cluster.shards[0].clone();
+    let capture_legs = |cluster: &mut Cluster, local_amount| {
+        execute_rows(cluster, Capturing, &[create_capture(1, &[(3, local_amount), (1, 50)])])
+    };
+    assert_eq!(capture_legs(&mut cluster, 7), ["credited"]);
+    rewind_shard(&mut cluster, backup);
+    assert_eq!(capture_legs(&mut cluster, 51), ["hold_captured"]);
+    assert_eq!(capture_legs(&mut cluster, 50), ["credited"]);
+    assert_eq!(get_changes(&cluster, [0, 3, 1]), [-100, 50, 50]);
+}
+
+#[test]
 fn malformed_sources_fail_the_request() {
     let mut cluster = create_cluster(100);
     let valid =
