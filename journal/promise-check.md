@@ -223,7 +223,7 @@ An outage is a period of 2 s or more in which a shard accepted no new transfer b
 
 ### 36 servers
 
-Above 32 nodes, the defaults use [relays and delegates](../docs/scaling.md).
+Above 32 nodes, the defaults use [relays and delegates](past-measurements.md#scaling-overview).
 
 | Fault | Longest outage, including the fault |
 |---|---|

@@ -44,8 +44,8 @@ pub enum RequestError {
     /// 401 or 403.
     Denied,
     InvalidCursor,
-    /// A cancel named an account that has received a transfer with that id.
-    NotPayer,
+    /// 409, with the problem document.
+    Conflict(String),
     /// A status or body that the API does not document for the request.
     Malformed(String),
 }
@@ -153,7 +153,7 @@ impl HttpClient {
             401 if admin_token != self.get_config().token => Err(RequestError::Unavailable),
             401 | 403 => Err(RequestError::Denied),
             404 => Err(RequestError::NotFound),
-            409 if url.ends_with("/cancel") => Err(RequestError::NotPayer),
+            409 => Err(RequestError::Conflict(text)),
             503 => Err(RequestError::Unavailable),
             status => Err(RequestError::Malformed(format!("{url}: status {status}: {text:.300}"))),
         }

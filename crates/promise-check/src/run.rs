@@ -17,10 +17,10 @@ use crate::record::{
     Rewind, ShardIndex, ShardStatus, Transfer, compute_shard, is_issuer,
 };
 use crate::session::{ClusterSettings, EventCursor, RECOVERY_TIMEOUT, Session};
-use crate::settle_wallet::settle_wallet;
+use crate::settle_wallet::{settle_drafts, settle_wallet};
 use crate::workload::{
     ACCOUNTS_PER_SHARD, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, LARGE_BALANCE, LOW_BALANCE_INDEX,
-    Payroll, Role, SecondAsset, ShardAccounts, Workload, generate_id,
+    Payroll, PayrollAccounts, Role, SecondAsset, ShardAccounts, Workload, generate_id,
 };
 
 /// How many transfers with a final outcome are sent once more after the faults.
@@ -51,6 +51,8 @@ pub(crate) struct Load<'a> {
     pub expects_rewind: bool,
     /// Adds holds, refunds, splits and reads of past times.
     pub has_wallet: bool,
+    /// Leaves out what the base of a rolling upgrade lacks: transactions, assets, drafts and exports.
+    pub is_upgrade_pending: bool,
     pub has_partitions: bool,
     /// The faults come with large batches, whose cases replace those of the other clients.
     pub has_bursts: bool,
@@ -61,10 +63,24 @@ impl Load<'_> {
         use CaseGroup::*;
         match self.cli {
             _ if self.has_bursts => [Bursts].into(),
-            _ if self.expects_rewind && self.has_wallet => [Rewind, Wallet].into(),
+            _ if self.is_upgrade_pending => [Transfers, Tokens, Wallet, Closures, Payroll].into(),
+            _ if self.expects_rewind && self.has_wallet => {
+                [Rewind, Wallet, Transactions, Assets].into()
+            }
             _ if self.expects_rewind => [Rewind].into(),
-            Some(_) => [Transfers, Tokens, Wallet, Closures, Assets, Payroll, Exports].into(),
-            None => [Transfers, Tokens, Wallet, Closures, Assets].into(),
+            Some(_) => [
+                Transfers,
+                Tokens,
+                Wallet,
+                Transactions,
+                Closures,
+                Assets,
+                Drafts,
+                Payroll,
+                Exports,
+            ]
+            .into(),
+            None => [Transfers, Tokens, Wallet, Transactions, Closures, Assets, Drafts].into(),
         }
     }
 }
@@ -106,6 +122,7 @@ pub fn record_existing_cluster(options: &ExistingOptions) -> Result<Record> {
         history_transfers: options.history_transfers,
         expects_rewind: !options.rewound_shards.is_empty(),
         has_wallet: true,
+        is_upgrade_pending: false,
         has_partitions: options.partitions,
         has_bursts: false,
     };
@@ -129,17 +146,28 @@ pub(crate) fn record_run<'h>(
     let mut session = Session::new(http);
     let settings = session.retry_until("the cluster's settings", Session::read_settings)?;
     let payroll = (load.cli.clone().filter(|_| !load.expects_rewind))
-        .map(|cli| Payroll::create(cli, settings.currency_decimals, session.fork()))
+        .map(|cli| {
+            Payroll::create(
+                cli,
+                settings.currency_decimals,
+                PayrollAccounts::create(session.fork())?,
+            )
+        })
+        .transpose()?;
+    let case_groups = load.list_case_groups();
+    let draft_accounts = (case_groups.contains(&CaseGroup::Drafts))
+        .then(|| PayrollAccounts::create(session.fork()))
         .transpose()?;
     let initial_audit = wait_until_credited(&mut session.fork())?;
     let mut workload =
         Workload::new(create_accounts(&mut session, &settings)?, settings.receipt_quota);
     (workload.payroll, workload.cli) = (payroll, load.cli.clone());
+    workload.draft_accounts = draft_accounts;
     workload.expects_rewind = load.expects_rewind;
+    workload.is_upgrade_pending = load.is_upgrade_pending;
     fund_accounts(&mut session, &workload, |index| index != LOW_BALANCE_INDEX)?;
     workload.history = fill_history(&mut session, &workload, load.history_transfers)?;
 
-    let case_groups = load.list_case_groups();
     if case_groups.contains(&CaseGroup::Assets) {
         workload.second_asset = Some(SecondAsset::create(&mut session, settings.shard_count)?);
     }
@@ -175,6 +203,7 @@ pub(crate) fn record_run<'h>(
     session.log_message("the load has ended; settling every transfer");
     settle_transfers(&mut session, &workload)?;
     settle_wallet(&mut session)?;
+    settle_drafts(&mut session)?;
     if let Some(asset) = &workload.second_asset {
         session.retry_until("the audit of the second asset", |s| s.read_settled_audit(asset.id))?;
     }
@@ -324,9 +353,15 @@ fn list_clients(node_count: usize, load: &Load) -> impl Iterator<Item = (Role, u
     }
     if load.has_wallet {
         other_roles.extend([CheckoutClient, PaymentClient].repeat(3));
-        other_roles.extend([TransactionClient, TransactionClient, PastTimeReader]);
+        other_roles.push(PastTimeReader);
         if !load.expects_rewind {
-            other_roles.extend([AccountCloser, AccountCloser, LimitedCustomer, Exporter]);
+            other_roles.extend([AccountCloser; 2]);
+        }
+    }
+    if load.has_wallet && !load.is_upgrade_pending {
+        other_roles.extend([TransactionClient, TransactionClient, LimitedCustomer, Seizer]);
+        if !load.expects_rewind {
+            other_roles.extend([DraftUploader, Exporter]);
         }
     }
     (node_roles.into_iter())

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 
-use crate::record::{AccountStatus, Call, HoldAction, Payment};
+use crate::record::{AccountStatus, Call, CapturePayment, HoldAction, Payment, PayrollState};
 use crate::run::{RESEND_BATCH_SIZE, repeat_until_final};
 use crate::session::Session;
 use crate::workload::HIGH_MAX_FEE;
@@ -15,6 +15,7 @@ const MAX_CAPTURE_RESENDS: usize = 200;
 /// voids every hold, and waits for each closure.
 pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
     let (mut payments, mut captures, mut hold_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
+    let mut captures_with_legs = Vec::new();
     // For each account, its sweep target and whether a reply has confirmed its closure.
     let mut closures = BTreeMap::new();
     for operation in &session.operations {
@@ -23,10 +24,15 @@ pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
                 payments.push(Payment { max_fee: HIGH_MAX_FEE, ..Payment::clone(payment) });
             }
             Call::CreateHold { hold, .. } => _ = hold_keys.insert(hold.key()),
-            &Call::EndHold { key, action: HoldAction::Capture { amount, .. }, outcome }
-                if outcome.acceptance().is_some() =>
-            {
-                captures.push((key, HoldAction::Capture { amount, max_fee: HIGH_MAX_FEE }));
+            &Call::EndHold { key, action: HoldAction::Capture { payment, .. }, outcome } => {
+                let capture = (key, HoldAction::Capture { payment, max_fee: HIGH_MAX_FEE });
+                match payment {
+                    CapturePayment::Legs(_) if outcome.may_move_money() => {
+                        captures_with_legs.push(capture);
+                    }
+                    _ if outcome.acceptance().is_some() => captures.push(capture),
+                    _ => {}
+                }
             }
             Call::CloseAccount { account, sweep_to, closure } => {
                 closures.entry(*account).or_insert((*sweep_to, false)).1 |= closure.is_some();
@@ -34,13 +40,20 @@ pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
             _ => {}
         }
     }
+    let (seizures, payments): (Vec<_>, Vec<_>) = payments.into_iter().partition(|it| it.is_seizure);
     // The transfers come first, since they fund the transactions.
     let (transactions, transfers): (Vec<_>, Vec<_>) =
         payments.into_iter().partition(Payment::is_transaction);
     for batch in transfers.chunks(RESEND_BATCH_SIZE).chain(transactions.chunks(RESEND_BATCH_SIZE)) {
         repeat_until_final(session, batch.to_vec(), |s, batch| s.send_payments(batch, "saved"))?;
     }
-    for &(key, action) in captures.iter().step_by(captures.len() / MAX_CAPTURE_RESENDS + 1) {
+    for seizure in seizures {
+        session.retry_until("a seizure", |s| {
+            s.send_seizure(seizure.clone()).is_final().then_some(())
+        })?;
+    }
+    let sample = captures.iter().step_by(captures.len() / MAX_CAPTURE_RESENDS + 1);
+    for &(key, action) in sample.chain(&captures_with_legs) {
         session.retry_until("a capture", |s| s.end_hold(key, action).is_final().then_some(()))?;
     }
     for batch in Vec::from_iter(hold_keys).chunks(RESEND_BATCH_SIZE) {
@@ -52,6 +65,24 @@ pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
         }
         session.retry_until(&format!("the closure of account {account} completes"), |session| {
             session.read_closure(account).filter(|c| c.status == AccountStatus::Closed)
+        })?;
+    }
+    Ok(())
+}
+
+/// Waits for each committed payroll, which must end without another request, and cancels each other draft.
+pub(crate) fn settle_drafts(session: &mut Session) -> Result<()> {
+    let drafts = session.operations.iter().filter_map(|operation| match &operation.call {
+        Call::UploadDraft(draft) => Some(draft.clone()),
+        _ => None,
+    });
+    for draft in Vec::from_iter(drafts) {
+        session.retry_until(&format!("the end of payroll {}", draft.index), |session| {
+            let state = session.read_payroll(&draft)?.state;
+            if state == PayrollState::Draft {
+                session.cancel_payroll(&draft);
+            }
+            state.has_ended().then(|| session.read_payroll_rows(&draft))?
         })?;
     }
     Ok(())

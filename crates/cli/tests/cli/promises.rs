@@ -12,6 +12,7 @@ fn check_scenario(scenario: Scenario) {
 fn check_scenario_with(scenario: Scenario, copy_tools: &[CopyTool]) {
     let options = LocalOptions {
         bursa: env!("CARGO_BIN_EXE_bursa").into(),
+        base_bursa: None,
         scenarios: vec![scenario],
         copy_tools: copy_tools.into(),
         nodes: 4,

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use crate::record::{
-    AccountStatus, Call, CaseGroup, HoldAction, HoldState, ISSUER, Operation, Outcome, Record,
-    Refusal, Rejection, RowStatus, compute_asset, compute_shard,
+    AccountStatus, Call, CapturePayment, CaseGroup, HoldAction, HoldState, ISSUER, Operation,
+    Outcome, PayrollState, Record, Refusal, Rejection, RowStatus, compute_asset, compute_shard,
 };
 
 type Predicate = fn(&Call) -> bool;
@@ -91,8 +91,8 @@ const WALLET_CASES: &[(&str, Predicate)] = {
     &[
         case!("hold: created", CreateHold { outcome: Held { replayed: false, .. }, .. }),
         case!("hold: resent after its end", CreateHold { outcome: Held { state, .. }, .. } if *state != HoldState::Held),
-        case!("hold: captured in full", EndHold { action: Capture { amount: None, .. }, outcome: Saved(_) | Credited(_), .. }),
-        case!("hold: captured in part", EndHold { action: Capture { amount: Some(_), .. }, outcome: Saved(_) | Credited(_), .. }),
+        case!("hold: captured in full", EndHold { action: Capture { payment: CapturePayment::Whole, .. }, outcome: Saved(_) | Credited(_), .. }),
+        case!("hold: captured in part", EndHold { action: Capture { payment: CapturePayment::Part(_), .. }, outcome: Saved(_) | Credited(_), .. }),
         case!("hold: voided", EndHold { outcome: Voided { replayed: false }, .. }),
         case!("hold: capture after a void", EndHold { action: Capture { .. }, outcome: Rejected { reason: HoldVoided }, .. }),
         case!("hold: capture after the expiry", EndHold { action: Capture { .. }, outcome: Rejected { reason: HoldExpired }, .. }),
@@ -101,14 +101,33 @@ const WALLET_CASES: &[(&str, Predicate)] = {
         case!("reference: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.reference.is_some()),
         case!("split: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.legs.len() > 1 && !payment.is_transaction()),
         case!("split: rejected", SendPayment { payment, outcome: Rejected { .. } } if payment.legs.len() > 1 && !payment.is_transaction()),
-        case!("transaction: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.sources.len() > 1),
-        case!("transaction: rejected", SendPayment { payment, outcome: Rejected { .. } } if payment.sources.len() > 1),
         case!("refund: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.refund_of.is_some()),
         case!("refund: above the original", SendPayment { outcome: Rejected { reason: RefundExceedsOriginal }, .. }),
         case!("refund: unknown_original", SendPayment { outcome: Rejected { reason: UnknownOriginal }, .. }),
         case!("feed: events", ReadFeed { events, .. } if !events.is_empty()),
         case!("past time: period", ReadPeriod(statement) if !statement.entries.is_empty()),
         case!("past time: balance", ReadPastBalance { .. }),
+    ]
+};
+
+#[rustfmt::skip]
+const TRANSACTION_CASES: &[(&str, Predicate)] = {
+    use {Call::*, HoldAction::Capture, Outcome::*};
+    &[
+        case!("transaction: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.sources.len() > 1),
+        case!("transaction: rejected", SendPayment { payment, outcome: Rejected { .. } } if payment.sources.len() > 1),
+        case!("hold: captured with legs", EndHold { action: Capture { payment: CapturePayment::Legs(_), .. }, outcome: Saved(_) | Credited(_), .. }),
+        case!("seizure: paid", SendPayment { payment, outcome: Saved(_) | Credited(_) } if payment.is_seizure),
+    ]
+};
+
+#[rustfmt::skip]
+const DRAFT_CASES: &[(&str, Predicate)] = {
+    use {Call::*, PayrollState::*};
+    &[
+        case!("payroll over HTTP: paying", ReadPayroll { progress, .. } if progress.state == Paying),
+        case!("payroll over HTTP: complete", ReadPayroll { progress, .. } if progress.state == Complete),
+        case!("payroll over HTTP: rows", ReadPayrollRows { .. }),
     ]
 };
 
@@ -153,6 +172,8 @@ const OPTIONAL_CASES: &[(&str, Predicate)] = {
         case!("split: refused", SendPayment { payment, outcome: RetryLater { .. } } if payment.legs.len() > 1 && !payment.is_transaction()),
         case!("split: unknown", SendPayment { payment, outcome: Unknown } if payment.legs.len() > 1 && !payment.is_transaction()),
         case!("transaction: unknown", SendPayment { payment, outcome: Unknown } if payment.is_transaction()),
+        case!("payroll over HTTP: cancelled while paying", ReadPayroll { progress, .. } if progress.state == PayrollState::Cancelled && progress.paid_count > 0),
+        case!("payroll over HTTP: commit refused", RefuseCommit { .. }),
         case!("closure: unknown", CloseAccount { closure: None, .. }),
         case!("feed: cursor refused", RefuseFeedCursor),
         case!("read: cursor refused", RefuseCursor { .. }),
@@ -199,6 +220,8 @@ fn get_load_cases(group: CaseGroup) -> &'static [(&'static str, Predicate)] {
         CaseGroup::Tokens => TOKEN_CASES,
         CaseGroup::Payroll => PAYROLL_CASES,
         CaseGroup::Wallet => WALLET_CASES,
+        CaseGroup::Transactions => TRANSACTION_CASES,
+        CaseGroup::Drafts => DRAFT_CASES,
         CaseGroup::Closures => CLOSURE_CASES,
         CaseGroup::Exports => EXPORT_CASES,
         CaseGroup::Bursts => BURST_CASES,

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
+use super::drafts::{DraftHistory, index_drafts};
 use crate::record::{
-    AccountId, AccountStatus, Amount, Call, Event, EventKind, HoldAction, Micros, Operation,
-    Record, ShardIndex, StatementEntry, TransferKey, compute_shard,
+    AccountId, AccountStatus, Amount, Call, DraftIndex, Event, EventKind, HoldAction, Leg, Micros,
+    Operation, Record, ShardIndex, StatementEntry, TransferKey, compute_shard, is_issuer,
 };
 
 pub struct History<'a> {
@@ -13,6 +14,7 @@ pub struct History<'a> {
     pub states: BTreeMap<AccountId, Vec<AccountState>>,
     /// The accounts whose creation a rewind can have lost.
     pub uncertain_accounts: HashSet<AccountId>,
+    pub drafts: HashMap<DraftIndex, DraftHistory<'a>>,
     /// The sends, cancels and hold operations of each key.
     writes: HashMap<TransferKey, Vec<&'a Operation>>,
     /// For each account, the start of the first request to close it, and its `sweep_to`.
@@ -85,7 +87,8 @@ impl<'a> History<'a> {
                 states.push(states[states.len() - 1].apply_event(located));
             }
         }
-        Self { record, states, uncertain_accounts, writes, close_requests, events }
+        let drafts = index_drafts(record);
+        Self { record, states, uncertain_accounts, drafts, writes, close_requests, events }
     }
 
     pub fn get_shard(&self, account: AccountId) -> ShardIndex {
@@ -150,10 +153,11 @@ impl<'a> History<'a> {
         kinds.into_iter().filter_map(|kind| self.find_event(kind, key)).min_by_key(|e| e.index)
     }
 
-    /// The payment of a capture that a recovery has restored without the creation of its hold.
+    /// The first payment of a capture that a recovery has restored without the creation of its hold.
     pub fn find_restored_capture(&self, key: TransferKey) -> Option<LocatedEvent<'a>> {
         let is_lost = self.find_event(EventKind::HoldCreated, key).is_none();
-        self.find_event(EventKind::Debit, key).filter(|d| is_lost && self.may_be_restored(d.event))
+        let first = self.list_legs(EventKind::Debit, key).min_by_key(|debit| debit.index);
+        first.filter(|debit| is_lost && self.may_be_restored(debit.event))
     }
 
     /// The state of `account` after the first `position` events of its shard.
@@ -213,14 +217,15 @@ impl<'a> History<'a> {
         })
     }
 
-    /// Whether the payment `event` is for its whole hold, whose creation a recovery can have lost.
-    fn may_have_held(&self, event: &Event) -> bool {
-        let mut writes = self.get_writes(event.key()).iter();
-        match self.find_event(EventKind::HoldCreated, event.key()) {
-            Some(created) => created.event.amount == event.amount,
-            None => writes.any(|write| {
-                matches!(write.call, Call::CreateHold { hold, .. } if hold.amount == event.amount)
-            }),
+    /// The payee and the amount of the hold `key`. If a recovery has lost its creation, those of each attempt.
+    pub fn list_possible_holds(&self, key: TransferKey) -> Vec<Leg> {
+        let attempts = self.get_writes(key).iter().filter_map(|write| match write.call {
+            Call::CreateHold { hold, .. } => Some(hold.get_leg()),
+            _ => None,
+        });
+        match self.find_event(EventKind::HoldCreated, key) {
+            Some(created) => vec![created.event.get_leg()],
+            None => attempts.collect(),
         }
     }
 
@@ -243,10 +248,13 @@ impl<'a> History<'a> {
             }
             (&Call::EndHold { action, outcome, .. }, kind) if kind != Rejected => {
                 match (action, kind) {
-                    (HoldAction::Capture { amount, .. }, Debit | Credit) => {
+                    (HoldAction::Capture { payment, .. }, Debit | Credit) => {
+                        let has_leg = |held| {
+                            payment.list_legs(held).get(usize::from(event.leg_index))
+                                == Some(&event.get_leg())
+                        };
                         outcome.may_move_money()
-                            && amount
-                                .map_or_else(|| self.may_have_held(event), |a| a == event.amount)
+                            && self.list_possible_holds(event.key()).into_iter().any(has_leg)
                     }
                     (HoldAction::Capture { .. }, HoldCaptured) | (HoldAction::Void, HoldVoided) => {
                         outcome.may_move_money()
@@ -302,6 +310,7 @@ pub fn list_run_events(record: &Record) -> impl Iterator<Item = LocatedEvent<'_>
         let is_own = |account| record.accounts.contains(&account);
         match event.kind {
             EventKind::Debit | EventKind::Credit => is_own(event.from) || is_own(event.to),
+            EventKind::Rejected if is_issuer(event.from) => is_own(event.to),
             EventKind::PairResumed | EventKind::Recovered => false,
             _ => is_own(event.account()),
         }

@@ -3,8 +3,8 @@
 use super::history::{History, LocatedEvent, list_run_events};
 use super::{Report, require};
 use crate::record::{
-    Call, Event, EventKind, HoldAction, HoldState, Operation, Outcome, Rejection, TransferKey,
-    UnixMs,
+    Call, CapturePayment, Event, EventKind, HoldAction, HoldState, Leg, Operation, Outcome,
+    Rejection, TransferKey, UnixMs, compute_total,
 };
 
 /// An expired hold's funds are available within this many blocks.
@@ -17,6 +17,8 @@ pub fn check_holds(history: &History, report: &mut Report) {
             check_expiry(history, located, report);
         } else if located.event.kind.get_hold_ending().is_some() {
             check_ending(history, located, report);
+        } else if located.event.kind == EventKind::Debit {
+            check_capture_legs(history, located, report);
         }
     }
     for operation in &history.record.operations {
@@ -96,13 +98,43 @@ fn check_ending(history: &History, ending: LocatedEvent, report: &mut Report) {
         event.kind == EventKind::HoldExpired || history.find_cause_time(event).is_some();
     require!(report, Holds, has_cause, "no attempt can have caused {ending:?}");
     if event.kind == EventKind::HoldCaptured {
-        let debit = history.find_event(EventKind::Debit, key);
-        let is_paid = debit.is_some_and(|debit| {
-            (debit.index, debit.event.to) == (ending.index + 1, event.to)
-                && (1..=event.amount).contains(&debit.event.amount)
-        });
+        let debit = history.list_legs(EventKind::Debit, key).min_by_key(|debit| debit.index);
+        let paid = list_paid_legs(history, key);
+        let is_paid = debit.is_some_and(|debit| debit.index == ending.index + 1)
+            && (paid.len() > 1 || paid[0].to == event.to)
+            && (1..=event.amount).contains(&compute_total(&paid));
         require!(report, Holds, is_paid, "{ending:?} is not followed by its payment: {debit:?}");
     }
+}
+
+/// The debits of a hold's id are all legs of one capture, with no other event between them.
+fn check_capture_legs(history: &History, debit: LocatedEvent, report: &mut Report) {
+    let key = debit.event.key();
+    if find_lifetime(history, key).is_none() {
+        return;
+    }
+    let is_paid = history.get_writes(key).iter().any(|write| match write.call {
+        Call::EndHold { action: HoldAction::Capture { payment, .. }, outcome, .. } => {
+            outcome.may_move_money() && is_capture_paid(history, key, payment)
+        }
+        _ => false,
+    });
+    require!(report, Transactions, is_paid, "not all legs of one capture: {debit:?}");
+    // A resend pays the legs that a recovery has lost.
+    if debit.event.leg_index > 0 && !history.may_be_restored(debit.event) {
+        let previous = history.record.events[debit.shard][..debit.index].last();
+        let is_adjacent = previous.is_some_and(|event| event.key() == key);
+        require!(report, Transactions, is_adjacent, "not saved at once: {debit:?}");
+    }
+}
+
+fn list_paid_legs(history: &History, key: TransferKey) -> Vec<Leg> {
+    history.list_legs(EventKind::Debit, key).map(|debit| debit.event.get_leg()).collect()
+}
+
+fn is_capture_paid(history: &History, key: TransferKey, payment: CapturePayment) -> bool {
+    let paid = list_paid_legs(history, key);
+    history.list_possible_holds(key).into_iter().any(|held| payment.list_legs(held) == paid)
 }
 
 fn check_expiry(history: &History, created: LocatedEvent, report: &mut Report) {
@@ -170,7 +202,7 @@ fn check_reply(history: &History, operation: &Operation, report: &mut Report) {
         _ => return,
     };
     let created = history.find_event(EventKind::HoldCreated, key).map(|created| created.event);
-    let paid = history.find_event(EventKind::Debit, key).map(|debit| debit.event.amount);
+    let paid = list_paid_legs(history, key);
     let is_true = match (&operation.call, outcome) {
         (Call::CreateHold { hold, .. }, Outcome::Held { state, expires_at_ms, .. }) => created
             .is_some_and(|created| {
@@ -184,21 +216,26 @@ fn check_reply(history: &History, operation: &Operation, report: &mut Report) {
         (_, Outcome::Rejected { reason: Rejection::UnknownHold }) => {
             created.is_none() && history.find_event(EventKind::Rejected, key).is_some()
         }
-        (&Call::EndHold { action: HoldAction::Capture { amount, .. }, .. }, _)
+        (&Call::EndHold { action: HoldAction::Capture { payment, .. }, .. }, _)
             if history.find_restored_capture(key).is_some() =>
         {
-            // The held amount is lost, so a capture of the whole hold repeats any payment.
-            let is_resend = amount.is_none() || amount == paid;
+            // The held amount is lost, so a capture of the whole hold repeats any single payment.
+            let is_resend = payment == CapturePayment::Whole && paid.len() == 1
+                || is_capture_paid(history, key, payment);
             !outcome.is_final() || outcome.acceptance().is_some() == is_resend
         }
-        (&Call::EndHold { action: HoldAction::Capture { amount, .. }, .. }, _) => {
-            let held = created.map(|created| created.amount);
+        (&Call::EndHold { action: HoldAction::Capture { payment, .. }, .. }, _) => {
+            let legs = created.map(|created| payment.list_legs(created.get_leg()));
+            let mut payees = legs.iter().flatten().map(|leg| leg.to);
             match outcome {
-                Outcome::Saved(_) | Outcome::Credited(_) => paid == amount.or(held),
+                Outcome::Saved(_) | Outcome::Credited(_) => legs.as_ref() == Some(&paid),
                 Outcome::Rejected { reason } => match reason {
-                    Rejection::HoldCaptured => paid != amount.or(held),
-                    Rejection::AmountExceedsHold => held.is_some() && amount > held,
-                    Rejection::AccountClosed => created.is_some_and(|c| history.is_closing(c.to)),
+                    Rejection::HoldCaptured => legs.as_ref() != Some(&paid),
+                    Rejection::AmountExceedsHold => {
+                        legs.as_deref().map(compute_total) > created.map(|created| created.amount)
+                    }
+                    Rejection::AccountClosed => payees.any(|payee| history.is_closing(payee)),
+                    Rejection::SameAccount => payees.any(|payee| payee == key.account),
                     _ => matches!(reason, Rejection::HoldVoided | Rejection::HoldExpired),
                 },
                 _ => !outcome.is_final(),

@@ -9,8 +9,8 @@ use super::history::{AccountState, History, list_run_events};
 use super::holds::get_reported_state;
 use super::{Promise, Report, require};
 use crate::record::{
-    Account, AccountId, AccountStatus, Call, EventKind, HoldState, Micros, Operation, Outcome,
-    ShardIndex, ShardStatus, TransferKey,
+    Account, AccountId, AccountStatus, Call, DraftIndex, EventKind, HoldState, Micros, Operation,
+    Outcome, PayrollProgress, PayrollState, ShardIndex, ShardStatus, TransferKey,
 };
 
 /// What one reply says about one shard.
@@ -234,6 +234,7 @@ impl<'a> Collector<'a> {
                 self.add_observation(operation, shard, condition, Promise::Feed);
             }
             Call::ReadShard { shard, ref status } => self.add_counters(operation, shard, status),
+            Call::ReadPayroll { index, progress } => self.add_payroll(operation, index, progress),
             _ => {}
         }
     }
@@ -299,6 +300,30 @@ impl<'a> Collector<'a> {
         {
             let condition = Condition::AtLeast(credit.index + 1);
             self.add_observation(operation, credit.shard, condition, Promise::Closure);
+        }
+    }
+
+    /// `complete` also says that every row has been credited.
+    fn add_payroll(
+        &mut self,
+        operation: &'a Operation,
+        index: DraftIndex,
+        progress: PayrollProgress,
+    ) {
+        let draft = &self.history.drafts[&index];
+        let (paid, unpaid) = draft.debits.split_at(progress.paid_count.min(draft.debits.len()));
+        let condition = Condition::Between(
+            paid.last().map_or(0, |debit| debit.index + 1),
+            unpaid.first().map_or(usize::MAX, |debit| debit.index),
+        );
+        let shard = self.history.get_shard(draft.draft.payer);
+        self.add_observation(operation, shard, condition, Promise::Payroll);
+        if progress.state == PayrollState::Complete {
+            for credits in draft.credits.chunk_by(|left, right| left.shard == right.shard) {
+                let last = credits[credits.len() - 1];
+                let condition = Condition::AtLeast(last.index + 1);
+                self.add_observation(operation, last.shard, condition, Promise::Payroll);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ mod assets;
 mod closures;
 mod coverage;
 mod delay;
+mod drafts;
 mod history;
 mod holds;
 mod linearizability;
@@ -43,6 +44,7 @@ pub fn check_record(record: &Record) -> Report {
     accounts::check_accounts(&history, &mut report);
     tokens::check_tokens(record, &mut report);
     payroll::check_payroll(record, &mut report);
+    drafts::check_drafts(record, &history.drafts, &mut report);
     receipts::check_receipts(&history, &mut report);
     delay::check_credit_delay(&history, &mut report);
     save_delay::check_save_delay(&history, &mut report);
@@ -72,7 +74,7 @@ pub fn check_record(record: &Record) -> Report {
     report
 }
 
-/// The promises of docs/promises.md, and the conformance of replies to docs/api.md.
+/// The promises of docs/guarantees.md, and the conformance of replies to docs/concepts.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     P1,

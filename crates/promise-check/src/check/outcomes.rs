@@ -191,9 +191,9 @@ fn is_reason_true(
     match reason {
         // A payer who lacks only the fee gets `fee_too_low`, and a frozen one `account_frozen`.
         Rejection::InsufficientFunds => {
-            state.get_available() < compute_total(legs) && !state.frozen
+            state.get_available() < compute_total(legs) && (!state.frozen || event.is_seizure)
         }
-        Rejection::AccountFrozen => state.frozen,
+        Rejection::AccountFrozen => state.frozen && !event.is_seizure,
         Rejection::AssetMismatch => payees.any(|to| compute_asset(to) != compute_asset(payer)),
         // The check of limits compares it with the payer's other events.
         Rejection::LimitExceeded => true,

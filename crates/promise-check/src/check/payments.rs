@@ -54,7 +54,12 @@ fn check_details(history: &History, located: LocatedEvent, report: &mut Report) 
     let mut attempts = list_attempts(history, event.key()).peekable();
     let is_sent = match attempts.peek() {
         Some(_) => attempts.any(|payment| payment.has_leg(event) && payment.has_details(event)),
-        None => event.reference.is_none() && event.code.is_none() && event.refund_of.is_none(),
+        None => {
+            event.reference.is_none()
+                && event.code.is_none()
+                && event.refund_of.is_none()
+                && !event.is_seizure
+        }
     };
     let first_debit = history.find_event(EventKind::Debit, event.key());
     let is_shared = first_debit.is_none_or(|debit| debit.event.reference == event.reference);

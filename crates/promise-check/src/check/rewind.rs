@@ -42,6 +42,7 @@ pub fn find_answering_shard(call: &Call, shard_count: usize) -> Option<ShardInde
         | Call::EndHold { key, .. }
         | Call::ReadHold { key, .. } => key.account,
         Call::SetFrozen { account, .. }
+        | Call::SetLimit { account, .. }
         | Call::ReadStatement { account, .. }
         | Call::ReadPastBalance { account, .. } => account,
         Call::ReadPeriod(ref statement) => statement.account,

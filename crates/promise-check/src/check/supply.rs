@@ -39,7 +39,9 @@ pub fn check_supply(history: &History, report: &mut Report) {
         .filter(|e| e.event.kind == EventKind::Debit && compute_asset(e.event.from) == 0);
     let supply = initial.supply + changes.iter().map(|change| change.change).sum::<Amount>();
     let fees = initial.fees + debits.map(|debit| debit.event.fee).sum::<Amount>();
-    let debt_changes = list_run_events(history.record).map(|e| e.event.get_debt_change());
+    let debt_changes = (list_run_events(history.record).map(|located| located.event))
+        .filter(|event| compute_asset(event.account()) == 0)
+        .map(|event| event.get_debt_change());
     let adjustment = initial.recovery_adjustment + debt_changes.sum::<Amount>();
     let is_expected = (actual.supply, actual.fees, actual.recovery_adjustment, actual.in_flight)
         == (supply, fees, adjustment, 0);
@@ -55,7 +57,7 @@ fn is_balanced(audit: Audit) -> bool {
     audit.ok && parts.iter().all(|&part| part >= 0) && total == parts.iter().sum::<Amount>()
 }
 
-/// No balance is ever negative, and a frozen account pays nothing.
+/// No balance is ever negative, and a frozen account pays only seizures.
 fn check_account_states(history: &History, report: &mut Report) {
     for (account, states) in &history.states {
         let log = &history.record.events[history.get_shard(*account)];
@@ -63,8 +65,9 @@ fn check_account_states(history: &History, report: &mut Report) {
             require!(report, P3, state.balance >= 0, "account {account} is negative: {state:?}");
             require!(report, P3, state.debt >= 0, "account {account} repaid too much: {state:?}");
             let event = log.get(state.position - 1);
-            let has_paid =
-                event.is_some_and(|e| e.kind == EventKind::Debit && !history.may_be_restored(e));
+            let has_paid = event.is_some_and(|e| {
+                e.kind == EventKind::Debit && !e.is_seizure && !history.may_be_restored(e)
+            });
             require!(report, Api, !(state.frozen && has_paid), "a frozen account paid: {event:?}");
         }
     }

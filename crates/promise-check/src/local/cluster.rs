@@ -1,9 +1,10 @@
 //! Node processes on this machine.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::process::Child;
+use std::process::{Child, Command};
 
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
@@ -24,11 +25,19 @@ pub struct LocalCluster {
     _port_reservations: Vec<UdpSocket>,
     /// `None` while a node is down on purpose.
     processes: Vec<Option<Child>>,
+    /// The nodes that do not run the executable of `cli`.
+    binaries: BTreeMap<usize, PathBuf>,
 }
 
 impl LocalCluster {
     /// `tuning` holds lines for each node's `[tuning]` table, which ends its `node.toml`.
-    pub fn start(bursa: &Path, directory: &Path, node_count: usize, tuning: &str) -> Result<Self> {
+    pub fn start(
+        bursa: &Path,
+        directory: &Path,
+        node_count: usize,
+        init_flags: &[&str],
+        tuning: &str,
+    ) -> Result<Self> {
         let config_file = directory.join("cluster/client.toml");
         let (base_port, _port_reservations) = reserve_ports(node_count * PORTS_PER_NODE)?;
         let mut cluster = Self {
@@ -37,8 +46,9 @@ impl LocalCluster {
             base_port,
             _port_reservations,
             processes: Vec::new(),
+            binaries: BTreeMap::new(),
         };
-        cluster.write_directories(&INIT_ARGUMENTS, node_count)?;
+        cluster.write_directories(&[&INIT_ARGUMENTS, init_flags].concat(), node_count)?;
         for node in cluster.list_nodes() {
             let path = cluster.get_node_directory(node).join("node.toml");
             fs::write(&path, fs::read_to_string(&path)? + tuning)?;
@@ -94,6 +104,11 @@ impl LocalCluster {
         self.directory.join(format!("node-{node}.log"))
     }
 
+    /// Takes effect at the next start of `node`.
+    pub fn set_binary(&mut self, node: usize, binary: &Path) {
+        self.binaries.insert(node, binary.into());
+    }
+
     /// Starts those of `nodes` that are down.
     pub fn start_nodes(&mut self, nodes: &[usize]) -> Result<()> {
         self.start_nodes_with_flags(nodes, &[])
@@ -104,8 +119,9 @@ impl LocalCluster {
             if self.processes[node].is_none() {
                 let log =
                     File::options().create(true).append(true).open(self.get_log_path(node))?;
-                let mut command = self.cli.build_command(&["node", "--data-dir"]);
-                command.arg(self.get_node_directory(node)).args(flags);
+                let mut command =
+                    Command::new(self.binaries.get(&node).unwrap_or(&self.cli.executable));
+                command.args(["node", "--data-dir"]).arg(self.get_node_directory(node)).args(flags);
                 command.env("BURSA_RUNTIME_DIR", self.get_runtime_directory(node));
                 self.processes[node] = Some(command.stdout(log.try_clone()?).stderr(log).spawn()?);
             }

@@ -54,6 +54,21 @@ impl Injector<'_, '_> {
         Ok(self.session.retry_until("the placement", Session::read_settings)?.placement)
     }
 
+    pub fn read_leader(&mut self, shard: ShardIndex) -> Result<usize> {
+        Ok(self.session.retry_until("a leader", |session| session.read_shard(shard))?.leader)
+    }
+
+    pub fn reboot_nodes(&mut self, nodes: &[usize]) -> Result<()> {
+        self.cluster.kill_nodes(nodes)?;
+        self.cluster.erase_runtime_directories(nodes)?;
+        self.cluster.start_nodes(nodes)
+    }
+
+    pub fn wait_until_ready(&mut self, node: usize) -> Result<()> {
+        let goal = format!("node {node} is ready");
+        self.session.retry_until(&goal, |session| session.http.is_ready(node).then_some(()))
+    }
+
     /// Every shard must commit during the fault, which lasts at least `duration`.
     pub fn require_progress(&mut self, live_node: usize, duration: Duration) -> Result<()> {
         self.session.node_index = live_node;

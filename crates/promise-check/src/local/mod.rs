@@ -2,6 +2,7 @@
 
 mod bursts;
 mod cluster;
+mod double_faults;
 mod history_faults;
 mod injector;
 mod node_faults;
@@ -10,11 +11,12 @@ mod recovery_reports;
 mod resend;
 mod rewinds;
 mod state;
+mod upgrade;
 mod wal;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -33,11 +35,14 @@ pub struct LocalOptions {
     /// The `bursa` executable.
     #[arg(long, default_value = "bursa")]
     pub bursa: PathBuf,
+    /// The executable from which the scenario `upgrade` starts, as .ci/build-rolling-base prints it.
+    #[arg(long)]
+    pub base_bursa: Option<PathBuf>,
     /// Each runs on a new cluster.
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "nodes,bursts,pipeline,history,rewinds,wallet-rewinds,archived-rewinds,resend,archived-resend"
+        default_value = "nodes,five-replicas,bursts,pipeline,history,rewinds,wallet-rewinds,archived-rewinds,resend,archived-resend"
     )]
     pub scenarios: Vec<Scenario>,
     /// The ways in which `state/` is restored from a copy.
@@ -61,6 +66,10 @@ pub struct LocalOptions {
 pub enum Scenario {
     /// Kills, pauses, and the loss of one node's state at a time.
     Nodes,
+    /// Five replicas, and the same faults on two nodes at a time. It has at least five nodes.
+    FiveReplicas,
+    /// A rolling upgrade from --base-bursa, its rollback and its finalization, and then `nodes`.
+    Upgrade,
     /// Large concurrent batches to one shard, with leader kills and overload.
     Bursts,
     /// Kills, pauses, wipes and reboots of a leader that has several log entries in flight.
@@ -83,6 +92,8 @@ impl Scenario {
     fn get_history_transfers(self) -> usize {
         match self {
             Self::Nodes
+            | Self::FiveReplicas
+            | Self::Upgrade
             | Self::Bursts
             | Self::Pipeline
             | Self::Rewinds
@@ -94,12 +105,25 @@ impl Scenario {
     }
 
     fn has_wallet(self) -> bool {
-        matches!(self, Self::Nodes | Self::Pipeline | Self::History | Self::WalletRewinds)
+        matches!(
+            self,
+            Self::Nodes
+                | Self::FiveReplicas
+                | Self::Upgrade
+                | Self::Pipeline
+                | Self::History
+                | Self::WalletRewinds
+        )
     }
 
     fn list_data_losses(self) -> Vec<DataLossScenario> {
         match self {
-            Self::Nodes | Self::Bursts | Self::Pipeline | Self::History => Vec::new(),
+            Self::Nodes
+            | Self::FiveReplicas
+            | Self::Upgrade
+            | Self::Bursts
+            | Self::Pipeline
+            | Self::History => Vec::new(),
             Self::Rewinds => [&rewinds::SCHEDULE[..], &[DataLossScenario::MoveMajority]].concat(),
             Self::WalletRewinds | Self::ArchivedRewinds => rewinds::SCHEDULE.into(),
             Self::Resend | Self::ArchivedResend => {
@@ -126,11 +150,37 @@ pub fn check_local_cluster(options: &LocalOptions) -> Result<Report> {
 
 fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) -> Result<Report> {
     let tuning = if scenario == Scenario::Pipeline { pipeline::TUNING } else { "" };
-    let cluster = LocalCluster::start(&options.bursa, directory, options.nodes, tuning)?;
+    let first_binary = match scenario {
+        Scenario::Upgrade => options.base_bursa.as_ref().context("upgrade needs --base-bursa")?,
+        _ => &options.bursa,
+    };
+    let (node_count, init_flags) = match scenario {
+        Scenario::FiveReplicas => (options.nodes.max(5), &["--replica-count", "5"][..]),
+        _ => (options.nodes, &[][..]),
+    };
+    let cluster = LocalCluster::start(first_binary, directory, node_count, init_flags, tuning)?;
     let rng = StdRng::seed_from_u64(options.load.seed);
-    let mut runner = Runner { scenario, options, cluster, rng, report: Report::default() };
+    let mut runner = Runner {
+        scenario,
+        options,
+        cluster,
+        rng,
+        is_upgrade_pending: false,
+        report: Report::default(),
+    };
+    if scenario == Scenario::Upgrade {
+        runner.is_upgrade_pending = true;
+        runner.check_run(|injector| {
+            injector.upgrade_nodes(first_binary, &options.bursa).map(|()| None)
+        })?;
+        runner.is_upgrade_pending = false;
+    }
     match scenario {
-        Scenario::Nodes => runner.check_run(|injector| {
+        Scenario::FiveReplicas => runner.check_run(|injector| {
+            (0..options.rounds).try_for_each(|_| injector.inject_double_faults())?;
+            Ok(None)
+        })?,
+        Scenario::Nodes | Scenario::Upgrade => runner.check_run(|injector| {
             (0..options.rounds)
                 .try_for_each(|_| injector.inject_node_faults(&options.copy_tools))?;
             Ok(None)
@@ -172,6 +222,7 @@ struct Runner<'a> {
     options: &'a LocalOptions,
     cluster: LocalCluster,
     rng: StdRng,
+    is_upgrade_pending: bool,
     report: Report,
 }
 
@@ -181,7 +232,7 @@ impl Runner<'_> {
         &mut self,
         inject_faults: impl FnOnce(&mut Injector) -> Result<Option<Rewind>>,
     ) -> Result<()> {
-        let Self { scenario, options, cluster, rng, .. } = self;
+        let Self { scenario, options, cluster, rng, is_upgrade_pending, .. } = self;
         let http = HttpClient::from_config_file(&cluster.cli.config_file)?;
         let load = Load {
             options: &options.load,
@@ -189,6 +240,7 @@ impl Runner<'_> {
             history_transfers: scenario.get_history_transfers(),
             expects_rewind: !scenario.list_data_losses().is_empty(),
             has_wallet: scenario.has_wallet(),
+            is_upgrade_pending: *is_upgrade_pending,
             has_partitions: false,
             has_bursts: *scenario == Scenario::Bursts,
         };

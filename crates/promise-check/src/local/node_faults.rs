@@ -194,12 +194,6 @@ impl Injector<'_, '_> {
         Ok(())
     }
 
-    fn reboot_nodes(&mut self, nodes: &[usize]) -> Result<()> {
-        self.cluster.kill_nodes(nodes)?;
-        self.cluster.erase_runtime_directories(nodes)?;
-        self.cluster.start_nodes(nodes)
-    }
-
     /// A rebooted image would no longer test the verification if the node noticed it by itself.
     fn require_continuity(&mut self, node: usize, log_offset: usize, expected: &str) -> Result<()> {
         let cluster = &self.cluster;
@@ -224,12 +218,10 @@ impl Injector<'_, '_> {
     }
 
     fn restart_leader(&mut self) -> Result<()> {
-        let leader =
-            self.session.retry_until("a leader", |s| s.read_shard(CONGESTED_SHARD))?.leader;
+        let leader = self.read_leader(CONGESTED_SHARD)?;
         self.cluster.kill_nodes(&[leader])?;
         self.cluster.start_nodes(&[leader])?;
-        let goal = format!("node {leader} is ready");
-        self.session.retry_until(&goal, |session| session.http.is_ready(leader).then_some(()))
+        self.wait_until_ready(leader)
     }
 
     fn prepare_state_loss(&mut self, loss: StateLoss, node: usize) -> Result<()> {

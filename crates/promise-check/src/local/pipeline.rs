@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use rand::seq::SliceRandom;
 
 use super::injector::{FAULT_DURATION, Injector};
-use crate::record::{Call, ShardIndex};
+use crate::record::Call;
 use crate::session::RECOVERY_TIMEOUT;
 
 /// By default, only 16,384 pending transfers make an entry follow one in flight.
@@ -126,10 +126,6 @@ impl Injector<'_, '_> {
             self.resume_nodes(&nodes[1..])?;
             self.wait_until_recovered()?;
         }
-    }
-
-    fn read_leader(&mut self, shard: ShardIndex) -> Result<usize> {
-        Ok(self.session.retry_until("a leader", |session| session.read_shard(shard))?.leader)
     }
 
     fn resume_nodes(&self, nodes: &[usize]) -> Result<()> {

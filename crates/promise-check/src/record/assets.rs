@@ -1,9 +1,18 @@
-//! The asset of an account id, as docs/assets.md defines it.
+//! The asset of an account id, and the periods of spending limits.
+
+use serde::{Deserialize, Serialize};
 
 use super::{AccountId, ISSUER};
 
 /// 0 is the first asset.
 pub type AssetId = u64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LimitPeriod {
+    Day,
+    Month,
+}
 
 const FIRST_ASSET_ID_END: AccountId = 1 << 52;
 const IDS_PER_ASSET: AccountId = 1 << 44;

@@ -1,6 +1,7 @@
 //! What clients sent and received, and the event logs that the cluster served afterwards.
 
 mod assets;
+mod payroll;
 mod wallet;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +15,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use uuid::Uuid;
 
 pub use assets::*;
+pub use payroll::*;
 pub use wallet::*;
 
 pub type AccountId = u64;
@@ -23,7 +25,7 @@ pub type Amount = i64;
 /// Microseconds since the start of the run, on the checker's monotonic clock.
 pub type Micros = u64;
 
-pub const RECORD_FORMAT: u32 = 4;
+pub const RECORD_FORMAT: u32 = 5;
 /// The payer of a mint and the payee of a burn. It lives on shard 0.
 pub const ISSUER: AccountId = 18_446_462_598_732_840_960;
 /// A payee that is assumed not to exist.
@@ -61,6 +63,8 @@ pub enum CaseGroup {
     Closures,
     Exports,
     Assets,
+    Transactions,
+    Drafts,
 }
 
 /// The loss of committed entries on some shards, and their recovery.
@@ -216,8 +220,9 @@ pub enum Call {
         audit: Audit,
     },
     /// Recorded only if it was confirmed.
-    SetDailyLimit {
+    SetLimit {
         account: AccountId,
+        period: LimitPeriod,
         amount: Amount,
     },
     /// Every shard's status, read twice when all nodes were ready. No fault followed until the
@@ -247,6 +252,24 @@ pub enum Call {
         is_accepted: bool,
     },
     RunPayroll(PayrollRun),
+    UploadDraft(PayrollDraft),
+    /// The reply to a commit, a cancel or a read.
+    ReadPayroll {
+        index: DraftIndex,
+        progress: PayrollProgress,
+    },
+    ReadPayrollRows {
+        index: DraftIndex,
+        rows: Vec<DraftRow>,
+    },
+    /// A commit answered 409.
+    RefuseCommit {
+        index: DraftIndex,
+        problem: String,
+    },
+    CancelPayroll {
+        index: DraftIndex,
+    },
     /// `recover-shard --accept-data-loss` for a shard whose majority was up and intact.
     RecoverIntactShard {
         shard: ShardIndex,
@@ -503,6 +526,8 @@ pub struct Event {
     /// Another source pays the rest of the leg.
     #[serde(default)]
     pub is_partial: bool,
+    #[serde(default)]
+    pub is_seizure: bool,
 }
 
 impl Event {

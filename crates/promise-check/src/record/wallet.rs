@@ -23,6 +23,7 @@ pub struct Payment {
     /// Empty, or the payers of each leg. The first is `key.account`.
     #[serde(default)]
     pub sources: Vec<Vec<Source>>,
+    pub is_seizure: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,8 +65,8 @@ impl Payment {
     }
 
     pub fn has_details(&self, event: &Event) -> bool {
-        (&self.reference, self.code, self.refund_of)
-            == (&event.reference, event.code, event.refund_of)
+        (&self.reference, self.code, self.refund_of, self.is_seizure)
+            == (&event.reference, event.code, event.refund_of, event.is_seizure)
     }
 }
 
@@ -90,14 +91,31 @@ impl Hold {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HoldAction {
-    /// Without `amount`, it pays the whole hold.
     Capture {
-        amount: Option<Amount>,
+        payment: CapturePayment,
         max_fee: Amount,
     },
     Void,
     /// The cancel of a transfer, with the hold's id.
     Cancel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CapturePayment {
+    Whole,
+    Part(Amount),
+    Legs([Leg; 2]),
+}
+
+impl CapturePayment {
+    /// Returns what it pays of a hold with the payee and the amount of `held`.
+    pub fn list_legs(self, held: Leg) -> Vec<Leg> {
+        match self {
+            Self::Whole => vec![held],
+            Self::Part(amount) => vec![Leg { amount, ..held }],
+            Self::Legs(legs) => legs.into(),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

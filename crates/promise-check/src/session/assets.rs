@@ -8,7 +8,7 @@ use uuid::Uuid;
 
 use super::{CreatedAccount, Session};
 use crate::http::ApiRequest;
-use crate::record::{AccountId, Amount, AssetId, Audit, Call};
+use crate::record::{AccountId, Amount, AssetId, Audit, Call, LimitPeriod};
 
 #[derive(Deserialize)]
 struct CreatedAsset {
@@ -39,14 +39,18 @@ impl Session<'_> {
         Some(account)
     }
 
-    /// Gives a new account its first limit.
-    pub fn set_daily_limit(&mut self, account: AccountId, amount: Amount) -> Option<()> {
+    /// Gives a new account its first limit. A rewind can have lost the account.
+    pub fn set_limit(
+        &mut self,
+        account: AccountId,
+        period: LimitPeriod,
+        amount: Amount,
+    ) -> Option<()> {
         let (start, path) = (self.get_time(), format!("/v1/accounts/{account}/limits"));
-        let body = json!({ "debit_limits": [{ "amount": amount, "period": "day" }] }).to_string();
+        let body = json!({ "debit_limits": [{ "amount": amount, "period": period }] }).to_string();
         let request = ApiRequest { method: Method::PUT, ..ApiRequest::new(&path, Some(&body)) };
-        let reply = self.send_request::<IgnoredAny>(request);
-        reply.inspect_err(|error| self.record_error(&path, error)).ok()?;
-        self.record_calls(start, [Call::SetDailyLimit { account, amount }]);
+        self.request_optional::<IgnoredAny>(request)??;
+        self.record_calls(start, [Call::SetLimit { account, period, amount }]);
         Some(())
     }
 

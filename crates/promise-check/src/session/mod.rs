@@ -2,6 +2,7 @@
 
 mod assets;
 mod month_end;
+mod payroll;
 mod wallet;
 
 use std::thread;
@@ -197,7 +198,7 @@ impl<'a> Session<'a> {
         let path = format!("/v1/accounts/{}/transfers/{}/cancel{query}", key.account, key.id);
         let outcome = match self.send_request(ApiRequest::new(&path, Some(""))) {
             // The workload reuses ids across payers. The account's own id is cancelled too.
-            Err(RequestError::NotPayer) => {
+            Err(RequestError::Conflict(_)) => {
                 self.record_calls(start, [Call::RefuseCancel { key }]);
                 Outcome::Rejected { reason: Rejection::Cancelled }
             }

@@ -6,8 +6,8 @@ use serde_json::{Value, json};
 use super::{Session, TransferResult};
 use crate::http::ApiRequest;
 use crate::record::{
-    AccountId, Call, Closure, Hold, HoldAction, HoldState, Leg, Outcome, Payment, Source,
-    TransferKey,
+    AccountId, Call, CapturePayment, Closure, Hold, HoldAction, HoldState, Leg, Outcome, Payment,
+    Source, TransferKey,
 };
 
 #[derive(Deserialize)]
@@ -32,6 +32,17 @@ impl Session<'_> {
         outcomes
     }
 
+    /// `seizure` has one leg.
+    pub fn send_seizure(&mut self, seizure: Payment) -> Outcome {
+        let (start, mut body) = (self.get_time(), format_payment(&seizure));
+        body.as_object_mut().expect("it has fields").remove("from");
+        let path = format!("/v1/accounts/{}/seize", seizure.key.account);
+        let reply: Option<TransferResult> = self.request(&path, Some(&body.to_string()));
+        let outcome = reply.map_or(Outcome::Unknown, |result| result.get_outcome());
+        self.record_calls(start, [Call::SendPayment { payment: seizure.into(), outcome }]);
+        outcome
+    }
+
     pub fn create_holds(&mut self, holds: &[Hold]) -> Vec<Outcome> {
         let (start, body) = (self.get_time(), json!({ "holds": holds }).to_string());
         let outcomes = self.request_batch("/v1/holds", &body, holds.iter().map(|hold| hold.id));
@@ -42,10 +53,13 @@ impl Session<'_> {
 
     pub fn end_hold(&mut self, key: TransferKey, action: HoldAction) -> Outcome {
         let (collection, verb, body) = match action {
-            HoldAction::Capture { amount: Some(amount), max_fee } => {
+            HoldAction::Capture { payment: CapturePayment::Part(amount), max_fee } => {
                 ("holds", "capture", json!({ "amount": amount, "max_fee": max_fee }))
             }
-            HoldAction::Capture { amount: None, max_fee } => {
+            HoldAction::Capture { payment: CapturePayment::Legs(legs), max_fee } => {
+                ("holds", "capture?wait=credited", json!({ "legs": legs, "max_fee": max_fee }))
+            }
+            HoldAction::Capture { payment: CapturePayment::Whole, max_fee } => {
                 ("holds", "capture?wait=credited", json!({ "max_fee": max_fee }))
             }
             HoldAction::Void => ("holds", "void", json!({})),
@@ -100,7 +114,7 @@ impl Session<'_> {
 }
 
 fn format_payment(payment: &Payment) -> Value {
-    let Payment { key, legs, max_fee, reference, refund_of, code, sources } = payment;
+    let Payment { key, legs, max_fee, reference, refund_of, code, sources, .. } = payment;
     let format_posting = |(leg, sources): (&Leg, &Vec<Source>)| match sources[..] {
         [Source { account, max: None }] => {
             json!({ "from": account, "to": leg.to, "amount": leg.amount })

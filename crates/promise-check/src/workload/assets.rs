@@ -1,6 +1,4 @@
-//! Customers of a second asset, whose concurrent payments and holds exceed a daily limit.
-
-use std::thread;
+//! Customers of a second asset, whose concurrent payments and holds exceed a spending limit.
 
 use anyhow::Result;
 use rand::Rng;
@@ -8,12 +6,15 @@ use rand::seq::IndexedRandom;
 use serde_json::json;
 
 use super::{Client, HIGH_MAX_FEE, generate_id, generate_random_id};
-use crate::record::{AccountId, Amount, AssetId, Hold, Transfer, compute_issuer};
+use crate::record::{
+    AccountId, Amount, AssetId, CapturePayment, Hold, HoldAction, Leg, LimitPeriod, Payment,
+    Transfer, compute_issuer,
+};
 use crate::session::Session;
 
 /// Differs from the first asset's, so that a fee in the wrong unit exceeds it or a `max_fee`.
 const FEE_CEILING: Amount = 77;
-const DAILY_LIMIT: Amount = 1000;
+const LIMIT: Amount = 1000;
 const CUSTOMER_BALANCE: Amount = 100_000;
 const RACING_SENDER_COUNT: usize = 3;
 const BATCH_SIZE: usize = 5;
@@ -46,7 +47,8 @@ impl Client<'_, '_> {
         let Some(asset) = &self.workload.second_asset else { return };
         let fields = json!({ "asset": asset.code, "group": generate_random_id() });
         let Some(from) = self.session.create_account_with(generate_id(), fields) else { return };
-        if self.session.set_daily_limit(from, DAILY_LIMIT).is_none() {
+        let period = if self.rng.random() { LimitPeriod::Day } else { LimitPeriod::Month };
+        if self.session.set_limit(from, period, LIMIT).is_none() {
             return;
         }
         let (id, issuer) = (generate_id(), compute_issuer(asset.id));
@@ -64,29 +66,39 @@ impl Client<'_, '_> {
             let house_account = *asset.house_accounts.choose(&mut self.rng).expect("not empty");
             let to = if self.rng.random_ratio(1, 10) { other_asset_account } else { house_account };
             let (amount, max_fee) =
-                (self.rng.random_range(1..DAILY_LIMIT / 4), self.rng.random_range(0..100));
+                (self.rng.random_range(1..LIMIT / 4), self.rng.random_range(0..100));
             Transfer { id: generate_id(), from, to, amount, max_fee }
         };
         let batches = [(); RACING_SENDER_COUNT]
             .map(|()| Vec::from_iter((0..BATCH_SIZE).map(&mut draw_transfer)));
-        let senders = batches.map(|batch| {
-            let mut session = self.session.fork();
-            session.node_index = self.rng.random_range(0..session.http.node_count());
-            session.request_timeout = self.session.request_timeout;
-            (session, batch, self.rng.random_range(1..400))
+        let inputs = batches.map(|batch| {
+            // The last two become the legs of one payment.
+            let legs =
+                batch[BATCH_SIZE - 2..].iter().map(|it| Leg { to: it.to, amount: it.amount });
+            let split =
+                Payment { max_fee: FEE_CEILING, ..self.build_payment(from, legs.collect()) };
+            (batch, split, self.rng.random_range(1..400), self.rng.random_bool(0.5))
         });
-        let sessions = thread::scope(|scope| {
-            let threads = senders.map(|(mut session, batch, expires_in_ms)| {
-                scope.spawn(move || {
-                    let Transfer { id, from, to, amount, .. } = batch[0];
-                    session.create_holds(&[Hold { id, from, to, amount, expires_in_ms }]);
-                    session.send_transfers(&batch[1..], "saved");
-                    session
-                })
-            });
-            threads.map(|thread| thread.join().expect("no sender panics"))
+        self.run_concurrently(inputs, |session, (batch, split, expires_in_ms, is_captured)| {
+            let Transfer { id, from, to, amount, max_fee } = batch[0];
+            let hold = Hold { id, from, to, amount, expires_in_ms };
+            session.create_holds(&[hold]);
+            session.send_payments(&[split], "saved");
+            session.send_transfers(&batch[1..BATCH_SIZE - 2], "saved");
+            if is_captured {
+                let payment = CapturePayment::Whole;
+                session.end_hold(hold.key(), HoldAction::Capture { payment, max_fee });
+            }
         });
-        sessions.into_iter().for_each(|session| self.session.merge(session));
-        self.session.read_account(from);
+        let legs = vec![Leg { to: asset.house_accounts[self.draw_shard()], amount: LIMIT }];
+        let seizure = Payment { is_seizure: true, ..self.build_payment(from, legs) };
+        self.session.send_seizure(seizure);
+        // A seizure uses none of the limit.
+        let to = asset.house_accounts[self.draw_shard()];
+        let transfer = Transfer { id: generate_id(), from, to, amount: 1, max_fee: FEE_CEILING };
+        self.session.send_transfers(&[transfer], "saved");
+        if !self.workload.expects_rewind {
+            self.session.read_account(from);
+        }
     }
 }

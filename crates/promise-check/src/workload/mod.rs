@@ -2,6 +2,7 @@
 
 mod assets;
 mod bursts;
+mod drafts;
 mod history;
 mod month_end;
 mod payroll;
@@ -27,7 +28,7 @@ use crate::session::{DEFAULT_REQUEST_TIMEOUT, EventCursor, FeedCursor, Session};
 pub use assets::SecondAsset;
 pub use bursts::{BURST_SHARD, Burst};
 pub use history::{HISTORY_SHARD, SEGMENT_LENGTH};
-pub use payroll::Payroll;
+pub use payroll::{Payroll, PayrollAccounts};
 use tokens::Token;
 use wallet::Wallet;
 
@@ -59,8 +60,10 @@ pub struct Workload {
     /// Transfers that were settled before the load.
     pub history: Vec<Transfer>,
     pub payroll: Option<Payroll>,
+    pub draft_accounts: Option<PayrollAccounts>,
     pub second_asset: Option<SecondAsset>,
     pub expects_rewind: bool,
+    pub is_upgrade_pending: bool,
     /// Runs exports, if present.
     pub cli: Option<Cli>,
     /// Of the one reader of the feed, which catches up after the load.
@@ -90,6 +93,7 @@ pub enum Role {
     /// Stays at one node, so that it presents revoked tokens as soon as that node restarts.
     TokenUser,
     PayrollRunner,
+    DraftUploader,
     BulkPayer,
     LateResender,
     CheckoutClient,
@@ -97,6 +101,7 @@ pub enum Role {
     TransactionClient,
     AccountCloser,
     LimitedCustomer,
+    Seizer,
     FeedReader,
     PastTimeReader,
     Exporter,
@@ -109,8 +114,10 @@ impl Workload {
             accounts,
             history: Vec::new(),
             payroll: None,
+            draft_accounts: None,
             second_asset: None,
             expects_rewind: false,
+            is_upgrade_pending: false,
             cli: None,
             missing_cases: Mutex::default(),
             wallet: Wallet::default(),
@@ -145,6 +152,7 @@ impl Workload {
             Role::TokenAdmin => (Client::rotate_tokens, 300),
             Role::TokenUser => (Client::use_token, 10),
             Role::PayrollRunner => (Client::run_payroll, 500),
+            Role::DraftUploader => (Client::run_draft_step, 500),
             Role::BulkPayer => (Client::extend_history, 200),
             Role::LateResender => (Client::resend_history, 30),
             Role::CheckoutClient => (Client::run_checkout_step, 25),
@@ -152,6 +160,7 @@ impl Workload {
             Role::TransactionClient => (Client::run_transaction_step, 40),
             Role::AccountCloser => (Client::close_new_account, 100),
             Role::LimitedCustomer => (Client::race_with_limit, 100),
+            Role::Seizer => (Client::seize_money, 200),
             Role::FeedReader => (Client::follow_feed, 20),
             Role::PastTimeReader => (Client::read_past_times, 50),
             Role::Exporter => (Client::export_ledger, 1500),
@@ -434,6 +443,27 @@ impl Client<'_, '_> {
 
     fn draw_shard(&mut self) -> ShardIndex {
         self.rng.random_range(0..self.workload.accounts.len())
+    }
+
+    /// Calls `step` for each of `inputs` at once, each through a random node.
+    fn run_concurrently<T: Send, const N: usize>(
+        &mut self,
+        inputs: [T; N],
+        step: impl Fn(&mut Session, T) + Sync,
+    ) {
+        let sessions = thread::scope(|scope| {
+            let threads = inputs.map(|input| {
+                let (mut session, step) = (self.session.fork(), &step);
+                session.node_index = self.rng.random_range(0..session.http.node_count());
+                session.request_timeout = self.session.request_timeout;
+                scope.spawn(move || {
+                    step(&mut session, input);
+                    session
+                })
+            });
+            threads.map(|thread| thread.join().expect("no step panics"))
+        });
+        sessions.into_iter().for_each(|session| self.session.merge(session));
     }
 
     fn select_random_node(&mut self) {

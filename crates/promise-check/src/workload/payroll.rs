@@ -18,16 +18,20 @@ use crate::record::{
 };
 use crate::session::Session;
 
-const PAYEE_COUNT: usize = 40;
+pub(super) const PAYEE_COUNT: usize = 40;
 const MAX_KILL_DELAY_MS: u64 = 80;
 
-/// Its accounts are not among those of the record, since the command chooses the transfers' ids.
+/// These are not among the accounts of the record, since no client chooses their transfers' ids.
+pub struct PayrollAccounts {
+    pub payer: AccountId,
+    pub payees: Vec<AccountId>,
+}
+
 pub struct Payroll {
     cli: Cli,
     directory: TempDir,
     currency_decimals: u32,
-    payer: AccountId,
-    payees: Vec<AccountId>,
+    accounts: PayrollAccounts,
 }
 
 struct RunningCommand {
@@ -48,9 +52,9 @@ struct RowResult {
     replayed: bool,
 }
 
-impl Payroll {
+impl PayrollAccounts {
     /// Creates and funds the accounts. The calls of `session` must stay out of the record.
-    pub fn create(cli: Cli, currency_decimals: u32, mut session: Session) -> Result<Self> {
+    pub fn create(mut session: Session) -> Result<Self> {
         let mut create_account = || {
             let external_id = generate_id();
             session.retry_until("a payroll account", |s| s.create_account(external_id))
@@ -60,7 +64,13 @@ impl Payroll {
         let (id, amount) = (generate_id(), LARGE_BALANCE);
         let mint = Transfer { id, from: ISSUER, to: payer, amount, max_fee: HIGH_MAX_FEE };
         session.retry_until("a mint", |s| s.change_supply(mint, "saved").acceptance())?;
-        Ok(Self { cli, directory: TempDir::new()?, currency_decimals, payer, payees })
+        Ok(Self { payer, payees })
+    }
+}
+
+impl Payroll {
+    pub fn create(cli: Cli, currency_decimals: u32, accounts: PayrollAccounts) -> Result<Self> {
+        Ok(Self { cli, directory: TempDir::new()?, currency_decimals, accounts })
     }
 
     /// Races a run with one that is killed and one that a guard must stop, then repeats it.
@@ -88,7 +98,7 @@ impl Payroll {
 
     /// No two rows of any batches have the same amount.
     fn list_payments(&self, batch: usize) -> impl Iterator<Item = (AccountId, Amount)> {
-        self.payees.iter().copied().zip((batch * PAYEE_COUNT + 1) as Amount..)
+        self.accounts.payees.iter().copied().zip((batch * PAYEE_COUNT + 1) as Amount..)
     }
 
     fn write_file(&self, batch: usize, reference_prefix: &str) -> Result<String> {
@@ -105,7 +115,7 @@ impl Payroll {
     fn start_command(&self, session: &Session, file: &str, name: &str) -> Result<RunningCommand> {
         let start = session.get_time();
         let mut command = self.cli.build_command(&["payroll", "run", file, "--batch", name]);
-        command.args(["--from", &self.payer.to_string(), "--json"]);
+        command.args(["--from", &self.accounts.payer.to_string(), "--json"]);
         command.args(["--timeout", "2s", "--stall-timeout", "2s"]);
         let process = command.stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         Ok(RunningCommand { start, process })
@@ -130,7 +140,7 @@ impl Payroll {
             PayrollRow { payee, amount, status }
         };
         let rows = self.list_payments(batch).map(build_row).collect();
-        let run = PayrollRun { payer: self.payer, rows, exit_code: output.status.code() };
+        let run = PayrollRun { payer: self.accounts.payer, rows, exit_code: output.status.code() };
         session.record_calls(start, [Call::RunPayroll(run)]);
         Ok(())
     }

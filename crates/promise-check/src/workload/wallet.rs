@@ -10,8 +10,10 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use super::transactions::Customer;
-use super::{Client, HIGH_MAX_FEE, HOT_INDEX, generate_id};
-use crate::record::{AccountId, Amount, Hold, HoldAction, Leg, Payment, TransferKey};
+use super::{Client, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, generate_id};
+use crate::record::{
+    AccountId, Amount, CapturePayment, Hold, HoldAction, Leg, Payment, TransferKey,
+};
 
 const MAX_RECENT_COUNT: usize = 16;
 const MAX_LEG_COUNT: usize = 16;
@@ -98,9 +100,8 @@ impl Client<'_, '_> {
     }
 
     fn capture_hold(&mut self, hold: Hold) {
-        let amounts = [None, None, Some(hold.amount / 2), Some(hold.amount + 1)];
-        let amount = *amounts.choose(&mut self.rng).expect("not empty");
-        let action = HoldAction::Capture { amount, max_fee: self.draw_max_fee(hold.from) };
+        let payment = self.draw_capture_payment(hold);
+        let action = HoldAction::Capture { payment, max_fee: self.draw_max_fee(hold.from) };
         let outcome = self.session.end_hold(hold.key(), action);
         if outcome.acceptance().is_some() {
             self.refund_leg(hold.key(), hold.get_leg());
@@ -109,6 +110,31 @@ impl Client<'_, '_> {
             self.session.read_hold(hold.key());
             self.session.end_hold(hold.key(), action);
         }
+    }
+
+    /// Each client derives the same second payee from the hold's id, so their captures can be equal.
+    fn draw_capture_payment(&mut self, hold: Hold) -> CapturePayment {
+        let accounts = &self.workload.accounts;
+        let courier = accounts[hold.id.as_u128() as usize % accounts.len()][HOT_INDEX];
+        let build_legs = |amount| {
+            let legs = [(hold.to, hold.amount / 2), (courier, amount)];
+            CapturePayment::Legs(legs.map(|(to, amount)| Leg { to, amount }))
+        };
+        match self.rng.random_range(0..if self.workload.is_upgrade_pending { 4 } else { 7 }) {
+            0 | 1 => CapturePayment::Whole,
+            2 => CapturePayment::Part(hold.amount / 2),
+            3 => CapturePayment::Part(hold.amount + 1),
+            4 | 5 => build_legs(hold.amount / 3),
+            _ => build_legs(hold.amount),
+        }
+    }
+
+    /// Takes money from an account that the operator freezes meanwhile, through two nodes.
+    pub(super) fn seize_money(&mut self) {
+        let from = self.workload.accounts[self.draw_shard()][FROZEN_INDEX];
+        let legs = vec![self.draw_leg()];
+        let seizure = Payment { is_seizure: true, ..self.build_payment(from, legs) };
+        self.run_concurrently([(); 2], |session, ()| _ = session.send_seizure(seizure.clone()));
     }
 
     pub(super) fn run_payment_step(&mut self) {
@@ -183,7 +209,8 @@ impl Client<'_, '_> {
     pub(super) fn build_payment(&mut self, from: AccountId, legs: Vec<Leg>) -> Payment {
         let key = TransferKey { account: from, id: generate_id() };
         let (max_fee, reference) = (self.draw_max_fee(from), self.draw_reference());
-        Payment { key, legs, max_fee, reference, refund_of: None, code: None, sources: Vec::new() }
+        let (refund_of, code, sources, is_seizure) = Default::default();
+        Payment { key, legs, max_fee, reference, refund_of, code, sources, is_seizure }
     }
 
     fn draw_leg(&mut self) -> Leg {

@@ -23,7 +23,7 @@ fn build_asset_record() -> Record {
     ];
     let credited = Outcome::Credited(build_acceptance(0, None, false));
     let calls = [
-        Call::SetDailyLimit { account: PAYER, amount: 50 },
+        Call::SetLimit { account: PAYER, period: LimitPeriod::Month, amount: 50 },
         build_send(FUNDING, credited),
         build_send(WITHIN_LIMIT, credited),
         build_send(PAST_LIMIT, Outcome::Rejected { reason: LimitExceeded }),
@@ -37,7 +37,7 @@ fn build_asset_record() -> Record {
 
 fn set_limit(record: &mut Record, limit: Amount) {
     for operation in &mut record.operations {
-        if let Call::SetDailyLimit { amount, .. } = &mut operation.call {
+        if let Call::SetLimit { amount, .. } = &mut operation.call {
             *amount = limit;
         }
     }
@@ -47,6 +47,45 @@ fn set_limit(record: &mut Record, limit: Amount) {
 fn detects_a_payment_past_a_limit_and_a_rejection_within_it() {
     assert_violation_in(build_asset_record(), Promise::Limits, "0 of 29", |r| set_limit(r, 29));
     assert_violation_in(build_asset_record(), Promise::Limits, "30 of 51", |r| set_limit(r, 51));
+}
+
+#[test]
+fn a_limit_resets_only_with_its_period() {
+    const DAY_MS: UnixMs = 24 * 3600 * 1000;
+    let delay_rejection = |record: &mut Record, day_count| {
+        record.events[0][6..].iter_mut().for_each(|event| event.unix_ms = day_count * DAY_MS);
+    };
+    let mut record = build_asset_record();
+    delay_rejection(&mut record, 30);
+    assert_violation_in(record.clone(), Promise::Limits, "0 of 50", |r| delay_rejection(r, 31));
+    assert_violation_in(record, Promise::Limits, "0 of 50", |record| {
+        record.operations[1].call =
+            Call::SetLimit { account: PAYER, period: LimitPeriod::Day, amount: 50 };
+    });
+}
+
+#[test]
+fn only_a_requested_seizure_passes_a_limit_and_a_freeze() {
+    let seized = build_transfer(24, PAYER, PAYEE, 60);
+    let mut record = build_asset_record();
+    record.events[0].push(build_event(EventKind::Frozen, seized, None));
+    let build_half = |kind| Event { is_seizure: true, ..build_event(kind, seized, None) };
+    record.events[0].extend([Debit, Credit].map(build_half));
+    let payment =
+        Payment { is_seizure: true, ..payments::build_payment(24, PAYER, &[(PAYEE, 60)]) };
+    append_call(
+        &mut record,
+        Call::SendPayment { payment: payment.into(), outcome: Outcome::Unknown },
+    );
+    for (promise, evidence) in [
+        (Promise::Limits, "30 of 50"),
+        (Promise::Api, "a frozen account paid"),
+        (Promise::References, "not the details sent"),
+    ] {
+        assert_violation_in(record.clone(), promise, evidence, |r| {
+            r.events[0][9].is_seizure = false
+        });
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ const PAYMENT: Transfer = Transfer { amount: 40, ..CAPTURED };
 const VOIDED: Transfer = build_transfer(11, ALICE, BOB, 30);
 const EXPIRED: Transfer = build_transfer(12, ALICE, BOB, 50);
 const LIFETIME_MS: UnixMs = 5000;
-const CAPTURE: HoldAction = HoldAction::Capture { amount: Some(40), max_fee: 0 };
+const CAPTURE: HoldAction = HoldAction::Capture { payment: CapturePayment::Part(40), max_fee: 0 };
 
 fn build_creation(transfer: Transfer, state: HoldState, replayed: bool) -> Call {
     let Transfer { id, from, to, amount, .. } = transfer;
@@ -97,6 +97,25 @@ fn detects_a_capture_that_differs_from_its_hold() {
 }
 
 #[test]
+fn detects_a_capture_with_some_of_its_legs() {
+    let fee = Transfer { to: CAROL, amount: 5, ..CAPTURED };
+    let build_fee_event = |kind| Event { leg_index: 1, ..build_event(kind, fee, None) };
+    let legs = [PAYMENT, fee].map(|Transfer { to, amount, .. }| Leg { to, amount });
+    let action = HoldAction::Capture { payment: CapturePayment::Legs(legs), max_fee: 0 };
+    let mut record = build_hold_record();
+    record.events[0].splice(6..6, [Debit, Credit].map(build_fee_event));
+    record.operations[4].call = build_ending(CAPTURED, action, Outcome::Unknown);
+    let promise = Promise::Transactions;
+    assert_violation_in(record.clone(), promise, "not all legs", |r| _ = r.events[0].drain(6..8));
+    assert_violation_in(record.clone(), promise, "not saved at once", |r| {
+        r.events[0][6..9].rotate_right(1)
+    });
+    assert_violation_in(record, Promise::Holds, "not followed by its payment", |record| {
+        record.events[0][6].amount = 21;
+    });
+}
+
+#[test]
 fn detects_held_funds_that_are_spent() {
     assert_hold_violation("spent held funds", |r| r.events[0][1].amount = 89);
     let freeze = build_event(EventKind::Frozen, LOCAL, None);
@@ -166,7 +185,7 @@ fn detects_stale_and_wrong_states_of_a_hold() {
 
 #[test]
 fn detects_replies_that_contradict_a_hold() {
-    let whole = HoldAction::Capture { amount: None, max_fee: 0 };
+    let whole = HoldAction::Capture { payment: CapturePayment::Whole, max_fee: 0 };
     let calls = [
         build_creation(Transfer { amount: 1, ..VOIDED }, HoldState::Voided, true),
         build_ending(CAPTURED, whole, Outcome::Saved(build_acceptance(0, Some(0), true))),

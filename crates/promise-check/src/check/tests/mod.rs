@@ -3,6 +3,7 @@
 mod access;
 mod assets;
 mod closures;
+mod drafts;
 mod holds;
 mod month_end;
 mod payments;
@@ -53,6 +54,7 @@ fn build_event(kind: EventKind, transfer: Transfer, sequence: Option<u64>) -> Ev
         code: None,
         first_payer: None,
         is_partial: false,
+        is_seizure: false,
     }
 }
 

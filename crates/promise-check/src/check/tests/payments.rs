@@ -2,7 +2,7 @@ use EventKind::{Credit, Debit};
 
 use super::*;
 
-fn build_payment(id: u128, from: AccountId, legs: &[(AccountId, Amount)]) -> Payment {
+pub(super) fn build_payment(id: u128, from: AccountId, legs: &[(AccountId, Amount)]) -> Payment {
     let key = TransferKey { account: from, id: Uuid::from_u128(id) };
     let legs = legs.iter().map(|&(to, amount)| Leg { to, amount }).collect();
     Payment {
@@ -13,6 +13,7 @@ fn build_payment(id: u128, from: AccountId, legs: &[(AccountId, Amount)]) -> Pay
         refund_of: None,
         code: None,
         sources: Vec::new(),
+        is_seizure: false,
     }
 }
 
