@@ -50,3 +50,9 @@ exchange rates would need an operator.
 
 Shards can have accounts of an asset that a recovered map lacks, so maps merge their assets like revocations. For the same reason nothing
 about an asset can change: stored amounts have no unit but its decimals.
+
+## A refused bulk creation
+
+One request creates accounts on many shards, so a key with another asset, or a full group, was refused after the other shards had created theirs. A 4xx must change nothing.
+The client now asks every shard to check its part first, unless the cluster has one asset and the request no group. If a concurrent request takes a key between the two rounds,
+the answer is 503, and the resend is refused by the check. Answering 503 without the check was rejected: clients resend it, so they would still see a 409 after a change.

@@ -40,7 +40,7 @@ details alone let a plain transfer with the same id match too, so such a payment
 ## Statements
 
 `code=` and `reference=` scan the statement, since an index would cost every transfer. The first version returned each scanned page that had a match, and callers took the
-short pages for the end. A search now fills its page, and stops at a million lines with `has_more`. The CSV statement keeps its columns, because spreadsheets address them by position.
+short pages for the end. A search now fills its page, and stops at a million lines with `has_more`. In a CSV statement `code` is the last column, because spreadsheets address the others by position.
 
 ## Cost
 

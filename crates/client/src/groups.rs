@@ -1,7 +1,10 @@
 //! Creating and finding the accounts of groups and of later assets.
 
+use std::collections::BTreeMap;
+
 use bursa_protocol::{
-    Account, AccountGroup, AccountKey, CreatedAccount, FIRST_ASSET, NewAccount, get_asset, ops,
+    Account, AccountGroup, AccountId, AccountKey, AssetId, CreatedAccount, FIRST_ASSET, NewAccount,
+    RequestError, get_asset, ops,
 };
 
 use crate::client::check_length;
@@ -9,7 +12,8 @@ use crate::{Client, ClientError, WriteLog};
 
 impl Client {
     /// Returns the account of each key, in order, and creates those that are missing. Fails with
-    /// [`ClientError::AssetConflict`] if a key has an account of another asset; the others then exist.
+    /// [`ClientError::AssetConflict`] if a key has an account of another asset. A refused call
+    /// creates no account.
     pub async fn open_accounts(
         &self,
         accounts: Vec<NewAccount>,
@@ -30,6 +34,11 @@ impl Client {
                 ClientError::from_invalid_argument(format!("accounts[{index}]: {message}"))
             })?;
         }
+        // Only assets and groups make one shard refuse what the others accept.
+        let has_groups = accounts.iter().any(|account| account.key.group.is_some());
+        if accounts.len() > 1 && (asset_count > 1 || has_groups) {
+            self.check_new_accounts(&accounts).await?;
+        }
         let run_batch = |shard, accounts: Vec<NewAccount>| async move {
             let count = accounts.len();
             // The older operation also works at cluster version 7.
@@ -47,10 +56,35 @@ impl Client {
         let get_shard = |account: &NewAccount| account.key.get_group().get_shard(shard_count);
         let result = Self::run_by_shard(accounts, get_shard, run_batch).await;
         let created = result.map_err(|error| log.qualify_error(error))?;
-        match created.iter().zip(assets).position(|(it, asset)| get_asset(it.id) != asset) {
-            Some(index) => Err(ClientError::AssetConflict { index, account: created[index].id }),
-            None => Ok(created),
+        let Some(error) = find_asset_conflict(created.iter().map(|it| Some(it.id)), assets) else {
+            return Ok(created);
+        };
+        if created.len() == 1 {
+            return Err(error);
         }
+        // A concurrent call has taken the key since the check, or this client has yet to learn of
+        // the asset. Other keys may have got accounts, and a repeat is refused by the check.
+        self.fetch_assets().await.map_err(|error| log.qualify_error(error))?;
+        Err(ClientError::OutcomeUnknown(RequestError::Invalid(error.to_string())))
+    }
+
+    /// Fails if any shard would refuse its part of `accounts`.
+    async fn check_new_accounts(&self, accounts: &[NewAccount]) -> Result<(), ClientError> {
+        let mut assets = BTreeMap::new();
+        for (index, NewAccount { key, asset }) in accounts.iter().enumerate() {
+            if *assets.entry((key.get_group(), &key.external_id)).or_insert(asset) != asset {
+                let message = format!("accounts[{index}] repeats a key with another asset");
+                return Err(ClientError::from_invalid_argument(message));
+            }
+        }
+        let run_batch = |shard, accounts: Vec<NewAccount>| async move {
+            let count = accounts.len();
+            check_length(self.call(shard, ops::groups::CheckNewAccounts { accounts }).await?, count)
+        };
+        let shard_count = self.get_shard_count();
+        let get_shard = |account: &NewAccount| account.key.get_group().get_shard(shard_count);
+        let existing = Self::run_by_shard(accounts.to_vec(), get_shard, run_batch).await?;
+        find_asset_conflict(existing, accounts.iter().map(|it| it.asset)).map_or(Ok(()), Err)
     }
 
     /// Returns the accounts of `group`, by ascending external id.
@@ -77,4 +111,14 @@ impl Client {
         let shard = group.get_shard(self.get_shard_count());
         self.call(shard, ops::groups::GetGroup { group, external_id }).await
     }
+}
+
+fn find_asset_conflict(
+    accounts: impl IntoIterator<Item = Option<AccountId>>,
+    assets: impl IntoIterator<Item = AssetId>,
+) -> Option<ClientError> {
+    accounts.into_iter().zip(assets).enumerate().find_map(|(index, (account, asset))| {
+        let account = account.filter(|&account| get_asset(account) != asset)?;
+        Some(ClientError::AssetConflict { index, account })
+    })
 }

@@ -43,7 +43,7 @@ const EXPORT_PAGE_LENGTH: u32 = 16_384;
 
 /// The fields of [`LineView`], in order.
 const CSV_HEADER: &str =
-    "kind,height,unix_ms,id,from,to,amount,fee,balance,refund_of,leg_index,reference\n";
+    "kind,height,unix_ms,id,from,to,amount,fee,balance,refund_of,leg_index,reference,code\n";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -381,12 +381,12 @@ fn encode_rows(search: &StatementSearch, page: &Page<StatementPage>, output: &mu
         .has_headers(false)
         .quote_style(csv::QuoteStyle::Never)
         .from_writer(output);
-    for (line, DetailsView { reference, refund_of, leg_index, .. }) in
+    for (line, DetailsView { reference, refund_of, leg_index, code, .. }) in
         search.select_lines(page).lines.iter().map(create_view)
     {
         let reference = reference.as_ref().map(|reference| format_csv_cell(reference.as_str()));
         writer
-            .serialize((line, refund_of, leg_index, reference))
+            .serialize((line, refund_of, leg_index, reference, code))
             .expect("writing to a Vec cannot fail");
     }
     writer.flush().expect("writing to a Vec cannot fail");

@@ -140,11 +140,12 @@ fn format_lines(context: &Context, lines: &[StatementLine]) -> String {
     if lines.iter().all(|line| line.event.details.code.is_none()) {
         return format_table(COLUMNS, lines.iter().map(|line| format_line(context, line)));
     }
-    let rows = lines.iter().map(|line| {
-        let code = line.event.details.code.map(|code| code.to_string()).unwrap_or_default();
-        insert_code(format_line(context, line), code)
-    });
+    let rows = lines.iter().map(|line| insert_code(format_line(context, line), format_code(line)));
     format_table(insert_code(COLUMNS, "code"), rows)
+}
+
+fn format_code(line: &StatementLine) -> String {
+    line.event.details.code.map(|code| code.to_string()).unwrap_or_default()
 }
 
 async fn export_lines(
@@ -165,7 +166,8 @@ async fn export_lines(
     let event_count = client.get_shard_status(client.get_shard(account)).await?.event_count;
     let mut writer = create_csv_writer(io::stdout().lock());
     let is_terminal = io::stdout().is_terminal();
-    writer.write_record(COLUMNS)?;
+    // `code` is last, so that the columns of earlier releases keep their positions.
+    writer.write_record(COLUMNS.into_iter().chain(["code"]))?;
     loop {
         for line in search.select_lines(&page).lines {
             let mut cells = format_line(context, &line);
@@ -174,7 +176,7 @@ async fn export_lines(
                 escape_controls(reference);
             }
             *reference = format_csv_cell(reference).into_owned();
-            writer.write_record(cells)?;
+            writer.write_record(cells.into_iter().chain([format_code(&line)]))?;
         }
         if !page.has_successor(order, event_count) {
             return Ok(writer.flush()?);

@@ -298,6 +298,12 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
             },
             WRITE_ALL,
         ),
+        (
+            CheckNewAccounts {
+                accounts: vec![NewAccount { key: "own".to_owned().into(), asset: 0 }],
+            },
+            WRITE_ALL,
+        ),
         (GetGroup { group: AccountGroup::House(0), external_id: None }, READ_ALL),
         (SetLimits { account: OWN, version: 0, limits: DebitLimits::default() }, ADMIN),
         (GetLimits { accounts: vec![OWN] }, READ_OWN),

@@ -46,6 +46,24 @@ impl Planner<'_, '_> {
         Query::CreateAccounts(results)
     }
 
+    /// Makes the checks of [`Self::create_accounts`], and finds the keys that have accounts.
+    pub fn check_new_accounts(&self, accounts: Vec<NewAccount>) -> Query {
+        let mut added = PlannedAccounts::default();
+        let check_account = |NewAccount { key, asset }| {
+            let (key, existing) = (key.normalize(), &self.builder.ledger.accounts);
+            let account = existing.find_member(key.get_group(), &key.external_id);
+            if account.is_none()
+                && !self.created.keys.contains(&key)
+                && added.keys.insert(key.clone())
+            {
+                self.count_new_account(&key, asset, &mut added)?;
+            }
+            Ok(account)
+        };
+        let result = Result::from_iter(accounts.into_iter().map(check_account));
+        result.map_or_else(Query::Fail, Query::CheckNewAccounts)
+    }
+
     fn count_new_account(
         &self,
         key: &AccountKey,

@@ -42,6 +42,8 @@ pub enum Query {
         freeze_version: u64,
         probe_number: u64,
     },
+    /// The account that each key has.
+    CheckNewAccounts(Vec<Option<AccountId>>),
     /// The replicated state alone answers it.
     Read(LedgerOperation),
     Audit {
@@ -133,7 +135,7 @@ pub fn validate(
             }
             check_batch(external_ids.len())
         }
-        CreateGroupAccounts { accounts } => {
+        CreateGroupAccounts { accounts } | CheckNewAccounts { accounts } => {
             for NewAccount { key, asset } in accounts {
                 key.validate(config.shard_count)?;
                 check_range("asset", usize::from(*asset), 0..=ASSET_COUNT_MAX - 1)?;
@@ -214,6 +216,7 @@ impl Planner<'_, '_> {
             LedgerOperation::CreateGroupAccounts { accounts } => {
                 self.create_accounts(accounts.into_iter())
             }
+            LedgerOperation::CheckNewAccounts { accounts } => self.check_new_accounts(accounts),
             LedgerOperation::SetFrozen { account, frozen, freeze_version } => {
                 self.set_frozen(account, frozen, freeze_version)
             }
@@ -313,6 +316,7 @@ impl Query {
                 };
                 Response::AccountsCreated(results.iter().map(get_result).collect())
             }
+            Self::CheckNewAccounts(ref ids) => Response::ResolvedExternalIds(ids.clone()),
             Self::SetFrozen { account, is_frozen, freeze_version, status } => {
                 let account = account.and_then(|id| ledger.get_account(id));
                 Response::from_accounts(vec![account.map(|account| Account {

@@ -18,6 +18,19 @@ define_operations! {
             cost: RequestCost::for_list(accounts.len(), 4 * EXTERNAL_ID_BYTES, 0),
         }
 
+        /// Fails if `CreateGroupAccounts` would, but creates nothing. Answered with the account that
+        /// each key has, in request order.
+        CheckNewAccounts {
+            #[serde(deserialize_with = "decode_batch")]
+            accounts: Vec<NewAccount>,
+        } = 81 {
+            since: 8,
+            is_write: false,
+            response: Vec<Option<AccountId>> = Response::ResolvedExternalIds(ids) => ids,
+            authorize: |token| token.require_whole_cluster(Scope::Transfer),
+            cost: RequestCost::for_list(accounts.len(), 4 * EXTERNAL_ID_BYTES, 0),
+        }
+
         /// Answered with the group's accounts by ascending external id, or with only the one that
         /// has `external_id`.
         GetGroup { group: AccountGroup, external_id: Option<String> } = 77 {

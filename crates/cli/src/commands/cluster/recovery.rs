@@ -24,8 +24,8 @@ use crate::overview::Overview;
 
 const LOSS_WARNING: &str = "The shard gets back every transfer that another shard still holds. \
     What else only the other replicas hold leaves the ledger: transfers within the shard, debits that \
-    were not credited yet, rejections, freezes, the external ids of new accounts, and for shard 0 new \
-    tokens. If a node can come back with its disk, start it instead.";
+    were not credited yet, rejections, freezes, spending limits, the external ids of new accounts, and \
+    for shard 0 new tokens. If a node can come back with its disk, start it instead.";
 
 #[derive(clap::Args)]
 pub struct ShardSelection {

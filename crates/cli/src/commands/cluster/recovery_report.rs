@@ -211,7 +211,7 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
     writeln!(
         text,
         "  - What it committed {since} and no other shard holds: transfers within the shard, debits \
-         that were not credited, rejections, cancels, freezes, new accounts and fees."
+         that were not credited, rejections, cancels, freezes, spending limits, new accounts and fees."
     )?;
     if !details.shortfalls.is_empty() {
         let shortfalls = details.shortfalls.iter().map(|(&account, &amount)| {

@@ -15,7 +15,7 @@ use super::get_asset_cell;
 use super::table::{Batch, Cell, Column, ColumnType, EncodedBatch};
 
 /// `from` and `to` would have to be quoted in SQL.
-const COLUMNS: [Column; 22] = [
+const COLUMNS: [Column; 23] = [
     ("shard", ColumnType::Integer),
     ("index", ColumnType::Integer),
     ("kind", ColumnType::Text),
@@ -38,6 +38,7 @@ const COLUMNS: [Column; 22] = [
     ("first_payer", ColumnType::Integer),
     ("is_partial", ColumnType::Integer),
     ("asset", ColumnType::Text),
+    ("is_seizure", ColumnType::Integer),
 ];
 
 /// These make one Parquet row group.
@@ -114,5 +115,6 @@ fn create_row<'a>(
         details.first_payer.map_or(Cell::Null, Cell::from_integer),
         details.leg.map_or(Cell::Null, |_| Cell::from_integer(u8::from(details.is_partial))),
         get_asset_cell(assets, event.asset_id.unwrap_or(FIRST_ASSET)),
+        Cell::from_integer(u8::from(details.is_seizure)),
     ]
 }

@@ -117,6 +117,28 @@ fn the_accounts_of_a_group_pay_together_with_their_house() {
 }
 
 #[test]
+fn a_refused_bulk_creation_creates_no_account() {
+    let (cluster, api) = start_cluster();
+    cluster.run_json("asset create JPY --decimals 0", 0);
+    api.fetch_json("POST /v1/accounts", json!({"external_id": "yen", "asset": "JPY"}));
+    let external_ids = Vec::from_iter((0..20).map(|index| format!("customer-{index}")));
+    let create_member = |index: usize| json!({"external_id": index.to_string(), "group": "ann"});
+    let cases = [
+        (vec![json!({"external_id": "yen"})], 409, Some("accounts[20]")),
+        (vec![json!({"external_id": "customer-0", "asset": "JPY"})], 400, None),
+        (Vec::from_iter((0..=bursa_protocol::GROUP_ACCOUNTS_MAX).map(create_member)), 400, None),
+    ];
+    for (refused, status, field) in cases {
+        let valid = external_ids.iter().map(|id| json!({"external_id": id}));
+        let body = json!({"accounts": Vec::from_iter(valid.chain(refused))});
+        api.assert_problem("POST /v1/accounts/bulk", body, status, field);
+        let found =
+            api.fetch_json("POST /v1/accounts/lookup", json!({"external_ids": external_ids}));
+        assert_eq!(found["accounts"], json!(vec![Value::Null; 20]));
+    }
+}
+
+#[test]
 fn a_limit_is_exact_under_concurrency_and_only_a_seizure_passes_it() {
     let (cluster, api) = start_cluster();
     let route = |version| format!("PUT /v1/accounts/1/limits?version={version}");
@@ -141,7 +163,7 @@ fn a_limit_is_exact_under_concurrency_and_only_a_seizure_passes_it() {
 
     api.fetch_json("POST /v1/accounts/1/freeze", Value::Null);
     let seize = |amount| {
-        let seizure = json!({"id": create_transfer_id(), "to": 2, "amount": amount});
+        let seizure = json!({"id": create_transfer_id(), "to": 2, "amount": amount, "code": 17});
         api.fetch_json("POST /v1/accounts/1/seize?wait=credited", seizure)
     };
     assert_eq!(seize(901)["reason"], "insufficient_funds");
@@ -149,6 +171,22 @@ fn a_limit_is_exact_under_concurrency_and_only_a_seizure_passes_it() {
     assert_eq!(api.get_json("/v1/accounts/1/limits")["debit_limits"][0]["used"], "100");
     let statement = api.get_json("/v1/accounts/1/statement?order=desc&limit=1");
     assert_eq!(statement["lines"][0]["is_seizure"], true);
+
+    cluster.run_json("export out --format csv", 0);
+    let http_statement = api.send_request("GET /v1/accounts/1/statement.csv", &Value::Null);
+    let files = [
+        (http_statement.into_body(), "code", vec!["17"]),
+        (cluster.run_command("statement 1 --csv").assert_code(0).stdout, "code", vec!["17"]),
+        // The debit and the credit.
+        (cluster.directory.read_file("out/events.csv"), "is_seizure", vec!["1"; 2]),
+    ];
+    for (text, column, expected) in files {
+        let mut reader = csv::Reader::from_reader(text.as_bytes());
+        let rows = reader.deserialize::<std::collections::BTreeMap<String, String>>();
+        let rows = rows.map(Result::unwrap).filter(|row| row["code"] == "17");
+        let paid = rows.filter(|row| row.get("kind").is_none_or(|kind| kind != "rejected"));
+        assert_eq!(Vec::from_iter(paid.map(|row| row[column].clone())), expected, "{text}");
+    }
 }
 
 #[test]

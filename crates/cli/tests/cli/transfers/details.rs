@@ -72,7 +72,7 @@ fn a_reference_is_shown_as_text_on_both_statements_and_in_the_feed() {
         ];
         for file in files {
             let row = csv::Reader::from_reader(file.as_bytes()).records().next().unwrap().unwrap();
-            assert_eq!(row.iter().next_back().unwrap(), format!("'{HOSTILE_TEXT}"));
+            assert_eq!(row.iter().nth_back(1).unwrap(), format!("'{HOSTILE_TEXT}"));
         }
     }
     let references =

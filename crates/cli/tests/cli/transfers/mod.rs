@@ -160,10 +160,10 @@ fn statement_pages_and_the_export_add_up() {
     let export = cluster.run_command("statement 1 --csv").assert_code(0).stdout;
     let rows: Vec<_> = export.lines().map(|line| line.splitn(4, ',').last().unwrap()).collect();
     let expected = [
-        "counterparty,debit,credit,fee,balance,refund_of,leg_index,reference",
-        "2,10.00,,0.00,90.00,,,",
-        "5,,0.25,,90.25,,,",
-        "issuer,,3.00,,93.25,,,",
+        "counterparty,debit,credit,fee,balance,refund_of,leg_index,reference,code",
+        "2,10.00,,0.00,90.00,,,,",
+        "5,,0.25,,90.25,,,,",
+        "issuer,,3.00,,93.25,,,,",
     ];
     assert_eq!(rows, expected);
 }
