@@ -17,6 +17,7 @@ use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::sync::CancellationToken;
 use uuid::Uuid;
 
 use crate::setup::{Certificate, Credentials, get_authority_name, parse_certificates};
@@ -35,6 +36,9 @@ struct Configs {
     peer_acceptor: TlsAcceptor,
     peer_connector: TlsConnector,
     status: CertificateStatus,
+    authorities: Vec<CertificateDer<'static>>,
+    /// Cancelled when a reload removes one of `authorities`.
+    revocation: CancellationToken,
 }
 
 /// The ALPN names, most preferred first.
@@ -139,6 +143,23 @@ impl Tls {
         self.0.read().peer_connector.clone()
     }
 
+    /// Returns a token that is cancelled once the node stops trusting any of its present CAs. Call it
+    /// before taking the acceptor or the connector, so that it covers a concurrent reload.
+    pub fn watch_revocation(&self) -> CancellationToken {
+        self.0.read().revocation.child_token()
+    }
+
+    /// Applies the files of `next` to later handshakes.
+    pub fn replace_configs(&self, next: &Self) {
+        let mut next = next.0.read().clone();
+        let mut configs = self.0.write();
+        match configs.authorities.iter().all(|authority| next.authorities.contains(authority)) {
+            true => next.revocation = configs.revocation.clone(),
+            false => configs.revocation.cancel(),
+        }
+        *configs = next;
+    }
+
     pub fn get_status(&self) -> CertificateStatus {
         self.0.read().status
     }
@@ -146,7 +167,8 @@ impl Tls {
 
 impl Configs {
     fn new(node: NodeId, credentials: &Credentials, clock: Arc<WallClock>) -> anyhow::Result<Self> {
-        let roots = create_root_store(&parse_authorities(credentials)?)?;
+        let authorities = parse_authorities(credentials)?;
+        let roots = create_root_store(&authorities)?;
         let certificates = parse_certificates("node.pem", &credentials.certificate_pem)?;
         let expiries = certificates.iter().map(|certificate| certificate.expiry_unix_seconds);
         let status = CertificateStatus {
@@ -185,7 +207,15 @@ impl Configs {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
         let peer_connector = Arc::new(connector_config).into();
-        Ok(Self { preferred_config, fallback_config, peer_acceptor, peer_connector, status })
+        Ok(Self {
+            preferred_config,
+            fallback_config,
+            peer_acceptor,
+            peer_connector,
+            status,
+            authorities: authorities.into_iter().map(|authority| authority.der).collect(),
+            revocation: CancellationToken::new(),
+        })
     }
 }
 

@@ -117,6 +117,13 @@ impl Dialer {
         NodeVersions { supported: VersionRange::SUPPORTED, fence }
     }
 
+    /// A leaked key of a former CA may have authenticated the peer, so the socket fails with that CA's removal.
+    fn wrap_socket(&self, socket: TcpStream) -> BufReader<PeerSocket> {
+        let mut socket = PeerSocket::new(socket, &self.partition);
+        socket.add_abort_signal(Box::pin(self.tls.watch_revocation().cancelled_owned()));
+        BufReader::with_capacity(READ_BUFFER_BYTES, socket)
+    }
+
     /// The error kind `ConnectionRefused` means that no process listens on the peer's port,
     /// `PermissionDenied` that the peer refused this node, and [`REPLACED_ERROR_KIND`] this process.
     pub async fn dial_peer(
@@ -138,7 +145,7 @@ impl Dialer {
         let socket = connect_socket(info).await?;
         configure_stream(&socket, purpose.get_silence_timeout())?;
         timeout(HANDSHAKE_TIMEOUT, async {
-            let socket = wrap_socket(socket, &self.partition);
+            let socket = self.wrap_socket(socket);
             let mut stream =
                 self.tls.get_peer_connector().connect(get_server_name(peer), socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
@@ -175,12 +182,8 @@ impl Network {
         configure_stream(&socket, GATEWAY_SILENCE_TIMEOUT)?;
         let address = socket.peer_addr()?;
         timeout(HANDSHAKE_TIMEOUT, async {
-            let mut stream = self
-                .dialer
-                .tls
-                .get_peer_acceptor()
-                .accept(wrap_socket(socket, &self.dialer.partition))
-                .await?;
+            let socket = self.dialer.wrap_socket(socket);
+            let mut stream = self.dialer.tls.get_peer_acceptor().accept(socket).await?;
             stream.get_mut().1.set_buffer_limit(Some(TLS_BUFFER_BYTES_MAX));
             let version = stream.read_u32_le().await?;
             let peer = stream.read_u32_le().await?;
@@ -239,10 +242,6 @@ async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<NodeVer
     take_value(&mut &hello[..]).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }
 
-fn wrap_socket(socket: TcpStream, partition: &Arc<Partition>) -> BufReader<PeerSocket> {
-    BufReader::with_capacity(READ_BUFFER_BYTES, PeerSocket::new(socket, partition))
-}
-
 /// The timeout is per address, and leaves out name resolution.
 async fn connect_socket(info: &NodeInfo) -> io::Result<TcpStream> {
     let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable);
@@ -282,7 +281,56 @@ fn check_verdict(verdict: u8, dialer: NodeId) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
+    use uuid::Uuid;
+
     use super::*;
+    use crate::peer::test_network::TestCluster;
+    use crate::setup::{Authority, Credentials};
+
+    #[tokio::test]
+    async fn connections_fail_at_both_ends_when_a_ca_is_removed_but_not_when_one_is_added() {
+        let (cluster, [listener, _, _]) = TestCluster::create().await;
+        let [acceptor, dialer] = [0, 1].map(|node| cluster.create_network(node));
+        let [old, new] =
+            [(); 2].map(|()| Authority::generate(Uuid::nil(), Default::default()).unwrap());
+        let load_files = |issuer: &Authority, trusted: &[&Authority]| {
+            for Dialer { node, tls, .. } in [&acceptor.dialer, &dialer.dialer] {
+                let credentials = Credentials {
+                    ca_certificate_pem: trusted
+                        .iter()
+                        .map(|it| it.certificate_pem.as_str())
+                        .collect(),
+                    ..issuer.issue_credentials(*node, "localhost").unwrap()
+                };
+                tls.replace_configs(&Tls::new(*node, &credentials).unwrap());
+            }
+        };
+        let info = cluster.map.borrow().nodes[0].clone();
+        let open_connection = async || {
+            let accept = async { acceptor.accept_peer(listener.accept().await?.0).await };
+            let dial = dialer.dialer.dial_peer(0, &info, Purpose::VersionCheck);
+            let (outgoing, (.., incoming)) = tokio::try_join!(dial, accept).unwrap();
+            (outgoing, incoming)
+        };
+        let get_read_errors = |(outgoing, incoming): &mut (OutgoingStream, IncomingStream)| {
+            let results = [outgoing.read_u8().now_or_never(), incoming.read_u8().now_or_never()];
+            results.map(|result| Some(result?.unwrap_err().kind()))
+        };
+
+        load_files(&old, &[&old]);
+        let mut old_connection = open_connection().await;
+        for issuer in [&old, &new] {
+            load_files(issuer, &[&old, &new]);
+            assert_eq!(get_read_errors(&mut old_connection), [None; 2]);
+        }
+        load_files(&new, &[&new]);
+        assert_eq!(
+            get_read_errors(&mut old_connection),
+            [Some(io::ErrorKind::ConnectionAborted); 2]
+        );
+        assert_eq!(get_read_errors(&mut open_connection().await), [None; 2]);
+    }
 
     #[tokio::test]
     async fn the_further_fields_of_a_later_hello_are_skipped() {

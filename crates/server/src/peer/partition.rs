@@ -63,12 +63,12 @@ pub struct PeerSocket {
     /// Taken when dropped.
     socket: Option<TcpStream>,
     partition: Arc<Partition>,
-    abort_signal: Option<MaybeDone<BoxFuture<'static, ()>>>,
+    abort_signals: Vec<MaybeDone<BoxFuture<'static, ()>>>,
 }
 
 impl PeerSocket {
     pub fn new(socket: TcpStream, partition: &Arc<Partition>) -> Self {
-        Self { socket: Some(socket), partition: Arc::clone(partition), abort_signal: None }
+        Self { socket: Some(socket), partition: Arc::clone(partition), abort_signals: Vec::new() }
     }
 
     /// See [`crate::socket::adopt_stream`]. After an error the socket must be dropped.
@@ -78,8 +78,8 @@ impl PeerSocket {
     }
 
     /// Makes each read fail once `signal` has completed.
-    pub fn set_abort_signal(&mut self, signal: BoxFuture<'static, ()>) {
-        self.abort_signal = Some(maybe_done(signal));
+    pub fn add_abort_signal(&mut self, signal: BoxFuture<'static, ()>) {
+        self.abort_signals.push(maybe_done(signal));
     }
 
     fn poll_socket(self: Pin<&mut Self>, context: &Context) -> Poll<Pin<&mut TcpStream>> {
@@ -103,7 +103,7 @@ impl AsyncRead for PeerSocket {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if self.abort_signal.as_mut().is_some_and(|signal| signal.poll_unpin(context).is_ready()) {
+        if self.abort_signals.iter_mut().any(|signal| signal.poll_unpin(context).is_ready()) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
         ready!(self.poll_socket(context)).poll_read(context, buffer)

@@ -52,7 +52,7 @@ impl Network {
     ) -> io::Result<OutgoingStream> {
         let mut admitted_id = self.get_processes(peer).admitted_id.subscribe();
         let (process_id, mut stream) = self.dialer.dial_process(peer, info, purpose).await?;
-        stream.get_mut().0.get_mut().set_abort_signal(Box::pin(async move {
+        stream.get_mut().0.get_mut().add_abort_signal(Box::pin(async move {
             while admitted_id.changed().await.is_ok() && *admitted_id.borrow() == process_id {}
         }));
         Ok(stream)

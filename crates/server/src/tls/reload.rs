@@ -33,9 +33,9 @@ impl Tls {
     fn reload_files(&self, directory: &Path, cluster_id: Uuid, node: NodeId) -> anyhow::Result<()> {
         let credentials = Credentials::load(directory)?;
         if credentials.compute_digest() != self.get_status().files_digest {
-            let configs = Self::new(node, &credentials)?.0.read().clone();
+            let next = Self::new(node, &credentials)?;
             verify_cluster(&credentials, cluster_id)?;
-            *self.0.write() = configs;
+            self.replace_configs(&next);
             tracing::info!("loaded the changed TLS files");
         }
         Ok(())
