@@ -39,6 +39,7 @@ pub struct Connection {
     accepted_at: Instant,
     /// Microseconds from the start of the table to the last read or write.
     last_active_us: AtomicU64,
+    transferred_bytes: AtomicU64,
     eviction: CancellationToken,
     /// An HTTP/1.0 reader may read a body until the close, and then only a reset shows a failure.
     pub resets_unless_shut_down: AtomicBool,
@@ -83,6 +84,7 @@ impl ConnectionTable {
         let connection = Arc::new(Connection {
             accepted_at: Instant::now(),
             last_active_us: AtomicU64::new(0),
+            transferred_bytes: AtomicU64::new(0),
             eviction: CancellationToken::new(),
             resets_unless_shut_down: AtomicBool::new(false),
             has_unread_body: AtomicBool::new(false),
@@ -92,7 +94,7 @@ impl ConnectionTable {
         let id = self.connections.lock().insert_connection(Arc::clone(&connection));
         let _permit = permit.expect("the semaphore is never closed");
         let slot = ConnectionSlot { table: Arc::clone(self), id, connection, _permit };
-        slot.record_activity();
+        slot.record_activity(0);
         slot
     }
 
@@ -161,9 +163,9 @@ impl Connection {
         Arc::clone(&self.memory.lock())
     }
 
-    /// Changes with each read and write.
-    pub fn get_activity_mark(&self) -> u64 {
-        self.last_active_us.load(Ordering::Relaxed)
+    /// Returns the sum of all reads and writes.
+    pub fn get_transferred_bytes(&self) -> u64 {
+        self.transferred_bytes.load(Ordering::Relaxed)
     }
 
     pub fn set_memory(&self, memory: Arc<ConnectionMemory>) {
@@ -181,7 +183,8 @@ impl Connection {
 }
 
 impl ConnectionSlot {
-    pub fn record_activity(&self) {
+    pub fn record_activity(&self, byte_count: usize) {
+        self.connection.transferred_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         let elapsed_us = self.table.started_at.elapsed().as_micros() as u64;
         self.connection.last_active_us.store(elapsed_us, Ordering::Relaxed);
     }

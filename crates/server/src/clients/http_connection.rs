@@ -33,6 +33,10 @@ const SHORT_CURSOR_SHARD_COUNT_MAX: u32 = 2048;
 /// a timer per request, and cover neither the first bytes nor HTTP/2.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
+/// A closing connection that transfers less in such an interval is dropped. The pings and
+/// acknowledgements of an idle HTTP/2 client stay below it, at up to one per second.
+const CLOSING_PROGRESS_BYTES_MIN: u64 = 8 << 10;
+
 const STREAM_COUNT_MAX: u32 = 256;
 
 /// A longer head of a stream is charged, since a connection can have `STREAM_COUNT_MAX` of them.
@@ -93,15 +97,21 @@ pub async fn serve_http(
     }
     serve.as_mut().graceful_shutdown();
     // hyper would wait for the rest of a first head, or for a client that ignores the shutdown.
-    let mut mark = connection.get_activity_mark();
-    let is_abandoned = || {
-        std::mem::replace(&mut mark, connection.get_activity_mark()) == mark
-            || !has_request.load(Ordering::Relaxed)
-    };
     tokio::select! {
         result = serve => result.map_err(anyhow::Error::from_boxed),
-        () = wait_for_interval(is_abandoned) => Ok(()),
+        () = wait_for_abandonment(connection, has_request) => Ok(()),
     }
+}
+
+async fn wait_for_abandonment(connection: &Connection, has_request: &AtomicBool) {
+    let mut total_bytes = connection.get_transferred_bytes();
+    wait_for_interval(|| {
+        let previous_bytes =
+            std::mem::replace(&mut total_bytes, connection.get_transferred_bytes());
+        total_bytes - previous_bytes < CLOSING_PROGRESS_BYTES_MIN
+            || !has_request.load(Ordering::Relaxed)
+    })
+    .await;
 }
 
 /// Returns at the end of the first `IDLE_CHECK_INTERVAL` at which `condition` holds.
@@ -154,4 +164,35 @@ fn create_builder(head_bytes_max: usize) -> Builder<TokioExecutor> {
         .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
         .initial_stream_window_size(STREAM_WINDOW_BYTES);
     builder
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_budget::MemoryBudget;
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+    use crate::connection_table::ConnectionTable;
+
+    /// A ping and its acknowledgement, each in a TLS record.
+    const PING_BYTES: usize = 2 * (17 + 22);
+
+    #[tokio::test(start_paused = true)]
+    async fn a_download_keeps_a_closing_connection_open_but_pings_do_not() {
+        let memory = MemoryBudget::new(1 << 20).add_connection();
+        let slot = ConnectionTable::new(1).admit_connection(memory).await;
+        let (start, has_request) = (Instant::now(), AtomicBool::new(true));
+        let transfer_bytes = async {
+            while start.elapsed() < 10 * IDLE_CHECK_INTERVAL {
+                let is_downloading = start.elapsed() < 2 * IDLE_CHECK_INTERVAL;
+                slot.record_activity(if is_downloading { 1 << 10 } else { PING_BYTES });
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        tokio::select! {
+            () = wait_for_abandonment(&slot.connection, &has_request) => {}
+            () = transfer_bytes => {}
+        }
+        assert_eq!(start.elapsed(), 3 * IDLE_CHECK_INTERVAL);
+    }
 }

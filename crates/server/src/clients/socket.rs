@@ -94,7 +94,7 @@ impl ClientSocket {
 
     fn record_bytes(&mut self, length: usize) {
         self.turn_bytes += length;
-        self.slot.record_activity();
+        self.slot.record_activity(length);
     }
 }
 
