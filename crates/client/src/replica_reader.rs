@@ -16,6 +16,10 @@ use crate::router::Router;
 /// A node drops the reads that it has not answered by then.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// A node answers `Overloaded` to the reads that it drops. It gets their timeout in whole milliseconds,
+/// so it may do that slightly early.
+const DROPPED_READ_AGE_MIN: Duration = BATCH_TIMEOUT.saturating_sub(Duration::from_millis(10));
+
 /// A call with a shorter timeout does not use batches, since a read in one has no timer of its own.
 pub const BATCHED_READ_TIME_MAX: Duration =
     BATCH_TIMEOUT.saturating_mul(READ_ATTEMPT_COUNT_MAX as u32 + 1);
@@ -60,7 +64,8 @@ impl ReplicaReader {
                 Ok(Response::Failed(RequestError::NotLeader { leader })) => leader,
                 Ok(Response::Failed(RequestError::Unavailable(_))) | Err(_) => None,
                 Ok(Response::Failed(RequestError::Overloaded))
-                    if self.pacer.get_open_count() <= RESEND_OPEN_COUNT_MAX =>
+                    if self.pacer.get_open_count() <= RESEND_OPEN_COUNT_MAX
+                        || self.pacer.get_time() >= queued_at + DROPPED_READ_AGE_MIN =>
                 {
                     None
                 }

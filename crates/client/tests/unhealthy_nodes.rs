@@ -7,10 +7,12 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bursa_client::protocol::wire::{RequestFrame, ResponseFrame};
 use bursa_client::protocol::*;
 use bursa_client::{Connection, Connector};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 use mock::{MockCluster, create_transfer};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 #[tokio::test(start_paused = true)]
@@ -58,5 +60,58 @@ async fn a_gateway_reads_from_an_unhealthy_node_only_if_all_replicas_are() {
         let gateway = gateway.with_caller(caller);
         timeout(Duration::from_millis(100), gateway.get_account(0)).await.unwrap_err();
         assert_eq!(*connector.dialed_nodes.lock().unwrap(), [replicas[expected_index]]);
+    }
+}
+
+/// `holding_node` answers `Overloaded` after `hold_time`, and the other nodes answer at once.
+struct HoldingConnector {
+    holding_node: NodeId,
+    hold_time: Duration,
+}
+
+impl Connector for HoldingConnector {
+    fn connect(&self, node: NodeId, _: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>> {
+        let (requests, mut request_receiver) = mpsc::channel(16);
+        let (response_sender, responses) = mpsc::channel(16);
+        let (hold_time, result) = match node == self.holding_node {
+            true => (self.hold_time, Response::Failed(RequestError::Overloaded)),
+            false => (Duration::ZERO, Response::Accounts(vec![None])),
+        };
+        tokio::spawn(async move {
+            while let Some(RequestFrame { tag, request, .. }) = request_receiver.recv().await {
+                let Request::Reads(batch) = request else { panic!("expected Reads: {request:?}") };
+                let results = (0..batch.reads.len()).map(|index| (index as _, result.clone()));
+                let response =
+                    Response::Reads(ReadResults { results: results.collect(), is_last: true });
+                let response_sender = response_sender.clone();
+                tokio::spawn(async move {
+                    sleep(hold_time).await;
+                    drop(response_sender.send(ResponseFrame { tag, response }).await);
+                });
+            }
+        });
+        Box::pin(async { Ok(Connection { requests, responses }) })
+    }
+}
+
+/// A leader that is cut off holds its reads until their timeout of 1 s.
+#[tokio::test(start_paused = true)]
+async fn a_busy_gateway_resends_the_reads_that_time_out_but_not_those_that_are_shed() {
+    const READ_COUNT: usize = 1000;
+    let (_cluster, client) = MockCluster::start();
+    let holding_node = client.get_map().get_replica_nodes(0)[0];
+    for (hold_time_ms, expects_failures) in [(999, false), (10, true)] {
+        let hold_time = Duration::from_millis(hold_time_ms);
+        let connector = Arc::new(HoldingConnector { holding_node, hold_time });
+        let caller = Caller { token_digest: [0; 32], map_version: 1, connection_id: 0 };
+        let gateway = client.for_gateway_thread(holding_node, connector, Arc::default());
+        let gateway = gateway.with_caller(caller);
+        let results = join_all((0..READ_COUNT).map(|_| gateway.get_account(0))).await;
+        let failure_count = results.iter().filter(|result| result.is_err()).count();
+        assert_eq!(
+            failure_count > 0,
+            expects_failures,
+            "{failure_count} failed after {hold_time:?}"
+        );
     }
 }
