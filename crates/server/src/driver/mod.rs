@@ -23,8 +23,7 @@ use tokio::sync::{oneshot, watch};
 
 pub use self::admission::{ShardQueues, TransferPermit};
 pub use self::heartbeats::Heartbeats;
-use self::inbox::{Batch, NextRounds};
-pub use self::inbox::{Event, Inbox};
+pub use self::inbox::{Batch, Event, Inbox, NextRounds};
 pub use self::jobs::JobPools;
 use self::load::LoadMeter;
 pub use self::request::{

@@ -31,6 +31,10 @@ const BULK_LINK_COUNT: usize = 4;
 const REDIAL_DELAY_MIN: Duration = Duration::from_millis(2);
 const REDIAL_DELAY_MAX: Duration = Duration::from_millis(500);
 
+/// A killed process may close its connections before its listener, which then resets the next attempt.
+/// Waiting for a packet after that would delay the elections by up to a tick.
+const PROMPT_REDIAL_DELAY_MAX: Duration = Duration::from_millis(32);
+
 /// A connection that sends nothing for a whole interval is closed, so that the number of
 /// connections follows the traffic.
 const IDLE_INTERVAL: Duration = Duration::from_secs(60);
@@ -126,7 +130,8 @@ impl Link {
         }
     }
 
-    /// Dials at once, and again whenever there is a new packet and the backoff has passed.
+    /// Dials at once, and again whenever there is a new packet and the backoff has passed. The first
+    /// attempts of the control lane need no packet, unless they are refused.
     ///
     /// A refused attempt, unlike a closed connection, proves that the peer's process is gone.
     async fn connect_with_backoff(
@@ -163,7 +168,10 @@ impl Link {
                 () = sleep(delay.mul_f32(rand::random_range(0.5..1.0))) => {}
             }
             delay = (delay * 2).min(REDIAL_DELAY_MAX);
-            *packet = Some(self.receive_packet().await?);
+            let is_refused = error.kind() == io::ErrorKind::ConnectionRefused;
+            if lane != Lane::Control || is_refused || delay > PROMPT_REDIAL_DELAY_MAX {
+                *packet = Some(self.receive_packet().await?);
+            }
         }
     }
 
@@ -237,6 +245,25 @@ fn get_write_timeout(lane: Lane) -> Duration {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::driver::{Batch, NextRounds};
+    use crate::peer::test_network::TestCluster;
+
+    #[tokio::test]
+    async fn a_peer_whose_listener_outlasts_its_connections_is_reported_without_a_packet() {
+        let (cluster, [listener, _, _]) = TestCluster::create().await;
+        let network = cluster.create_network(1);
+        let (_sender, packets) = mpsc::unbounded_channel();
+        let (peer, lane, queued_bytes) = (0, Lane::Control, Arc::default());
+        let mut link = Link { network: Arc::clone(&network), peer, lane, packets, queued_bytes };
+        tokio::spawn(async move { drop(link.connect_with_backoff(&mut None).await) });
+        let connection = listener.accept().await.unwrap();
+        drop((listener, connection));
+
+        let (mut batch, deadline) = (Batch::default(), std::time::Instant::now() + WRITE_TIMEOUT);
+        let next_rounds = NextRounds { entries: deadline, reads: deadline };
+        network.inbox.take_batch(deadline, next_rounds, &mut batch).await;
+        assert!(matches!(batch.events[..], [Event::Input(Input::PeerDown(0))]));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_write_of_entries_completes_at_16_kb_per_second() {
