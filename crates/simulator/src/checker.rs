@@ -36,7 +36,7 @@ use bursa_protocol::{
 };
 
 use self::assets::LimitChecker;
-pub use self::assets::{ASSET_COUNT, LATER_FEE_CEILINGS};
+pub use self::assets::{ASSET_COUNT, LATER_FEE_CEILINGS, get_limit_period};
 use self::closures::ClosureHistory;
 pub use self::copies::{CopyTracker, MountedDisk, take_inventories_with_store};
 use self::delay::BacklogTrace;
@@ -155,7 +155,7 @@ impl Checker {
                 self.holds.record_attempts(id, *action, rows);
                 results.resize(rows.len(), None);
             }
-            Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, .. }) => {
+            operation if let Some((transfers, details)) = details::get_detailed_rows(operation) => {
                 self.record_detailed_attempts(id, transfers, details);
                 results.resize(transfers.len(), None);
             }

@@ -7,6 +7,9 @@ use bursa_protocol::{
     LimitPeriod, Operation, RecordKind, RejectReason, Response, SUPPLY_MAX, ShardId, get_asset,
     get_asset_fee_account, get_issuer_account, get_shard, is_issuer_account, is_system_account,
 };
+use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::tz::Offset;
 
 use super::{Checker, OpenRequest};
 use crate::violation::{Verdict, require};
@@ -16,9 +19,7 @@ pub const LATER_FEE_CEILINGS: [Amount; 2] = [7, 50_000];
 
 pub const ASSET_COUNT: AssetId = 1 + LATER_FEE_CEILINGS.len() as AssetId;
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
-
-/// Clients set an account's daily limit before its first payment, and then only raise it.
+/// Clients set an account's limit before its first payment, and then only raise it.
 #[derive(Default)]
 pub struct LimitChecker {
     limits: BTreeMap<AccountId, LimitBounds>,
@@ -36,6 +37,20 @@ pub fn get_fee_ceiling(first_ceiling: Amount, payer: AccountId) -> Amount {
     match get_asset(payer) {
         FIRST_ASSET => first_ceiling,
         asset => LATER_FEE_CEILINGS[usize::from(asset) - 1],
+    }
+}
+
+/// The accounts of one asset get daily limits, and those of the other monthly ones.
+pub fn get_limit_period(account: AccountId) -> LimitPeriod {
+    if get_asset(account) == 1 { LimitPeriod::Day } else { LimitPeriod::Month }
+}
+
+fn compute_period_start(period: LimitPeriod, unix_ms: u64) -> Date {
+    let time = Timestamp::from_millisecond(unix_ms as i64).expect("no clock passes the year 9999");
+    let date = Offset::UTC.to_datetime(time).date();
+    match period {
+        LimitPeriod::Day => date,
+        LimitPeriod::Month => date.first_of_month(),
     }
 }
 
@@ -61,7 +76,8 @@ impl LimitChecker {
     pub fn record_request(&mut self, operation: &Operation) {
         if let Operation::Ledger(LedgerOperation::SetLimits { account, limits, .. }) = operation {
             let bounds = self.limits.entry(*account).or_default();
-            let amount = limits.0[LimitPeriod::Day as usize].expect("the load removes no limit");
+            let amount =
+                limits.0[get_limit_period(*account) as usize].expect("the load removes no limit");
             bounds.requested = bounds.requested.max(amount);
         }
     }
@@ -77,7 +93,8 @@ impl Checker {
             return Ok(());
         };
         let spends = record.kind.debits_payer() || record.kind == RecordKind::Hold(HoldState::Held);
-        if self.limits.has_recovered || !(spends || is_rejected) {
+        self.counters.add("checks/seizures from limited accounts", event.details.is_seizure.into());
+        if self.limits.has_recovered || event.details.is_seizure || !(spends || is_rejected) {
             return Ok(());
         }
         let version = self.model.get_version(shard);
@@ -88,6 +105,8 @@ impl Checker {
         };
         require!(is_correct, "limits", "{event:?} uses {usage} of {bounds:?}");
         self.counters.add("checks/spending limits", 1);
+        let is_monthly = get_limit_period(record.from) == LimitPeriod::Month;
+        self.counters.add("checks/monthly limits exceeded", (is_monthly && is_rejected).into());
         Ok(())
     }
 
@@ -102,7 +121,8 @@ impl Checker {
             (LedgerOperation::SetLimits { account, limits, .. }, Response::Limits(found)) => {
                 let amounts = found.iter().flatten().flat_map(|it| &it.debit_limits);
                 let amount = amounts.map(|it| it.amount).next();
-                require!(amount == limits.0[0], "limits", "{operation:?} got {found:?}");
+                let expected = limits.0[get_limit_period(*account) as usize];
+                require!(amount == expected, "limits", "{operation:?} got {found:?}");
                 let bounds = self.limits.limits.get_mut(account).expect("it was recorded");
                 bounds.confirmed = bounds.confirmed.max(amount.unwrap_or(0));
             }
@@ -119,13 +139,15 @@ impl Checker {
         Ok(true)
     }
 
-    /// Returns the open holds at `version`, plus the payments of the day that has `unix_ms`.
+    /// Returns the open holds at `version`, plus the payments of the period that has `unix_ms`.
     fn get_limit_usage(&self, account: AccountId, version: usize, unix_ms: u64) -> Amount {
         let events = self.model.get_events(self.model.get_shard(account)).iter();
-        let today = events.filter(|event| event.stamp.unix_ms / DAY_MS == unix_ms / DAY_MS);
-        let records = today.map(|event| event.record);
-        let payments = records.filter(|it| it.from == account && it.kind.debits_payer());
+        let get_start = |unix_ms| compute_period_start(get_limit_period(account), unix_ms);
+        let payments =
+            events.filter(|it| it.record.from == account && it.record.kind.debits_payer()).filter(
+                |it| !it.details.is_seizure && get_start(it.stamp.unix_ms) == get_start(unix_ms),
+            );
         let held = self.model.get_account_at(account, version).map_or(0, |state| state.held);
-        held + payments.map(|record| record.amount).sum::<Amount>()
+        held + payments.map(|event| event.record.amount).sum::<Amount>()
     }
 }

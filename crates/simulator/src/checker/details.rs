@@ -236,9 +236,7 @@ impl Checker {
         index: usize,
         result: TransferResult,
     ) -> Verdict {
-        let Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, .. }) =
-            &request.operation
-        else {
+        let Some((transfers, details)) = get_detailed_rows(&request.operation) else {
             return self.check_transaction_result(request, result);
         };
         let sent = DetailedTransfer { transfer: transfers[index], details: details[index].clone() };
@@ -282,6 +280,8 @@ impl Checker {
                     "results/refund paid",
                     (is_paid && sent.details.refund_of.is_some()).into(),
                 );
+                self.counters
+                    .add("results/seizure paid", (is_paid && sent.details.is_seizure).into());
                 self.counters.add("results/split paid", is_split.into());
                 self.counters.add("results/split paid with a fee", (is_split && fee > 0).into());
                 self.counters.add(
@@ -344,14 +344,27 @@ impl Checker {
     }
 }
 
+/// Returns the rows of a request, unless those are plain transfers, holds or a transaction.
+pub fn get_detailed_rows(operation: &Operation) -> Option<(&[Transfer], &[TransferDetails])> {
+    match operation {
+        Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, .. }) => {
+            Some((transfers, details))
+        }
+        Operation::Ledger(LedgerOperation::Movements { transfers, details, .. }) => {
+            details.iter().any(|it| it.is_seizure).then_some((transfers, details))
+        }
+        _ => None,
+    }
+}
+
 fn get_fields(&Event { record, details, .. }: &Event) -> (Leg, Details) {
     (Leg { to: record.to, amount: record.amount }, details.get_client_fields())
 }
 
 /// Returns the fields of each record that pays `sent`.
 fn list_payments(DetailedTransfer { transfer, details }: &DetailedTransfer) -> Vec<(Leg, Details)> {
-    let &TransferDetails { reference, refund_of, ref legs, .. } = details;
-    let create_details = |leg| Details { reference, refund_of, leg, ..Details::NONE };
+    let &TransferDetails { reference, refund_of, ref legs, is_seizure, .. } = details;
+    let create_details = |leg| Details { reference, refund_of, leg, is_seizure, ..Details::NONE };
     if legs.is_empty() {
         return vec![(Leg { to: transfer.to, amount: transfer.amount }, create_details(None))];
     }

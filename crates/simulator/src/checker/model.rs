@@ -251,9 +251,7 @@ impl Model {
         self.track_hold(shard, event)?;
         match record.kind {
             RecordKind::Hold(_) => {}
-            RecordKind::Local | RecordKind::Debit => {
-                self.apply_debit(shard, &record, event.stamp.height)?
-            }
+            RecordKind::Local | RecordKind::Debit => self.apply_debit(shard, &event)?,
             RecordKind::Credit => self.apply_credit(shard, &record)?,
             RecordKind::Rejected(_) if is_judged => {}
             RecordKind::Rejected(reason) => match self.judge_detailed_rejection(&event, reason) {
@@ -356,7 +354,8 @@ impl Model {
         Ok(())
     }
 
-    fn apply_debit(&mut self, shard: ShardId, record: &Record, height: u64) -> Verdict {
+    fn apply_debit(&mut self, shard: ShardId, event: &Event) -> Verdict {
+        let (record, height) = (&event.record, event.stamp.height);
         let destination = self.get_shard(record.to);
         let is_local = destination == shard;
         let is_valid = record.from != record.to
@@ -379,7 +378,8 @@ impl Model {
             // A capture spends its hold, which an earlier event has released, despite a debt.
             let unheld = payer.balance.saturating_sub(payer.held);
             let funds = unheld.saturating_sub(captured).saturating_sub(payer.debt) + captured;
-            (!payer.frozen || payer.status == AccountStatus::Closing) && funds.min(unheld) >= cost
+            (!payer.frozen || event.details.is_seizure || payer.status == AccountStatus::Closing)
+                && funds.min(unheld) >= cost
         });
         require!(can_pay, "P3", "{record:?} debits {payer:?}");
         self.update_account(shard, record.from, |state| state.balance -= cost)?;

@@ -71,6 +71,10 @@ pub fn create_transfer_operation(transfers: Vec<Transfer>, wait: Wait) -> Operat
 }
 
 pub fn create_detailed_operation(batch: Vec<DetailedTransfer>, wait: Wait) -> Operation {
+    let has_seizure = batch.iter().any(|it| it.details.is_seizure);
     let (transfers, details) = batch.into_iter().map(|it| (it.transfer, it.details)).unzip();
-    Operation::Ledger(LedgerOperation::DetailedTransfer { transfers, details, wait })
+    Operation::Ledger(match has_seizure {
+        true => LedgerOperation::Movements { action: None, transfers, details, wait },
+        false => LedgerOperation::DetailedTransfer { transfers, details, wait },
+    })
 }

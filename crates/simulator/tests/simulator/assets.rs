@@ -4,6 +4,8 @@ use bursa_simulator::{Counters, SeedOverrides, SeedReport, run_seed_with};
 use rayon::prelude::*;
 
 const EXPECTED_COUNTERS: &[&str] = &[
+    "checks/monthly limits exceeded",
+    "checks/seizures from limited accounts",
     "checks/spending limits",
     "paths/auctions won in several assets",
     "paths/audits with a later asset in flight",
@@ -12,6 +14,7 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "paths/shortfalls",
     "results/rejected: asset_mismatch",
     "results/rejected: limit_exceeded",
+    "results/seizure paid",
 ];
 
 fn run_seed_with_assets(seed: u64) -> SeedReport {

@@ -70,8 +70,9 @@ impl Model {
         event: &Event,
         reason: RejectReason,
     ) -> Option<bool> {
-        let Details { refund_of, leg, .. } = event.details;
+        let Details { refund_of, leg, is_seizure, .. } = event.details;
         match reason {
+            RejectReason::AccountFrozen | RejectReason::LimitExceeded if is_seizure => Some(false),
             RejectReason::RefundExceedsOriginal => Some(refund_of.is_some_and(|id| {
                 event.record.amount > self.get_refundable_amount(&event.record, id)
             })),

@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountGroup, AccountId, AccountKey, Amount, Asset, AssetId, CLUSTER_MAP_SHARD, ClusterMap,
-    DebitLimits, FIRST_ASSET, ISSUER_ACCOUNT, LedgerConfig, LedgerOperation, NewAccount, Operation,
-    Response, ShardId, Transfer, TransferId, Wait, get_asset, get_asset_fee_account,
-    get_issuer_account, get_shard, is_system_account,
+    DebitLimits, DetailedTransfer, FIRST_ASSET, ISSUER_ACCOUNT, LATER_ASSET_STRIDE, LedgerConfig,
+    LedgerOperation, NewAccount, Operation, Response, ShardId, Transfer, TransferId, Wait,
+    get_asset, get_asset_fee_account, get_issuer_account, get_shard, is_system_account,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::Load;
-use crate::checker::{ASSET_COUNT, LATER_FEE_CEILINGS};
+use crate::checker::{ASSET_COUNT, LATER_FEE_CEILINGS, get_limit_period};
 use crate::harness::{Call, Harness, create_transfer_operation};
 use crate::seed::pick;
 use crate::violation::Verdict;
@@ -108,6 +108,12 @@ impl AssetLoad {
         }
     }
 
+    /// Makes some of the payments without legs seizures, which need the assets' cluster version.
+    pub fn draw_seizure(&mut self, payment: DetailedTransfer) -> DetailedTransfer {
+        let is_seizure = payment.details.legs.is_empty() && self.rng.random();
+        if is_seizure { payment.into_seizure() } else { payment }
+    }
+
     pub fn draw_operation(&mut self) -> Option<(ShardId, Operation)> {
         let asset = self.rng.random_range(1..ASSET_COUNT);
         let key = (asset, self.rng.random_range(0..self.config.shard_count));
@@ -154,7 +160,7 @@ impl AssetLoad {
                     accounts[accounts.len() - 1],
                 );
                 // The next id is of an account that is created during the run, or never.
-                let next = last + u64::from(self.config.shard_count);
+                let next = last + LATER_ASSET_STRIDE * u64::from(self.config.shard_count);
                 pick(&mut self.rng, &[accounts[0], known, known, known, known, known, last, next])
             }
         }
@@ -178,7 +184,8 @@ impl AssetLoad {
     }
 
     fn raise_limit(&self, account: AccountId, version: u64) -> (ShardId, Operation) {
-        let limits = DebitLimits([Some((version + 1) * LIMIT_STEP), None]);
+        let mut limits = DebitLimits::default();
+        limits.0[get_limit_period(account) as usize] = Some((version + 1) * LIMIT_STEP);
         let operation = LedgerOperation::SetLimits { account, version, limits };
         (get_shard(account, self.config.shard_count), Operation::Ledger(operation))
     }

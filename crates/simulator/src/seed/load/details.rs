@@ -86,7 +86,7 @@ impl Load {
         "é".repeat(pick(&mut self.rng, &[0, 1, 5, 32])).parse().ok()
     }
 
-    /// Returns a transfer with a reference, or a split.
+    /// Returns a transfer with a reference, a seizure or a split.
     fn draw_payment(&mut self, shard: ShardId) -> DetailedTransfer {
         let transfer @ Transfer { id, from, max_fee, .. } = self.draw_separate_transfer(shard);
         let leg_count = pick(&mut self.rng, &[0, 0, 1, 2, 2, 3, 5, LEG_COUNT_MAX as u64]);
@@ -105,8 +105,11 @@ impl Load {
         };
         let split =
             DetailedTransfer::from_legs(id, from, (0..leg_count).map(draw_leg).collect(), max_fee);
-        let payment =
+        let mut payment =
             split.unwrap_or_else(|| transfer.into()).with_reference(self.draw_reference());
+        if let Some(assets) = &mut self.assets {
+            payment = assets.draw_seizure(payment);
+        }
         self.detailed.push(payment.clone());
         payment
     }
