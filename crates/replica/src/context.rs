@@ -72,6 +72,8 @@ pub struct NodeContext {
     pub has_fault: bool,
     /// Other nodes should lead its shards, because of a fault or a recent one.
     pub is_avoided: bool,
+    /// It writes so much that derived files must wait.
+    pub is_flooded: bool,
     /// The outboxes of all replicas whose shards do not commit, as of the last tick.
     pub stalled_outbox_count: u32,
     pub limits: SharedLimits,

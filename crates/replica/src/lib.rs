@@ -16,6 +16,7 @@ mod epoch_guard;
 mod event_tail;
 mod executor;
 mod file_scheduler;
+mod flood_detector;
 mod follower_delivery;
 mod follower_flow;
 mod history_maintainer;

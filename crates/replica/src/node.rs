@@ -36,6 +36,7 @@ use self::map_gossip::MapGossip;
 pub use self::open::{check_continuity, create_state};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::ExecutorSummary;
+use crate::flood_detector::FloodDetector;
 use crate::io::Outcome;
 use crate::message::Message;
 use crate::node_map::{MapState, MapSummary};
@@ -61,6 +62,7 @@ pub struct Node {
     /// See [`crate::message::Health::process_nonce`].
     process_nonce: u64,
     pacer: Pacer,
+    flood_detector: FloodDetector,
     history: HistoryState,
     wal_maintenance: WalMaintenance,
     /// The next shard to propose, while a round is unfinished.

@@ -99,6 +99,10 @@ impl Pacer {
         self.records_per_second = average.min(RECORDS_PER_SECOND_MAX);
     }
 
+    pub fn get_records_per_second(&self) -> f64 {
+        self.records_per_second
+    }
+
     /// Returns the time in which the node can afford a packet to every peer. It grows without bound
     /// as the core thread runs out of idle time.
     fn get_packet_interval(&self) -> Duration {

@@ -58,6 +58,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         is_shutting_down: false,
         has_fault: false,
         is_avoided: false,
+        is_flooded: false,
         stalled_outbox_count: 0,
         limits: Default::default(),
         options,

@@ -18,10 +18,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(250);
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(32);
 
-/// A node that writes more segments than this in one window, about 260,000 events/s, is flooded.
-const WINDOW_SEGMENT_COUNT_MAX: u64 = 4;
-const WINDOW: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub struct StatementIndexer {
     is_job_running: bool,
@@ -29,14 +25,6 @@ pub struct StatementIndexer {
     retry_delay: Duration,
     /// Held from the first job of a build to its last, since it bounds their memory too.
     permit: Option<Permit>,
-    flood: FloodDetector,
-}
-
-#[derive(Default)]
-struct FloodDetector {
-    /// The start of the current window, and the node's count of written segments then.
-    window_start: Option<(Duration, u64)>,
-    was_last_window_calm: bool,
 }
 
 impl StatementIndexer {
@@ -65,11 +53,12 @@ impl StatementIndexer {
         if context.is_disk_full() {
             history.discard_statement_index();
         }
-        let is_flooded = self.flood.update(context.store.cache.get_written_segment_count(), now);
         let (backlog, budget) = (history.get_statement_backlog(), &context.limits.bulk_budget);
         let should_build = match backlog {
             StatementBacklog::Empty => false,
-            StatementBacklog::Deferrable => !is_flooded && budget.is_available(Priority::Normal),
+            StatementBacklog::Deferrable => {
+                !context.is_flooded && budget.is_available(Priority::Normal)
+            }
             StatementBacklog::Urgent => true,
         };
         let permit = match history.is_building_statement_index() {
@@ -109,39 +98,5 @@ impl StatementIndexer {
             self.retry_delay = Duration::ZERO;
         }
         error
-    }
-}
-
-impl FloodDetector {
-    /// Returns whether the node is flooded in this window or was in the last, or has just started.
-    fn update(&mut self, segment_count: u64, now: Duration) -> bool {
-        let (start, start_count) = *self.window_start.get_or_insert((now, segment_count));
-        let is_calm = segment_count - start_count <= WINDOW_SEGMENT_COUNT_MAX;
-        if now >= start + WINDOW {
-            (self.window_start, self.was_last_window_calm) = (Some((now, segment_count)), is_calm);
-        }
-        !(is_calm && self.was_last_window_calm)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_flood_is_detected_at_once_and_ends_after_a_calm_window() {
-        let mut detector = FloodDetector::default();
-        let samples = [
-            (0, 100, true),
-            (2, 104, false),
-            (3, 109, true),
-            (4, 140, true),
-            (5, 141, true),
-            (6, 142, false),
-        ];
-        for (seconds, segment_count, expected) in samples {
-            let is_flooded = detector.update(segment_count, Duration::from_secs(seconds));
-            assert_eq!(is_flooded, expected, "at {seconds} s");
-        }
     }
 }

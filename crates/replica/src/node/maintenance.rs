@@ -53,6 +53,11 @@ impl Node {
         health.tick(&self.raft_peers, needs_peers, context);
         context.has_fault = health.get_fault().is_some();
         context.is_avoided = health.is_avoided(context.get_time());
+        context.is_flooded = self.flood_detector.update(
+            self.pacer.get_records_per_second() / context.options.history.segment_length as f64,
+            summaries.iter().any(|summary| summary.is_receiving_snapshot),
+            context.get_time(),
+        );
         context.stalled_outbox_count = summaries.iter().map(|it| it.stalled_outbox_count).sum();
         self.send_health(summaries);
         self.store_map();

@@ -1,10 +1,11 @@
 //! Loads that keep the nodes busy for seconds, with the production limits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bursa_protocol::{LedgerConfig, ShardId, Transfer, TransferResult, Wait};
-use bursa_simulator::ClusterOptions;
+use bursa_simulator::{ClusterOptions, Harness};
+use bursa_storage::{Disk, parse_statement_index_name};
 
 use crate::catch_up::randomize_id;
 use crate::membership::update_map;
@@ -68,6 +69,32 @@ fn neither_a_busy_destination_nor_an_idle_one_is_unavailable() {
     send_bulk_load(&mut scenario, 320_000, Duration::from_millis(250));
     scenario.advance(Duration::from_secs(10));
     send_bulk_load(&mut scenario, 1000, Duration::ZERO);
+}
+
+/// The 16 shards fill their segments together, once in 6.4 s. So a node writes none for most of the
+/// time, although it averages 2.5 per second.
+#[test]
+fn the_statement_index_waits_for_the_end_of_a_flood_on_equally_loaded_shards() {
+    const SHARD_COUNT: u32 = 16;
+    let mut options = create_options(SHARD_COUNT, 3);
+    options.node.history.segment_length = 256;
+    let mut scenario = Scenario::with_options(options);
+    let count_indexed_replicas = |harness: &Harness| {
+        let count_shards = |node| {
+            let files = harness.cluster.get_disk(node).list_files().unwrap();
+            BTreeSet::from_iter(files.iter().filter_map(|it| parse_statement_index_name(it))).len()
+        };
+        harness.cluster.get_node_ids().map(count_shards).sum::<usize>()
+    };
+    for _ in 0..200 {
+        for payer in 0..u64::from(SHARD_COUNT) {
+            let transfers = scenario.create_transfers(payer, (payer + 1) % 16, 2);
+            scenario.send_transfers(&transfers, Wait::Credited);
+        }
+        scenario.advance(Duration::from_millis(100));
+    }
+    assert_eq!(count_indexed_replicas(&scenario), 0);
+    scenario.wait_until(|harness| count_indexed_replicas(harness) == 3 * SHARD_COUNT as usize);
 }
 
 /// Shard 0 uses 90% of its leader's CPU, while that node fetches `history_batch_count` batches of an

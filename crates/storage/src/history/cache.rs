@@ -28,7 +28,6 @@ pub struct HistoryCache {
     /// The sum over all [`TableReservation`]s, at most an eighth of the capacity.
     table_bytes: AtomicUsize,
     descriptor_count: AtomicUsize,
-    written_segment_count: AtomicU64,
     pub(super) statement_totals: SharedTotals,
     /// The sums over all [`Demand`]s.
     demand_count: AtomicUsize,
@@ -108,15 +107,6 @@ impl HistoryCache {
     pub(super) fn acquire_descriptor(self: &Arc<Self>) -> Option<DescriptorPermit> {
         let is_free = add_within_limit(&self.descriptor_count, 1, DESCRIPTOR_COUNT_MAX);
         is_free.then(|| DescriptorPermit(self.clone()))
-    }
-
-    /// Returns how many segments the node's histories have written since the process started.
-    pub fn get_written_segment_count(&self) -> u64 {
-        self.written_segment_count.load(Relaxed)
-    }
-
-    pub(super) fn record_written_segment(&self) {
-        self.written_segment_count.fetch_add(1, Relaxed);
     }
 }
 

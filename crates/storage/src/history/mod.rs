@@ -178,7 +178,6 @@ impl History {
             self.local_bytes += self.view.describe_segment(segment.clone()).get_payload_bytes();
             self.view.segments.push(segment);
             self.statement_index.add_segment(&mut self.view, blocks);
-            self.cache.record_written_segment();
         }
     }
 
