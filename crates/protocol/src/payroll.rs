@@ -264,8 +264,9 @@ pub struct PayrollReview {
 }
 
 /// Whether `id` has the version and the variant of the ids that are derived from a batch's rows.
+#[inline]
 pub const fn is_payroll_id(id: TransferId) -> bool {
-    matches!(id.get_version(), Some(uuid::Version::Custom))
+    id.get_version_num() == uuid::Version::Custom as usize
         && matches!(id.get_variant(), uuid::Variant::RFC4122)
 }
 

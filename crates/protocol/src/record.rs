@@ -232,7 +232,7 @@ impl Record {
 
     /// Returns the effect on balances of a record of `shard`. An array, so that a loop over records
     /// need not branch on their unpredictable kinds.
-    #[inline]
+    #[inline(always)]
     pub fn get_postings(&self, shard: ShardId) -> [Option<Posting>; 3] {
         let Self { kind, from, to, amount, fee, .. } = *self;
         let (is_debit, is_credit) = (kind.has_debit_posting(), kind.credits_payee());

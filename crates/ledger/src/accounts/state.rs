@@ -114,23 +114,42 @@ impl Accounts {
     }
 
     /// Returns the available balance, or `None` unless `account` exists on this shard.
-    #[inline]
+    #[inline(always)]
     pub fn get_balance(&self, account: AccountId) -> Option<Amount> {
         match self.get_offset(account) {
             Some(offset) => Some(self.balances[offset]),
-            None if account == get_fee_account(self.shard) => Some(self.fee_balance),
-            None if self.is_own_issuer(account) => Some(self.issuer_balance),
-            None => self.later.get_balance(account),
+            None => self.get_other_balance(account),
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_balance_mut(&mut self, account: AccountId) -> Option<&mut Amount> {
         match self.get_offset(account) {
             Some(offset) => Some(&mut self.balances[offset]),
-            None if account == get_fee_account(self.shard) => Some(&mut self.fee_balance),
-            None if self.is_own_issuer(account) => Some(&mut self.issuer_balance),
-            None => self.later.get_balance_mut(account),
+            None => self.get_other_balance_mut(account),
+        }
+    }
+
+    /// For an account outside `table`. Not inlined, so that its callers are small enough to be.
+    #[inline(never)]
+    fn get_other_balance(&self, account: AccountId) -> Option<Amount> {
+        if account == get_fee_account(self.shard) {
+            Some(self.fee_balance)
+        } else if self.is_own_issuer(account) {
+            Some(self.issuer_balance)
+        } else {
+            self.later.get_balance(account)
+        }
+    }
+
+    #[inline(never)]
+    fn get_other_balance_mut(&mut self, account: AccountId) -> Option<&mut Amount> {
+        if account == get_fee_account(self.shard) {
+            Some(&mut self.fee_balance)
+        } else if self.is_own_issuer(account) {
+            Some(&mut self.issuer_balance)
+        } else {
+            self.later.get_balance_mut(account)
         }
     }
 
@@ -145,7 +164,7 @@ impl Accounts {
         });
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_offset(&self, account: AccountId) -> Option<usize> {
         let (index, shard) = split_account(account, self.shard_count);
         if shard == self.shard { self.table.get_offset(index) } else { None }

@@ -33,6 +33,13 @@ impl<'a> EntryBalances<'a> {
         balances
     }
 
+    /// Loads the slots that [`Self::load_balance`] reads for `account` into the CPU cache.
+    #[inline(always)]
+    pub fn prefetch(&self, account: AccountId) {
+        self.overlay.prefetch(account);
+        self.in_flight.prefetch_changes(account);
+    }
+
     #[inline(always)]
     pub fn load_balance(&mut self, account: AccountId) -> BalanceIndex {
         self.overlay.load_balance(account, || {

@@ -164,7 +164,10 @@ impl EntryBuilder<'_> {
             *key = self.create_key(transfer.from, transfer.id);
             self.records.prefetch(key);
             self.in_flight.prefetch_id(key);
-            self.balances.overlay.prefetch(transfer.from);
+            self.balances.prefetch(transfer.from);
+            if self.get_shard(transfer.to) == self.ledger.shard {
+                self.balances.prefetch(transfer.to);
+            }
             self.rules.prefetch(transfer);
         }
     }

@@ -68,6 +68,11 @@ impl SpeculativeState {
         self.entries.iter().map(|entry| &entry.records).filter(|records| records.may_contain(key))
     }
 
+    #[inline(always)]
+    pub fn prefetch_changes(&self, account: AccountId) {
+        self.entries.iter().for_each(|entry| entry.balances.prefetch(account));
+    }
+
     /// Returns `applied_balance` with the changes of every record, but without [`Self::get_credits`].
     /// The result can be negative, and so wrap, only if [`Self::depends_on_credits`].
     #[inline]
