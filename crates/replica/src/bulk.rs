@@ -1,8 +1,9 @@
 //! The rate of a node's bulk work: catch-up, repair, index builds and the backlog of uploads.
 //!
 //! The work takes bytes from one [`BulkBudget`]. The [`BulkPacer`] refills it at a rate that falls
-//! while commits are slow on this node or a peer. What a shard grows meanwhile is not charged, so
-//! the backlog shrinks at that rate whatever the load. See journal/bulk-transfer.md.
+//! while commits are slow on this node or a peer, or requests queue up. What a shard grows meanwhile
+//! is not charged, so the backlog shrinks at that rate whatever the load.
+//! See journal/bulk-transfer.md.
 
 mod budget;
 mod congestion;

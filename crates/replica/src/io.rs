@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{ClusterMap, NodeId, Request, Response, RetainedId, ShardId};
@@ -33,6 +34,8 @@ pub enum Input {
         id: RequestId,
         request: Request,
     },
+    /// How long a request of transfers has waited before it reached the node.
+    QueueDelay(Duration),
     /// Nobody waits for this request any more. If it is a queued read, it fails soon.
     AbandonedRequest(RequestId),
     Completion(Completion),

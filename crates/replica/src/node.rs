@@ -99,6 +99,7 @@ impl Node {
                     self.services.fail_request(id, error);
                 }
             }
+            Input::QueueDelay(delay) => self.services.bulk_pacer.record_queue_delay(delay),
             Input::AbandonedRequest(id) => self.services.reads.abandon_request(id),
             Input::Completion(completion) => self.complete_job(*completion.0),
             Input::Load { busy_permille, cpu_permille } => {

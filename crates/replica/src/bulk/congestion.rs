@@ -2,7 +2,7 @@ use std::time::Duration;
 
 /// How much longer than the baseline a commit may take. A transfer between shards needs about
 /// three commits, and should take under 2 s.
-const DELAY_MAX: Duration = Duration::from_millis(150);
+pub const DELAY_MAX: Duration = Duration::from_millis(150);
 
 /// The baseline is the lowest latency of the last one to two of these.
 const BASELINE_WINDOW: Duration = Duration::from_secs(30);

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use super::BulkBudget;
+use super::congestion::DELAY_MAX;
 
 /// As multiples of the floor.
 const INITIAL_FACTOR: u64 = 4;
@@ -14,13 +15,14 @@ const DECAY_PERCENT: u64 = 98;
 /// The budget holds the refill of this time, so an idle node loses none between its ticks.
 const BURST_DURATION: Duration = Duration::from_millis(120);
 
-/// Finds the highest rate of bulk work that does not slow commits down.
+/// Finds the highest rate of bulk work that delays neither commits nor requests.
 pub struct BulkPacer {
     bytes_per_second_min: u64,
     bytes_per_second: u64,
     last_refill: Duration,
     /// Since the last tick.
     was_exhausted: bool,
+    has_delayed_request: bool,
 }
 
 impl BulkPacer {
@@ -30,6 +32,7 @@ impl BulkPacer {
             bytes_per_second: INITIAL_FACTOR * bytes_per_second_min,
             last_refill: Duration::ZERO,
             was_exhausted: false,
+            has_delayed_request: false,
         }
     }
 
@@ -41,18 +44,25 @@ impl BulkPacer {
         self.was_exhausted |= budget.refill_bytes(bytes, get_bytes(BURST_DURATION));
     }
 
+    /// A node handles its peers before its clients, so a lack of CPU time delays requests while commits
+    /// are still fast.
+    pub fn record_queue_delay(&mut self, delay: Duration) {
+        self.has_delayed_request |= delay > DELAY_MAX;
+    }
+
     /// Call it every tick. A rate that nothing uses is unproven, so it returns to the initial one.
     pub fn adjust_rate(&mut self, is_congested: bool) {
         let floor = self.bytes_per_second_min;
         let scale = |percent| self.bytes_per_second * percent / 100;
-        self.bytes_per_second = match (is_congested, self.was_exhausted) {
+        self.bytes_per_second = match (is_congested || self.has_delayed_request, self.was_exhausted)
+        {
             (true, _) => scale(DECREASE_PERCENT).max(floor),
             (false, true) => scale(INCREASE_PERCENT).min(FACTOR_MAX * floor),
             (false, false) => {
                 scale(DECAY_PERCENT).max(scale(INCREASE_PERCENT).min(INITIAL_FACTOR * floor))
             }
         };
-        self.was_exhausted = false;
+        (self.was_exhausted, self.has_delayed_request) = (false, false);
     }
 }
 
@@ -115,6 +125,16 @@ mod tests {
     fn lasting_congestion_leaves_the_floor() {
         let rate_mib = Transfer::new().run_seconds(10, 10_000, 0);
         assert!((30..=33).contains(&rate_mib), "{rate_mib} MiB/s");
+    }
+
+    #[test]
+    fn only_a_long_queue_delay_lowers_the_rate_and_only_once() {
+        let mut pacer = BulkPacer::new(1000);
+        for (delay_ms, expected_rate) in [(150, 4000), (151, 3200), (0, 3456)] {
+            pacer.record_queue_delay(Duration::from_millis(delay_ms));
+            pacer.adjust_rate(false);
+            assert_eq!(pacer.bytes_per_second, expected_rate, "after a delay of {delay_ms} ms");
+        }
     }
 
     #[test]

@@ -95,7 +95,10 @@ impl Cluster {
         }
         match done_at == self.now {
             true => self.deliver_input(node, boot, Input::Request { id, request }),
-            false => self.schedule_input(done_at, node, Input::Request { id, request }),
+            false => {
+                self.schedule_input(done_at, node, Input::QueueDelay(done_at - self.now));
+                self.schedule_input(done_at, node, Input::Request { id, request })
+            }
         }
     }
 }

@@ -401,7 +401,6 @@ fn every_replica_has_the_newest_lines_of_evicted_history_also_after_a_power_loss
 fn the_statement_index_waits_out_a_flood_unless_statements_are_read() {
     let (mut scenario, _) = create_scenario(|_| {});
     scenario.wait_until(|harness| count_unindexed_segments(harness) == 0);
-    // Even if they fall into two windows, one of those has more than four segments.
     scenario.settle_new_transfers(2, 3, 32 * 11);
     let runs = [0, 1].map(|node| list_statement_runs(&scenario, node));
     scenario.settle_new_transfers(2, 3, 32 * 5);
