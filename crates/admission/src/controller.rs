@@ -7,6 +7,7 @@
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
@@ -16,7 +17,7 @@ use bursa_protocol::{
 use crate::capacity::{CapacityEstimator, TARGET_DELAY};
 use crate::payer_counts::PayerCounts;
 use crate::statistics::Statistics;
-use crate::{IndexMap, Ticket};
+use crate::{IndexMap, NodeQueue, Ticket};
 
 /// One flow can fill 80% of the queue, and one payer 67%.
 const SHARE_RATIO: u32 = 4;
@@ -29,6 +30,7 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(10);
 /// `Flow` identifies a client's connection.
 pub struct AdmissionController<Flow> {
     estimator: CapacityEstimator,
+    node_queue: Arc<NodeQueue>,
     capacity: u32,
     queued_count: u32,
     flow_counts: BTreeMap<Flow, u32>,
@@ -49,10 +51,16 @@ pub struct AdmittedRequest<Flow> {
 impl<Flow: Copy + Ord> AdmissionController<Flow> {
     /// `seed` decides which payers share a counter.
     pub fn new(seed: u64) -> Self {
+        Self::with_node_queue(seed, Arc::default())
+    }
+
+    /// For a shard whose core thread serves the other shards of `node_queue` too.
+    pub fn with_node_queue(seed: u64, node_queue: Arc<NodeQueue>) -> Self {
         let estimator = CapacityEstimator::default();
         Self {
             capacity: estimator.get_capacity(),
             estimator,
+            node_queue,
             queued_count: 0,
             flow_counts: BTreeMap::new(),
             payer_counts: None,
@@ -86,11 +94,17 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         now: Duration,
     ) -> Result<AdmittedRequest<Flow>, RequestError> {
         self.check_header(flow, transfers.len(), timeout, now)?;
-        let mut ticket =
-            Ticket { flow, transfer_count: 0, queued_count: 0, admitted_at: now, payers: vec![] };
+        let mut ticket = Ticket {
+            flow,
+            transfer_count: 0,
+            queued_count: 0,
+            node_queued_count: 0,
+            admitted_at: now,
+            payers: Vec::new(),
+        };
         let (mut indexes, mut shed_indexes) = (Vec::new(), Vec::new());
         let queued_count = self.queued_count + transfers.len() as u32;
-        if queued_count > self.capacity / CONTENTION_DIVISOR {
+        if queued_count > self.get_capacity() / CONTENTION_DIVISOR {
             let mut room = self.get_flow_room(flow);
             let counts = self.payer_counts.get_or_insert_with(|| PayerCounts::new(self.seed));
             ticket.payers.reserve(transfers.len());
@@ -118,6 +132,8 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         }
 
         ticket.transfer_count = transfers.len().max(1) as u32;
+        ticket.node_queued_count =
+            self.node_queue.add_transfers(ticket.transfer_count, self.queued_count == 0);
         self.queued_count += ticket.transfer_count;
         ticket.queued_count = self.queued_count;
         *self.flow_counts.entry(flow).or_default() += ticket.transfer_count;
@@ -130,6 +146,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         let delay = now.saturating_sub(ticket.admitted_at);
         self.statistics.record_delay(delay, now);
         self.estimator.record_sample(ticket.queued_count, delay, now);
+        self.node_queue.record_sample(ticket.node_queued_count, delay, now);
         // The capacity falls more slowly than the queue drains, which keeps room for light users.
         let lowered_capacity = self.capacity.saturating_sub(ticket.transfer_count * 3 / 4);
         self.release_request(ticket);
@@ -140,6 +157,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
     /// Releases a request that has failed, so its delay says nothing about the queue.
     pub fn release_request(&mut self, ticket: Ticket<Flow>) {
         self.queued_count -= ticket.transfer_count;
+        self.node_queue.remove_transfers(ticket.transfer_count, self.queued_count == 0);
         let flow_count = self.flow_counts.get_mut(&ticket.flow).expect("a ticket is counted");
         *flow_count -= ticket.transfer_count;
         if *flow_count == 0 {
@@ -161,16 +179,20 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         self.statistics.get_status(now)
     }
 
+    fn get_capacity(&self) -> u32 {
+        self.capacity.min(self.node_queue.get_shard_capacity(self.queued_count))
+    }
+
     /// Returns how far `flow` is below its limit, in units of which a transfer takes
     /// `1 + SHARE_RATIO`.
     fn get_flow_room(&self, flow: Flow) -> u32 {
         let flow_count = self.flow_counts.get(&flow).copied().unwrap_or(0);
-        let free_count = self.capacity.saturating_sub(self.queued_count);
+        let free_count = self.get_capacity().saturating_sub(self.queued_count);
         (SHARE_RATIO * free_count).saturating_sub(flow_count)
     }
 
     fn predict_delay(&self) -> Duration {
-        TARGET_DELAY * self.queued_count / self.capacity
+        TARGET_DELAY * self.queued_count / self.get_capacity()
     }
 
     /// A resend arrives while half of the queue is left, so that the shard never runs idle.

@@ -3,6 +3,7 @@
 
 mod capacity;
 mod controller;
+mod node_queue;
 mod payer_counts;
 mod recent_samples;
 mod statistics;
@@ -10,6 +11,7 @@ mod ticket;
 mod window_max;
 
 pub use controller::{AdmissionController, AdmittedRequest};
+pub use node_queue::NodeQueue;
 pub use payer_counts::{PayerCounts, PayerKey};
 pub use recent_samples::RecentSamples;
 pub use statistics::Statistics;

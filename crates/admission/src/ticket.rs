@@ -14,6 +14,8 @@ pub struct Ticket<Flow> {
     pub(crate) transfer_count: u32,
     /// The length of the queue with this request at its end.
     pub(crate) queued_count: u32,
+    /// The same, over all shards of the node.
+    pub(crate) node_queued_count: u32,
     pub(crate) admitted_at: Duration,
     /// Empty if the queue was too short for payers to be counted.
     pub(crate) payers: Vec<PayerKey>,

@@ -27,6 +27,10 @@ const SLOW_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 /// outboxes, that takes about a tenth of its core, and so does not prolong the overload.
 const PAIR_DELIVERY_SPACING: Duration = Duration::from_micros(25);
 
+/// A shard that still has a leader is more likely slow than stopped, and its node may get a fraction of
+/// a core. A leader without a majority steps down within two election timeouts.
+const LED_PAIR_DELIVERY_SPACING: Duration = Duration::from_micros(400);
+
 #[derive(Default)]
 pub struct FollowerDelivery {
     pub next_delivery: Duration,
@@ -49,7 +53,10 @@ impl FollowerDelivery {
             self.sender.stop_rounds();
         }
         let last_progress = self.last_applied.1.min(replica.consensus.get_last_quorum_contact());
-        let spacing = PAIR_DELIVERY_SPACING * context.stalled_outbox_count;
+        let leader = replica.consensus.get_leader_node();
+        let has_leader = leader.is_some_and(|node| !context.peers.get(node).is_down);
+        let spacing = context.stalled_outbox_count
+            * if has_leader { LED_PAIR_DELIVERY_SPACING } else { PAIR_DELIVERY_SPACING };
         if let Some(ledger) = self.get_stalled_ledger(replica, context)
             && now >= self.next_delivery
             && now >= self.last_delivery.max(last_progress) + spacing

@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
-use bursa_ledger::{Leader, Ledger, Output, PairMessage, RequestId};
+use bursa_ledger::{Leader, LeaderOptions, Ledger, Output, PairMessage, RequestId};
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, LedgerOperation, Operation, RequestError, Response, ShardId,
 };
@@ -117,8 +117,12 @@ impl ShardPipeline {
 
     /// Requires that the entries of earlier terms are applied.
     pub fn start_serving(&mut self, context: &mut PipelineContext) {
-        let NodeContext { options, now, .. } = context.node;
-        let leader = Leader::new(&context.machine.ledger, options.leader, self.term, *now);
+        let NodeContext { options, now, map, node, .. } = context.node;
+        let replica_count = map.get_assigned_shards(*node).count().max(1) as u32;
+        let probes_per_entry =
+            options.leader.probes_per_entry.max(options.probes_per_round / replica_count);
+        let options = LeaderOptions { probes_per_entry, ..options.leader };
+        let leader = Leader::new(&context.machine.ledger, options, self.term, *now);
         assert!(self.leader.replace(Box::new(leader)).is_none(), "a term is prepared once");
     }
 

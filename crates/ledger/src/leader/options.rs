@@ -27,6 +27,8 @@ pub struct LeaderOptions {
     pub pipelined_records_min: usize,
     /// Up to this many shards, a leader probes all its peers at once and keeps every link in memory.
     pub dense_shard_count_max: u32,
+    /// With more shards, each entry of a new leader probes this many peers.
+    pub probes_per_entry: u32,
 }
 
 impl Default for LeaderOptions {
@@ -41,6 +43,8 @@ impl Default for LeaderOptions {
             entries_in_flight_max: 8,
             pipelined_records_min: 1,
             dense_shard_count_max: 256,
+            // With fewer, the entries would cost more than the probes.
+            probes_per_entry: 16,
         }
     }
 }

@@ -7,9 +7,6 @@
 use super::Leader;
 use crate::ledger::Ledger;
 
-/// Gives 16 probes per entry by default. With fewer, the entries would cost more than the probes.
-const SPARSE_PROBE_DIVISOR: u32 = 16;
-
 #[derive(Clone, Debug, Default)]
 pub struct PeerSweep {
     /// The peers that were visited, downwards from this shard, so that its witnesses are first.
@@ -34,8 +31,7 @@ impl Leader {
     }
 
     fn get_probes_per_entry(&self) -> u32 {
-        let divisor = if self.is_sparse() { SPARSE_PROBE_DIVISOR } else { 1 };
-        self.options.dense_shard_count_max.div_ceil(divisor)
+        if self.is_sparse() { self.options.probes_per_entry } else { self.config.shard_count }
     }
 
     pub(super) fn advance_sweep(&mut self, ledger: &Ledger) {

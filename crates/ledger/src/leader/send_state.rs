@@ -254,9 +254,9 @@ impl SendState {
     }
 
     /// Whether the seal of block `height` must send: to report demand, or because of a timeout.
-    pub fn is_due(&self, height: u64) -> bool {
+    pub fn is_due(&self, height: u64, timeout_blocks: u64) -> bool {
         let is_contended = self.get_base_fee(height).is_some() && self.demand.height == height;
-        let has_timed_out = self.retransmitter.has_timed_out(height);
+        let has_timed_out = self.retransmitter.has_timed_out(height, timeout_blocks);
         is_contended || self.get_waiting_count() > 0 || (self.is_unanswered() && has_timed_out)
     }
 

@@ -1,6 +1,7 @@
 //! The source side of all of a shard's pairs.
 
 mod links;
+mod probe_timeout;
 mod transactions;
 
 use std::collections::BTreeMap;
@@ -9,6 +10,7 @@ use std::sync::Arc;
 use bursa_protocol::{AccountId, FIRST_ASSET, Quote, ShardId, get_asset, get_shard};
 
 use self::links::UnloadedLinks;
+use self::probe_timeout::ProbeTimeout;
 pub use self::transactions::WAITING_LEGS_MAX;
 use self::transactions::WaitingTransaction;
 use super::load::RecentFees;
@@ -37,6 +39,8 @@ pub struct Sender {
     /// Indexed by destination. Has every link that the fields below name.
     links: SparseTable<SendState>,
     unloaded: UnloadedLinks,
+    /// Absent with few shards, whose probes cost little. The timeout is then one block.
+    probe_timeout: Option<ProbeTimeout>,
     /// The latest feedback per destination.
     feedback: Vec<(ShardId, Feedback)>,
     /// Links that need work at the next seal.
@@ -66,6 +70,8 @@ impl Sender {
             nonce,
             links: SparseTable::default(),
             unloaded: UnloadedLinks::default(),
+            probe_timeout: (ledger.config.shard_count > options.dense_shard_count_max)
+                .then(ProbeTimeout::default),
             feedback: Vec::new(),
             active: ShardSet::default(),
             changed: ShardSet::default(),
@@ -256,10 +262,17 @@ impl Sender {
             } else if feedback.resume_count < pair.resume_count {
                 // The feedback is stale, or the destination missed a resume or was rewound past it.
                 self.send_probe(ledger, peer);
-            } else if !link.is_halted
-                && link.accept_feedback(&feedback, self.nonce, ledger.get_height())
-            {
-                self.due.insert(peer);
+            } else if !link.is_halted {
+                let was_timing = link.retransmitter.is_timing_round_trip();
+                if link.accept_feedback(&feedback, self.nonce, ledger.get_height()) {
+                    self.due.insert(peer);
+                }
+                if let Some(timeout) = &mut self.probe_timeout
+                    && was_timing
+                    && !link.retransmitter.is_timing_round_trip()
+                {
+                    timeout.record_round_trip(link.retransmitter.get_round_trip_blocks());
+                }
             }
             self.changed.insert(peer);
         }
@@ -324,6 +337,7 @@ impl Sender {
         if is_seal {
             self.changed.extend(self.active.take());
             self.transaction_demand.trim_capacity();
+            self.probe_timeout.iter_mut().for_each(|timeout| timeout.seal_block(&ledger.limits));
         }
         if !self.transactions.is_empty() {
             if is_seal && !builder.is_disk_full {
@@ -390,7 +404,10 @@ impl Sender {
                 self.rule.policy.update_state_after_seal(&link.get_load(ledger, peer));
         }
         let can_release = link.window.send_limit < UNLIMITED_WINDOW && !link.is_halted;
-        if (can_release && link.release_surplus(&ledger.limits)) || link.is_due(height) {
+        let timeout_blocks = self.probe_timeout.as_ref().map_or(1, ProbeTimeout::get_blocks);
+        if (can_release && link.release_surplus(&ledger.limits))
+            || link.is_due(height, timeout_blocks)
+        {
             self.due.insert(peer);
         }
     }

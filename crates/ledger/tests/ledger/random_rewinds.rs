@@ -23,7 +23,11 @@ fn run_seed(seed: u64, is_sparse: bool) {
     let shard_count = random.random_range(2..5);
     let config = LedgerConfig { initial_balance: 200, ..create_config(shard_count, 20) };
     let dense_shard_count_max = if is_sparse { 1 } else { shard_count };
-    let options = bursa_ledger::LeaderOptions { dense_shard_count_max, ..Default::default() };
+    let options = bursa_ledger::LeaderOptions {
+        dense_shard_count_max,
+        probes_per_entry: 1,
+        ..Default::default()
+    };
     let mut cluster = Cluster::with_options(config, options);
     cluster.network.random = StdRng::from_rng(&mut random);
     cluster.network.loss_rate = random.random_range(0.0..0.2);

@@ -9,7 +9,8 @@ const SHARD_COUNT: u32 = 64;
 
 /// Its leaders probe one peer per entry.
 fn create_cluster() -> Cluster {
-    let options = LeaderOptions { dense_shard_count_max: 8, ..Default::default() };
+    let options =
+        LeaderOptions { dense_shard_count_max: 8, probes_per_entry: 1, ..Default::default() };
     Cluster::with_options(create_config(SHARD_COUNT, 10_000), options)
 }
 
@@ -82,4 +83,45 @@ fn the_last_peer_of_the_sweep_exposes_a_rewind_over_an_unloaded_link() {
         assert!(!leader.as_ref().unwrap().have_peers_confirmed(ledger));
     }
     assert!(cluster.get_ledger(1).get_summary().halted_pair_count > 0);
+}
+
+/// Returns the messages of shard 0 in 8 blocks, in which it pays one new destination per tick.
+fn count_messages_with_long_round_trips(dense_shard_count_max: u32) -> usize {
+    let options = LeaderOptions { dense_shard_count_max, ..Default::default() };
+    let mut cluster = Cluster::with_options(create_config(SHARD_COUNT, 10_000), options);
+    cluster.run_blocks(4);
+    cluster.network.delay_ticks_max = 3 * TICKS_PER_BLOCK;
+    let mut ids = 1..;
+    let mut run_blocks = |cluster: &mut Cluster, block_count| {
+        for id in ids.by_ref().take((block_count * TICKS_PER_BLOCK) as usize) {
+            let payee = 1 + id % u64::from(SHARD_COUNT - 1);
+            cluster.submit_transfers(&[create_transfer(id, 0, payee, 1)], Wait::Saved);
+            cluster.run_tick();
+        }
+    };
+    run_blocks(&mut cluster, 8);
+    let first_index = cluster.network.sent.len();
+    run_blocks(&mut cluster, 8);
+    cluster.network.sent[first_index..].iter().filter(|(source, ..)| *source == 0).count()
+}
+
+#[test]
+fn long_round_trips_cause_few_probes() {
+    let delivery_count = 8 * TICKS_PER_BLOCK as usize;
+    let [sparse_count, dense_count] = [8, SHARD_COUNT].map(count_messages_with_long_round_trips);
+    assert!(dense_count > 2 * delivery_count, "{dense_count} messages with a timeout of 1 block");
+    assert!(sparse_count < 3 * delivery_count / 2, "{sparse_count} messages");
+}
+
+#[test]
+fn a_blocked_link_is_probed_in_every_block() {
+    let mut cluster = create_cluster();
+    cluster.run_blocks(12);
+    cluster.network.blocked.insert((1, 40));
+    cluster.submit_transfers(&[create_transfer(1, 1, 40, 5)], Wait::Saved);
+    cluster.run_blocks(5);
+    assert_eq!(cluster.get_balance(40), BALANCE);
+    cluster.network.blocked.clear();
+    cluster.run_blocks(2);
+    assert_eq!(cluster.get_balance(40), BALANCE + 5);
 }

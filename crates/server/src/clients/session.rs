@@ -84,7 +84,7 @@ impl Sessions {
         budget: Arc<MemoryBudget>,
         encoders: Encoders,
     ) -> Self {
-        let shard_queues = ShardQueues::new(map.borrow().ledger.shard_count);
+        let shard_queues = ShardQueues::new(map.borrow().ledger.shard_count, &inbox.node_queue);
         Self {
             inbox,
             shard_queues,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_admission::{AdmissionController, AdmittedRequest, IndexMap, Ticket};
+use bursa_admission::{AdmissionController, AdmittedRequest, IndexMap, NodeQueue, Ticket};
 use bursa_protocol::{NodeStatus, Operation, Request, RequestError, ShardId, TransferUpdates};
 use parking_lot::Mutex;
 
@@ -26,8 +26,11 @@ pub struct TransferPermit {
 }
 
 impl ShardQueues {
-    pub fn new(shard_count: u32) -> Self {
-        let create_controller = |_| Arc::new(Mutex::new(AdmissionController::new(rand::random())));
+    pub fn new(shard_count: u32, node_queue: &Arc<NodeQueue>) -> Self {
+        let create_controller = |_| {
+            let node_queue = Arc::clone(node_queue);
+            Arc::new(Mutex::new(AdmissionController::with_node_queue(rand::random(), node_queue)))
+        };
         Self {
             controllers: (0..shard_count).map(create_controller).collect(),
             origin: Instant::now(),
@@ -120,7 +123,7 @@ mod tests {
 
     #[test]
     fn the_first_response_or_a_failure_frees_the_queue() {
-        let queues = ShardQueues::new(1);
+        let queues = ShardQueues::new(1, &Arc::default());
         let admit_batch = || {
             let transfer =
                 Transfer { id: Default::default(), from: 1, to: 2, amount: 3, max_fee: 0 };

@@ -4,8 +4,10 @@
 //! a WAL completion never waits for more than one batch.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bursa_admission::NodeQueue;
 use bursa_budget::FairQueue;
 use bursa_protocol::UnsupportedVersion;
 use bursa_protocol::{RequestError, Response};
@@ -36,6 +38,8 @@ const OVERLOADED: Response = Response::Failed(RequestError::Overloaded);
 pub struct Inbox {
     queues: Mutex<Queues>,
     wake: Notify,
+    /// Counts the transfers from their admission until an entry has covered them.
+    pub node_queue: Arc<NodeQueue>,
 }
 
 pub enum Event {
@@ -96,7 +100,7 @@ impl Inbox {
             waiting_until: None,
             next_rounds: NextRounds { entries: now, reads: now },
         };
-        Self { queues: Mutex::new(queues), wake: Notify::new() }
+        Self { queues: Mutex::new(queues), wake: Notify::new(), node_queue: Arc::default() }
     }
 
     pub fn push_event(&self, event: Event) {

@@ -37,7 +37,11 @@ impl LoadMeter {
         (elapsed >= REPORT_INTERVAL).then(|| {
             let previous = std::mem::replace(self, Self::new());
             let get_permille = |time: Duration| (1000.0 * time.div_duration_f32(elapsed)) as u32;
-            let busy_permille = get_permille(self.busy_time - previous.busy_time);
+            // A worker publishes its busy time whenever it parks, and otherwise only every 61 tasks.
+            let busy_permille = match self.busy_time - previous.busy_time {
+                Duration::ZERO => 1000,
+                busy_time => get_permille(busy_time),
+            };
             // With several `peer_threads`, the task moves between them.
             let cpu_permille = match self.cpu_time.0 == previous.cpu_time.0 {
                 true => get_permille(self.cpu_time.1.saturating_sub(previous.cpu_time.1)),
@@ -45,5 +49,21 @@ impl LoadMeter {
             };
             Input::Load { busy_permille, cpu_permille }
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_thread_that_never_parks_is_fully_busy() {
+        let measure_load = async {
+            let mut meter = LoadMeter::new();
+            thread::sleep(REPORT_INTERVAL);
+            meter.take_report()
+        };
+        let report = tokio::spawn(measure_load).await.unwrap();
+        assert!(matches!(report, Some(Input::Load { busy_permille: 1000, .. })));
     }
 }

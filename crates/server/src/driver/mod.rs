@@ -124,6 +124,9 @@ impl Driver {
             }
             self.report_abandoned_reads(now);
             if let Some(report) = load.take_report() {
+                if let Input::Load { busy_permille, .. } = report {
+                    self.inbox.node_queue.record_load(busy_permille);
+                }
                 self.node.handle(report, now);
                 self.links.set_unhealthy_peers(self.node.list_unhealthy_peers().collect());
                 heartbeats.set_peers(self.node.list_raft_peers());

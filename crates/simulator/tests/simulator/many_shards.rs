@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bursa_ledger::Limits;
-use bursa_protocol::{RecordKind, TransferResult, Wait};
+use bursa_protocol::{LedgerConfig, RecordKind, TransferResult, Wait};
 use bursa_simulator::{ClusterOptions, SeedOverrides, Stop, run_seed_with};
 use rayon::prelude::*;
 
@@ -94,4 +94,31 @@ fn the_bound_holds_on_unloaded_pairs_while_nodes_are_killed_and_restarted() {
     let delays = transfers.iter().map(|it| credits[&it.id].saturating_sub(debits[&it.id]));
     let delay = Duration::from_millis(delays.max().unwrap());
     assert!((BLOCK_INTERVAL..=bound).contains(&delay), "the slowest credit took {delay:?}");
+}
+
+/// Returns the time from the restart of all replicas of a shard, after 30 s, to its next credit. Only then
+/// is it certain to wait for its peers. Rounds take as long as under load.
+fn measure_resumption(shard_count: u32, node_count: u32) -> Duration {
+    let ledger = LedgerConfig {
+        block_interval_ms: 500,
+        receipt_quota: shard_count.into(),
+        ..create_options(shard_count, node_count).ledger
+    };
+    let mut options = ClusterOptions::new(ledger, node_count, 1);
+    options.node.entry_interval = Some(Duration::from_millis(100));
+    let mut scenario = Scenario::with_options(options);
+    scenario.advance(Duration::from_secs(4));
+    let nodes: [_; 3] = scenario.get_replica_nodes(1);
+    nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.advance(Duration::from_secs(30));
+    nodes.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    let start = scenario.get_time();
+    scenario.settle_new_transfers(1, 2, 1);
+    scenario.get_time() - start
+}
+
+#[test]
+fn a_shard_on_nodes_with_few_replicas_resumes_within_3_s_of_its_return() {
+    let delay = measure_resumption(SHARD_COUNT, 48);
+    assert!(delay < Duration::from_secs(3), "the first credit took {delay:?}");
 }

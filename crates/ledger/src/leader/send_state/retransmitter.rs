@@ -62,13 +62,17 @@ impl Retransmitter {
         self.round_trip_blocks
     }
 
+    pub fn is_timing_round_trip(&self) -> bool {
+        self.timed_delivery.is_some()
+    }
+
     pub fn get_silence_blocks(&self, height: u64) -> u64 {
         self.silent_since.map_or(0, |since| height.saturating_sub(since))
     }
 
-    /// Whether no delivery of block `height` is still unanswered.
-    pub fn has_timed_out(&self, height: u64) -> bool {
-        self.last_sent_height < height || self.silent_since.is_none()
+    /// Whether no delivery of the `timeout_blocks` blocks up to `height` is still unanswered.
+    pub fn has_timed_out(&self, height: u64, timeout_blocks: u64) -> bool {
+        self.last_sent_height + timeout_blocks <= height || self.silent_since.is_none()
     }
 
     /// Takes the latest feedback. `nonce` is this leader's. Returns whether to send now.

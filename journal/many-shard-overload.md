@@ -1,0 +1,45 @@
+# Overload with many shards
+
+## Problem
+
+With 1,024 shards on six starved nodes, throughput fell to a tenth of the load, and receipts missed the delay bound. The suspect was that a leader probes each
+unanswered link in every block (sparse-pairs.md).
+
+## What a node did
+
+A temporary build counted each node's messages by kind, and timed its commits, its polls and the transit of pair messages. Six nodes and the generator shared 4 cores of a
+busy machine, with `scale.toml --shards 1024 --scale 2 --account-count 4000000` for 20 s. One node, per second:
+
+| Second of the load | Longest commit | Longest transit | First deliveries | Probes | Follower deliveries | Arrival reports |
+|---|---|---|---|---|---|---|
+| 3 | 0.8 s | 0.4 s | 5,700 | 4,500 | 400 | 800 |
+| 5 | 1.5 s | 0.4 s | 8,500 | 28,900 | 15,900 | 18,600 |
+| 11 | 3.2 s | 1.9 s | 7,900 | 5,400 | 25,800 | 18,500 |
+| 18 | 6.0 s | 3.8 s | 5,200 | 9,000 | 40,200 | 23,600 |
+
+The probes were one of four causes, and not the first:
+
+1. **Nothing was shed.** Admission lets each shard queue 24,576 transfers however slow it is, which is 4 million on a node with 170 leaders. The nodes shed 19 of 6 million transfers. A poll then took
+   over a second, so followers campaigned, and a commit took four polls.
+2. **Slow commits made replicas deliver their outboxes.** The spacing of 25 µs per outbox assumed a whole core, and counted neither the arrival report nor the feedback.
+3. **Each unanswered link was probed in each block,** and each probe was answered.
+4. **The load meter read a saturated core as 20% busy,** so rounds stayed short. Tokio publishes a worker's busy time when it parks, and otherwise only every 61 tasks. Most samples were zero.
+
+## Changes
+
+| Cause | Change | Rejected, by reasoning |
+|---|---|---|
+| 1 | While the core is saturated, the sum of the shards' queues is limited as one shard's queue is (`NodeQueue`). Each shard keeps an equal share | A limit that always applies would cut the throughput of shards that are slow because of a disk or a distance. Dividing the minimum by the shards would shed payroll batches on a healthy node |
+| 2 | 400 µs per stalled outbox while the shard has a leader, and 25 µs as before without one | Waiting for the election timeout would delay small shards too |
+| 3 | Above 256 shards, the timeout is 1.5 times the leader's mean round trip, up to 4 blocks | A backoff per link would delay the detour around a blocked path past the bound |
+| 4 | A sample without a change counts as fully busy | |
+
+With the first three switched off and on, at the same time on two sets of 4 cores, one run each:
+
+| | Off | On |
+|---|---|---|
+| Violations of P4 | 15,177 | 0 |
+| Credited, of 6,000,000 | 2,945,630 | 3,529,597 |
+| Left unknown after 10 s | 3,051,475 | 0 |
+| Elections | 736 | 34 |
+| Credited per CPU-second | 48,000 | 74,000 |
