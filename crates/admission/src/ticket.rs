@@ -25,6 +25,12 @@ pub struct Ticket<Flow> {
 #[derive(Debug, Default)]
 pub struct IndexMap(pub(crate) Vec<u32>);
 
+impl<Flow> Ticket<Flow> {
+    pub fn get_age(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.admitted_at)
+    }
+}
+
 impl IndexMap {
     /// Removes the details of the shed transfers from `operation`.
     pub fn retain_details(&self, operation: &mut LedgerOperation) {

@@ -92,6 +92,11 @@ impl ShardQueues {
 }
 
 impl TransferPermit {
+    /// Returns the time since the admission, or `None` after the first response.
+    pub fn get_queue_delay(&self) -> Option<Duration> {
+        Some(self.ticket.as_ref()?.get_age(self.origin.elapsed()))
+    }
+
     /// Returns the answer to a request that goes no further.
     pub fn shed_request(mut self) -> RequestError {
         let ticket = self.ticket.take().expect("the request has had no response");

@@ -173,6 +173,11 @@ impl Driver {
                 }
             }
         }
+        // Writes are queued in order, so the first has waited longest.
+        let permit = batch.requests.iter().find_map(|it| it.responder.transfer_permit.as_ref());
+        if let Some(delay) = permit.and_then(TransferPermit::get_queue_delay) {
+            self.node.handle(Input::QueueDelay(delay), now);
+        }
         for QueuedRequest { request, responder, .. } in batch.requests.drain(..) {
             self.next_request_id += 1;
             self.responders.insert(self.next_request_id, responder);
