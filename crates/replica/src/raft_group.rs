@@ -205,7 +205,9 @@ impl RaftGroup {
     }
 
     /// Includes the entries that are not committed.
-    pub fn get_unapplied_entries(&self) -> impl Iterator<Item = &LogEntry> {
+    pub fn get_unapplied_entries(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = &LogEntry> + ExactSizeIterator {
         self.get_log().get_entries_after(self.applied_index)
     }
 

@@ -2,25 +2,25 @@
 //! in a new epoch.
 
 mod fence;
+mod log_end;
 
 use std::io;
 use std::sync::Arc;
 
-use bursa_ledger::{InjectedBug, Ledger, RequestId, is_injected};
+use bursa_ledger::{InjectedBug, RequestId, is_injected};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, HistoryPoint, LogCondition, LogEnd, RecoveryPhase, RecoveryPlan, Response,
+    CLUSTER_MAP_SHARD, LogCondition, LogEnd, RecoveryPhase, RecoveryPlan, Response,
 };
 use bursa_storage::StorageError;
 use rand::Rng;
 
 use self::fence::{FenceRequest, create_write_error, is_wal_failing};
+use self::log_end::{LogEndCache, predict_end};
 use crate::cleanup;
 use crate::consensus_replica::LogRepair;
 use crate::context::NodeContext;
 use crate::local_replica::{LocalReplica, StoredReplica};
-use crate::raft_types::{
-    EntryKind, LogEntry, LogPosition, Membership, get_first_term, get_recovery_epoch,
-};
+use crate::raft_types::{LogPosition, Membership, get_first_term, get_recovery_epoch};
 use crate::recovery::Rewind;
 use crate::shard_outcome::FileOutcome;
 use crate::snapshot::{SnapshotHeader, write_snapshot};
@@ -33,6 +33,7 @@ use crate::wal_writer::RecordSequence;
 pub struct ShardRecovery {
     fence_requests: Vec<FenceRequest>,
     pending: Option<PendingRecovery>,
+    log_end: LogEndCache,
 }
 
 /// A recovery whose snapshot is not durable yet. A crash before that write leaves the replica
@@ -49,7 +50,7 @@ struct PendingRecovery {
 impl ShardRecovery {
     /// Returns the state for a replica that replaces this one, and answers its fence requests.
     pub fn take_inherited_state(&mut self) -> Self {
-        Self { fence_requests: std::mem::take(&mut self.fence_requests), pending: None }
+        Self { fence_requests: std::mem::take(&mut self.fence_requests), ..Self::default() }
     }
 
     pub fn is_pending(&self) -> bool {
@@ -87,11 +88,12 @@ impl ShardRecovery {
             (replica.consensus.raft.get_unapplied_entries().cloned())
                 .partition(|entry| entry.position.index <= commit_index);
         let membership = replica.consensus.raft.predict_membership(&committed_entries)?;
-        let log_end = predict_log_end(replica).expect("the plan was checked");
+        let applied_end = replica.machine.as_ref().expect("the plan was checked").get_end();
+        let log_end = predict_end(applied_end, replica.consensus.raft.get_unapplied_entries());
         let mut has_omitted_events = false;
         if !plan.is_lossless && (has_missed_recovery || !is_log_on_majority(replica, &membership)) {
             later_entries.clear();
-            let end = predict_end(replica, committed_entries.iter()).expect("the plan was checked");
+            let end = predict_end(applied_end, committed_entries.iter());
             has_omitted_events = log_end.event_count > end.event_count;
         }
         replica.consensus.state.set_frozen(true);
@@ -150,13 +152,17 @@ impl ShardRecovery {
         let is_needed = replica.consensus.get_leader_node().is_none() || is_rewound(replica);
         let is_recovery_pending = self.pending.is_some();
         if !replica.consensus.state.can_apply() && !is_recovery_pending || !is_needed {
+            self.log_end.clear();
             return None;
         }
+        let applied_end = replica.machine.as_ref()?.get_end();
         Some(LogEnd {
             replica_id: replica.consensus.raft.get_id(),
             last_entry: replica.consensus.raft.get_log().get_last(),
             last_commit: get_last_commit(replica),
-            state: predict_log_end(replica)?,
+            state: self
+                .log_end
+                .predict_end(applied_end, replica.consensus.raft.get_unapplied_entries()),
             condition: match replica.consensus.raft.has_gap() {
                 true => get_log_condition(replica).max(LogCondition::Incomplete),
                 false => get_log_condition(replica),
@@ -272,7 +278,8 @@ fn is_log_on_majority(replica: &LocalReplica, membership: &Membership) -> bool {
 
 fn get_last_commit(replica: &LocalReplica) -> LogPosition {
     let entries = replica.consensus.raft.get_unapplied_entries();
-    let last_entry = entries.take(replica.consensus.raft.get_applicable_count() as usize).last();
+    let last_entry =
+        entries.take(replica.consensus.raft.get_applicable_count() as usize).next_back();
     last_entry.map_or(replica.consensus.raft.get_applied_position(), |entry| entry.position)
 }
 
@@ -292,19 +299,4 @@ fn get_log_condition(replica: &LocalReplica) -> LogCondition {
         ReplicaValidity::Diverged => LogCondition::Diverged,
         ReplicaValidity::Fenced(fence) => fence.condition,
     }
-}
-
-/// Returns the end of the history after every entry of the log.
-fn predict_log_end(replica: &LocalReplica) -> Option<HistoryPoint> {
-    predict_end(replica, replica.consensus.raft.get_unapplied_entries())
-}
-
-/// `entries` must follow the last applied one.
-fn predict_end<'a>(
-    replica: &LocalReplica,
-    entries: impl Iterator<Item = &'a LogEntry>,
-) -> Option<HistoryPoint> {
-    let entries = entries.filter(|entry| entry.kind == EntryKind::Ledger);
-    let applied_end = replica.machine.as_ref()?.get_end();
-    Some(entries.fold(applied_end, |end, entry| Ledger::predict_end(end, &entry.data)))
 }

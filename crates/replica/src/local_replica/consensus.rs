@@ -128,11 +128,15 @@ impl LocalReplica {
         if !self.can_apply(context) {
             return 0;
         }
-        let entry_count = self.consensus.raft.get_applicable_count().min(ESTIMATED_ENTRIES_MAX);
-        let entries = self.consensus.raft.get_unapplied_entries().take(entry_count as usize);
+        let entry_count = self.consensus.raft.get_applicable_count();
+        let sample_count = entry_count.min(ESTIMATED_ENTRIES_MAX);
+        let sample = self.consensus.raft.get_unapplied_entries().take(sample_count as usize);
+        // The replay of a WAL of small entries is a large step too.
+        let sample_bytes: usize = sample.map(|entry| entry.data.len()).sum();
+        let entry_bytes = sample_bytes * entry_count as usize / sample_count as usize;
         // An entry credits the backlog by reference, so its size does not show that work.
         let backlog = self.machine.as_ref().map_or(0, |machine| machine.ledger.get_backlog());
-        entries.map(|entry| entry.data.len()).sum::<usize>() + backlog as usize * RECORD_BYTES
+        entry_bytes + backlog as usize * RECORD_BYTES
     }
 
     pub fn apply_committed_entries(&mut self, context: &NodeContext) {

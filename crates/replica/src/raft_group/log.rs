@@ -78,7 +78,10 @@ impl Log {
         self.get(index).map(|stored| crc32fast::hash(&stored.entry.data))
     }
 
-    pub fn get_entries_after(&self, index: u64) -> impl Iterator<Item = &LogEntry> {
+    pub fn get_entries_after(
+        &self,
+        index: u64,
+    ) -> impl DoubleEndedIterator<Item = &LogEntry> + ExactSizeIterator {
         let start = (index.saturating_sub(self.base.index) as usize).min(self.entries.len());
         self.entries.range(start..).map(|stored| &stored.entry)
     }
