@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use super::history::History;
 use super::rewind::find_answering_shard;
 use super::{Report, require};
-use crate::record::{Call, Event, EventKind, Operation, Outcome, Record, ShardIndex, TransferKey};
+use crate::record::{
+    Call, Event, EventKind, HoldAction, Leg, Operation, Outcome, Record, ShardIndex, TransferKey,
+};
 
 /// The exit code of a command that has changed nothing.
 const REFUSED: i32 = 1;
@@ -123,12 +125,19 @@ fn check_retained_statuses(
     for &key in missing {
         let writes = history.get_writes(key);
         // With several payees or amounts, the ledger may have paid another than the retained history.
-        let fields: BTreeSet<_> = (writes.iter())
+        let mut fields: Vec<_> = (writes.iter())
             .filter_map(|write| match write.call {
-                Call::Send { transfer, .. } => Some((transfer.to, transfer.amount)),
+                Call::Send { transfer, .. } => {
+                    Some(vec![Leg { to: transfer.to, amount: transfer.amount }])
+                }
+                Call::SendPayment { ref payment, .. } => Some(payment.legs.clone()),
+                Call::EndHold { action: HoldAction::Capture { payment, .. }, .. } => {
+                    Some(payment.list_legs(*history.list_possible_holds(key).first()?))
+                }
                 _ => None,
             })
             .collect();
+        fields.dedup();
         let was_paid = writes.iter().any(|write| {
             let outcome = write.call.get_outcome();
             write.end < listing.start && outcome.is_some_and(|(_, o)| o.acceptance().is_some())

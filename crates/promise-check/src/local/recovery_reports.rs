@@ -48,6 +48,7 @@ struct RetainedTransfers {
 struct RetainedTransfer {
     id: Uuid,
     from: AccountId,
+    first_payer: Option<AccountId>,
     status: RetainedStatus,
 }
 
@@ -107,10 +108,11 @@ impl Injector<'_, '_> {
         });
         let (mut paid, mut missing) = (BTreeSet::new(), BTreeSet::new());
         for RetainedTransfers { transfers } in listings? {
-            for RetainedTransfer { id, from, status } in transfers {
+            for RetainedTransfer { id, from, first_payer, status } in transfers {
+                let key = TransferKey { account: first_payer.unwrap_or(from), id };
                 match status {
-                    RetainedStatus::Paid => paid.insert(TransferKey { account: from, id }),
-                    RetainedStatus::Missing => missing.insert(TransferKey { account: from, id }),
+                    RetainedStatus::Paid => paid.insert(key),
+                    RetainedStatus::Missing => missing.insert(key),
                 };
             }
         }
