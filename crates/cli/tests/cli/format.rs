@@ -272,6 +272,36 @@ fn a_format_6_cluster_opens_whole_after_kills_throughout_its_first_start() {
     assert_upgrade_survives_kills("format-6-three-nodes", 3);
 }
 
+/// Returns the highest format number in node 0's `wal-bounds`. Version 0.3.0 refuses any above 6.
+fn read_state_version(directory: &TestDirectory) -> u8 {
+    let bounds = fs::read(get_node_path(directory, 0, "state/wal-bounds")).unwrap();
+    bounds.chunks(2048).map(|copy| copy[4]).max().unwrap()
+}
+
+#[test]
+fn the_first_start_raises_a_format_6_directory_to_format_7() {
+    let directory = unpack_upgraded_fixture("format-6", 1);
+    assert_eq!(read_state_version(&directory), 6);
+    assert_eq!(read_state_version(&TestCluster::launch(directory).directory), 7);
+}
+
+#[test]
+fn a_rebuilt_directory_gets_format_7_only_after_the_finalization() {
+    let mut cluster = TestCluster::launch(unpack_upgraded_fixture("format-6-three-nodes", 3));
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.nodes.wipe_node(0).unwrap();
+    cluster.nodes.start_node(0).unwrap();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_eq!(read_state_version(&cluster.directory), 6);
+
+    cluster.run_command("cluster finalize-upgrade --timeout 60s").assert_code(0);
+    cluster.nodes.kill_node(0).unwrap();
+    cluster.nodes.erase_runtime_record(0).unwrap();
+    cluster.nodes.start_node(0).unwrap();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    assert_eq!(read_state_version(&cluster.directory), 7);
+}
+
 #[test]
 fn a_format_6_marker_in_another_inode_makes_the_directory_stale() {
     let directory = unpack_upgraded_fixture("format-6", 1);

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
 use bursa_storage::{
-    BLOCK_BYTES, Disk, History, HistoryCache, HistoryOptions, OpenMode, StorageError, Wal,
-    WalOptions, WalRecord,
+    BLOCK_BYTES, Continuity, Disk, History, HistoryCache, HistoryOptions, OpenMode, StorageError,
+    Wal, WalOptions, WalRecord,
 };
 
 fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {
@@ -83,12 +83,26 @@ fn opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one() {
         assert_eq!(set_state_version(&disk, version), 6);
         assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
     }
-    assert_eq!(set_state_version(&disk, 7), 6);
+    assert_eq!(set_state_version(&disk, 8), 6);
 
     let checksums = compute_checksums(&*disk);
     let error = Wal::open(disk.clone(), options).err().unwrap();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 7, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 8, .. }), "{error}");
     assert_eq!(compute_checksums(&*disk), checksums);
+}
+
+#[test]
+fn a_raised_state_version_survives_restarts_and_replacements_of_the_bounds_file() {
+    let disk = Arc::new(MemoryDisk::new());
+    let options = WalOptions { file_bytes: 8192 };
+    let mut wal = Wal::create(disk.clone(), options).unwrap();
+    wal.raise_state_version();
+    wal.record_start(Continuity::Unproven, 1).unwrap();
+
+    let (mut wal, _) = Wal::open(disk.clone(), options).unwrap();
+    wal.append(&[WalRecord { group: 7, header: vec![1], body: vec![3; 100].into() }]).unwrap();
+    wal.replace_open_files().unwrap();
+    assert_eq!(set_state_version(&disk, 7), 7);
 }
 
 /// Returns the checksums of the segment and of the snapshot of a history of 1,020 events.
