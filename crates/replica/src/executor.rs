@@ -289,6 +289,11 @@ impl ShardExecutor {
         replica.run_maintainer(context, |maintainer, view| maintainer.tick(view, context));
     }
 
+    /// Replaces a tick that the node skips, since the replica has just applied an entry.
+    pub fn record_progress(&mut self, context: &NodeContext) {
+        self.follower_delivery.record_progress(&self.replica, context.get_time());
+    }
+
     /// The first part of a poll, which takes little time.
     pub fn poll_consensus(&mut self, context: &NodeContext) {
         let replica = &mut self.replica;

@@ -67,6 +67,13 @@ impl FollowerDelivery {
         }
     }
 
+    /// Stands in for a tick that the node skips, since the replica has just applied an entry.
+    pub fn record_progress(&mut self, replica: &LocalReplica, now: Duration) {
+        self.last_applied = (replica.get_applied_index(), now);
+        self.observed_commit_index = replica.consensus.raft.get_commit_index();
+        self.sender.stop_rounds();
+    }
+
     /// Returns the number of destinations that the replica has to deliver to itself.
     pub fn count_stalled_outboxes(&self, replica: &LocalReplica, context: &NodeContext) -> u32 {
         self.get_stalled_ledger(replica, context).map_or(0, |it| it.list_outboxes().count() as u32)
@@ -138,7 +145,5 @@ pub fn report_arrival(replica: &mut LocalReplica, source: ShardId, follower_node
 
 fn send_follower_messages(replica: &mut LocalReplica, messages: Vec<(ShardId, PairMessage)>) {
     let term = get_first_term(replica.consensus.get_recovery_epoch());
-    for (destination, message) in messages {
-        replica.output.push(Action::SendPairMessage { term, destination, message });
-    }
+    replica.output.push(Action::SendPairMessages { term, messages });
 }

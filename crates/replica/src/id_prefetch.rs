@@ -299,6 +299,10 @@ impl IdPrefetch {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.requests.is_empty() && self.finished.is_empty()
+    }
+
     pub fn take_finished(&mut self) -> Vec<FinishedRequest> {
         std::mem::take(&mut self.finished)
     }

@@ -1,4 +1,5 @@
-//! Lets a node with many replicas skip most ticks of the idle ones, and so their heartbeats.
+//! Lets a node with many replicas skip most ticks of the idle ones, and so their heartbeats. A healthy
+//! replica that applies an entry in every tick skips them too, since its appends serve as heartbeats.
 //!
 //! That delays their periodic work by at most two ticks. A failed node is noticed as early as ever,
 //! by `NodeHealth`. See journal/sparse-pairs.md.
@@ -29,13 +30,27 @@ pub struct IdleTicks {
     last_state: (u64, u64),
     /// The applied index, and the first tick that saw it.
     last_applied: (u64, Duration),
+    /// At its last tick, the replica was ready and in contact, and had no change or checkpoint pending.
+    is_healthy: bool,
 }
 
 impl IdleTicks {
     /// `tick_number` should differ between the replicas of a node, which spreads their ticks.
-    pub fn is_tick_due(&self, tick_number: u64) -> bool {
-        self.idle_tick_count < SETTLING_TICKS
-            || tick_number.is_multiple_of(TICKS_PER_IDLE_TICK.into())
+    pub fn is_tick_optional(tick_number: u64) -> bool {
+        !tick_number.is_multiple_of(TICKS_PER_IDLE_TICK.into())
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.idle_tick_count >= SETTLING_TICKS
+    }
+
+    /// Returns whether the replica is healthy, and has applied an entry since the node's last tick.
+    pub fn record_progress(&mut self, replica: &LocalReplica, context: &NodeContext) -> bool {
+        let has_progressed = self.is_healthy && self.last_applied.0 != replica.get_applied_index();
+        if has_progressed {
+            self.last_applied = (replica.get_applied_index(), context.get_time());
+        }
+        has_progressed
     }
 
     pub fn observe_input(&mut self, input: &ShardInput) {
@@ -65,15 +80,18 @@ impl IdleTicks {
         let last_contact = replica.consensus.get_last_quorum_contact();
         let has_no_receipts =
             |ledger: &Ledger| ledger.get_backlog() == 0 && ledger.list_outboxes().next().is_none();
-        let is_idle = std::mem::replace(&mut self.last_state, (term, event_count))
-            == (term, event_count)
+        let (last_term, last_event_count) =
+            std::mem::replace(&mut self.last_state, (term, event_count));
+        self.is_healthy = term == last_term
             && now < last_contact + TICK_INTERVAL * (TICKS_PER_IDLE_TICK + 2)
             && now < self.last_applied.1 + 2 * context.map.ledger.get_block_interval()
             && matches!(status.role, Role::Leader | Role::Follower)
-            && replica.machine.as_ref().is_some_and(|it| has_no_receipts(&it.ledger))
             && summary.report.is_none_or(|report| report.is_converged)
             && summary.is_ready
             && !summary.is_checkpoint_requested;
+        let is_idle = self.is_healthy
+            && event_count == last_event_count
+            && replica.machine.as_ref().is_some_and(|it| has_no_receipts(&it.ledger));
         self.idle_tick_count = if is_idle { self.idle_tick_count.saturating_add(1) } else { 0 };
     }
 }

@@ -75,8 +75,10 @@ impl NodeServices {
             Action::SendDeferred { peer, message } => {
                 self.enqueue_message(peer, Message::Shard { shard, message }, false)
             }
-            Action::SendPairMessage { term, destination, message } => {
-                self.send_pair_message(shard, term, destination, message)
+            Action::SendPairMessages { term, messages } => {
+                for (destination, message) in messages {
+                    self.send_pair_message(shard, term, destination, message)
+                }
             }
             Action::ReportArrival { node, source, arrived_end } => self.send_routed(
                 node,

@@ -52,9 +52,9 @@ pub struct NodeOptions {
     pub large_step_bytes: Option<usize>,
     /// With more replicas than this, the idle ones get only every third tick.
     pub fully_ticked_replicas_max: usize,
-    /// Divided by the node's replicas, this is how many peers each entry of a new leader probes, if that is
-    /// more than `leader.probes_per_entry`. So a node with few replicas probes all peers at once.
-    pub probes_per_round: u32,
+    /// Divided by the node's replicas, this replaces `leader.open_probes_max` if it is more.
+    /// So a node with few replicas probes all peers at once.
+    pub open_probes_max: u32,
     /// Messages between two shards that this node leads leave as packets to itself. Only for the
     /// simulator, which can then delay them like those of every other pair.
     pub sends_to_self: bool,
@@ -116,7 +116,7 @@ impl Default for NodeOptions {
             disk_reserve_bytes: 512 << 20,
             entry_interval: None,
             fully_ticked_replicas_max: 128,
-            probes_per_round: 8192,
+            open_probes_max: 32_768,
             sends_to_self: false,
             trusts_rebooted_disks: false,
             routing: Routing::Automatic,

@@ -42,10 +42,10 @@ pub enum Action {
         message: ShardMessage,
     },
     /// `term` is zero unless the replica leads.
-    SendPairMessage {
+    SendPairMessages {
         term: u64,
-        destination: ShardId,
-        message: PairMessage,
+        /// Each with its destination.
+        messages: Vec<(ShardId, PairMessage)>,
     },
     /// Tells the replica of `source` on `node` how far its receipts have arrived.
     ReportArrival {

@@ -28,11 +28,11 @@ const RATE_POINTS: [(f64, Duration); 5] = [
 ];
 const RECORDS_PER_SECOND_MAX: f64 = 2_000_000.0;
 
-/// An entry costs its three replicas about 70 µs, whatever it holds. So each one beyond a free number
+/// An entry costs its three replicas about 100 µs, whatever it holds. So each one beyond a free number
 /// delays the next round, up to a multiple of the rate's interval, which is zero on an idle node.
-const INTERVAL_PER_ENTRY: Duration = Duration::from_micros(450);
+const INTERVAL_PER_ENTRY: Duration = Duration::from_micros(900);
 const FREE_ENTRIES_PER_ROUND: u32 = 64;
-const ENTRY_INTERVAL_FACTOR_MAX: u32 = 4;
+const ENTRY_INTERVAL_FACTOR_MAX: u32 = 16;
 
 /// A cross-shard transfer takes three rounds and up to four flushes, which must fit in 4 blocks.
 const ROUNDS_PER_BLOCK_MIN: u32 = 5;
@@ -229,7 +229,7 @@ mod tests {
             pacer.next_round.as_millis()
         };
         assert_eq!(get_delay_ms(0, 700), 0);
-        assert_eq!([1, 64, 164, 700].map(|count| get_delay_ms(21_000, count)), [16, 16, 45, 64]);
+        assert_eq!([1, 64, 164, 700].map(|count| get_delay_ms(21_000, count)), [16, 16, 90, 100]);
     }
 
     #[test]

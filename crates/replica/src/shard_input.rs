@@ -7,6 +7,7 @@ use bursa_protocol::{BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPl
 
 use crate::history_maintainer::ScrubTarget;
 use crate::message::{Report, ShardMessage};
+use crate::raft_types::RaftMessageKind;
 use crate::reads::PendingRead;
 use crate::shard_outcome::ShardOutcome;
 
@@ -81,6 +82,19 @@ pub enum ShardInput {
 }
 
 impl ShardInput {
+    pub fn is_heartbeat_response(&self) -> bool {
+        matches!(self, Self::Message { message: ShardMessage::Raft(message), .. }
+            if message.kind == RaftMessageKind::HeartbeatResponse)
+    }
+
+    pub fn is_ledger_request(&self) -> bool {
+        matches!(
+            self,
+            Self::Request { operation: Operation::Ledger(_), .. }
+                | Self::CallerRequest { operation: Operation::Ledger(_), .. }
+        )
+    }
+
     /// Returns the reads that wait for this input to be handled.
     pub fn into_reads(self) -> Vec<PendingRead> {
         match self {

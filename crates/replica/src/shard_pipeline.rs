@@ -119,9 +119,9 @@ impl ShardPipeline {
     pub fn start_serving(&mut self, context: &mut PipelineContext) {
         let NodeContext { options, now, map, node, .. } = context.node;
         let replica_count = map.get_assigned_shards(*node).count().max(1) as u32;
-        let probes_per_entry =
-            options.leader.probes_per_entry.max(options.probes_per_round / replica_count);
-        let options = LeaderOptions { probes_per_entry, ..options.leader };
+        let open_probes_max =
+            options.leader.open_probes_max.max(options.open_probes_max / replica_count);
+        let options = LeaderOptions { open_probes_max, ..options.leader };
         let leader = Leader::new(&context.machine.ledger, options, self.term, *now);
         assert!(self.leader.replace(Box::new(leader)).is_none(), "a term is prepared once");
     }
@@ -251,8 +251,9 @@ impl ShardPipeline {
             }
             context.output.respond(id, response);
         }
-        for (destination, message) in output.messages {
-            context.output.push(Action::SendPairMessage { term: self.term, destination, message });
+        if !output.messages.is_empty() {
+            let (term, messages) = (self.term, output.messages);
+            context.output.push(Action::SendPairMessages { term, messages });
         }
         for read in output.refund_reads {
             self.running_sums.start_read(read, context);

@@ -23,7 +23,7 @@ use crate::{Job, JobClass};
 pub struct ExecutorSlot {
     state: State,
     pub last_proposal: Duration,
-    pub idle_ticks: IdleTicks,
+    idle_ticks: IdleTicks,
     /// Something that the executor depends on has changed since its last poll.
     is_poll_requested: bool,
     /// Absent if the executor may have changed since it was computed.
@@ -110,13 +110,20 @@ impl ExecutorSlot {
         input: ShardInput,
         context: &NodeContext,
     ) -> Option<&mut ShardExecutor> {
-        // The most frequent input only adds to the next entry.
-        self.is_poll_requested |= !matches!(input, ShardInput::PairMessage { .. });
+        // The most frequent inputs only add to the next entry.
+        let is_request = input.is_ledger_request();
+        // Whatever a heartbeat response makes Raft send shows in the schedule.
+        let is_routine = matches!(input, ShardInput::PairMessage { .. })
+            || input.is_heartbeat_response() && self.idle_ticks.is_settled();
+        self.is_poll_requested |= !is_request && !is_routine;
         self.idle_ticks.observe_input(&input);
         self.schedule = None;
         match &mut self.state {
             State::Idle(executor) => {
                 executor.handle(input, context);
+                let pipeline = executor.replica.pipeline.as_ref();
+                self.is_poll_requested |=
+                    is_request && !pipeline.is_some_and(|it| it.has_submitted_all_requests());
                 Some(executor)
             }
             State::Running { inputs, .. } => {
@@ -160,6 +167,22 @@ impl ExecutorSlot {
             State::Idle(executor) => executor.summarize(true, context),
             State::Running { summary, .. } => ExecutorSummary::clone(summary),
         }
+    }
+
+    /// Returns whether the replica does without the tick `tick_number`. See [`IdleTicks`].
+    pub fn try_skip_tick(&mut self, tick_number: u64, context: &NodeContext) -> bool {
+        let State::Idle(executor) = &mut self.state else { return false };
+        if !IdleTicks::is_tick_optional(tick_number) {
+            return false;
+        }
+        if self.idle_ticks.is_settled() {
+            return true;
+        }
+        let has_progressed = self.idle_ticks.record_progress(&executor.replica, context);
+        if has_progressed {
+            executor.record_progress(context);
+        }
+        has_progressed
     }
 
     /// Returns the summary for a tick that the replica is about to get.

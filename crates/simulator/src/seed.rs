@@ -133,7 +133,7 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
     if overrides.is_sparse {
         (options.node.leader.dense_shard_count_max, options.node.fully_ticked_replicas_max) =
             (1, 0);
-        (options.node.leader.probes_per_entry, options.node.probes_per_round) = (1, 0);
+        (options.node.leader.open_probes_max, options.node.open_probes_max) = (1, 0);
     }
     tracing::info!(?options, "drew the configuration");
     let ClusterOptions { ledger, node_count, .. } = options;

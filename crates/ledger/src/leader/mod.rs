@@ -361,7 +361,6 @@ impl Leader {
     /// Whether an entry is worth building now.
     pub fn has_work(&self, now: Time) -> bool {
         let has_early_work = !self.request_queue.is_empty()
-            || !self.has_probed_all_peers()
             || self.sender.has_work()
             || self.receiver.has_work()
             || self.refunds.has_work()

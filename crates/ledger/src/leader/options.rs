@@ -27,8 +27,9 @@ pub struct LeaderOptions {
     pub pipelined_records_min: usize,
     /// Up to this many shards, a leader probes all its peers at once and keeps every link in memory.
     pub dense_shard_count_max: u32,
-    /// With more shards, each entry of a new leader probes this many peers.
-    pub probes_per_entry: u32,
+    /// With more shards, a new leader awaits the first answer of this many peers at a time, and of
+    /// four times as many once receipts arrive.
+    pub open_probes_max: u32,
 }
 
 impl Default for LeaderOptions {
@@ -44,7 +45,7 @@ impl Default for LeaderOptions {
             pipelined_records_min: 1,
             dense_shard_count_max: 256,
             // With fewer, the entries would cost more than the probes.
-            probes_per_entry: 16,
+            open_probes_max: 64,
         }
     }
 }

@@ -1,16 +1,31 @@
 //! Contacts every other shard at the start of a term, and unloads the links that are then idle.
 //!
 //! Any pair may show that this shard was rewound, even one that looks idle or new. With many shards,
-//! contacting all at once would queue more messages than a node has memory for, so each entry contacts
-//! a few. See journal/sparse-pairs.md.
+//! contacting all at once would queue more messages than a node has memory for, so it awaits a
+//! limited number at a time. See journal/sparse-pairs.md.
+
+use bursa_protocol::ShardId;
 
 use super::Leader;
 use crate::ledger::Ledger;
+
+/// A peer that is silent for this many seals no longer delays the probes of the others.
+const PROBE_TIMEOUT_BLOCKS: u64 = 2;
+
+/// Fewer new links are not worth a search for idle ones.
+const UNLOAD_MARGIN_LINKS: usize = 16;
+
+/// Under load, a round trip takes several long rounds, and the links need their memory anyway.
+const LOADED_WINDOW_FACTOR: u32 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub struct PeerSweep {
     /// The peers that were visited, downwards from this shard, so that its witnesses are first.
     visited_count: u32,
+    /// The visited peers that have not answered, each with the height of its visit.
+    open_probes: Vec<(ShardId, u64)>,
+    /// Receipts have arrived in this term.
+    is_loaded: bool,
     /// How many links the last search for idle ones has left.
     retained_link_count: usize,
 }
@@ -30,28 +45,41 @@ impl Leader {
         self.config.shard_count > self.options.dense_shard_count_max
     }
 
-    fn get_probes_per_entry(&self) -> u32 {
-        if self.is_sparse() { self.options.probes_per_entry } else { self.config.shard_count }
+    fn get_open_probes_max(&self) -> u32 {
+        let factor = if self.sweep.is_loaded { LOADED_WINDOW_FACTOR } else { 1 };
+        if self.is_sparse() {
+            factor * self.options.open_probes_max
+        } else {
+            self.config.shard_count
+        }
     }
 
     pub(super) fn advance_sweep(&mut self, ledger: &Ledger) {
-        let (shard_count, mut remaining_count) =
-            (self.config.shard_count, self.get_probes_per_entry());
-        while remaining_count > 0 && !self.has_probed_all_peers() {
+        if self.has_probed_all_peers() {
+            self.sweep.open_probes = Vec::new();
+            return;
+        }
+        let (shard_count, height) = (self.config.shard_count, ledger.get_height());
+        self.sweep.is_loaded |= self.receiver.get_pending_count() > 0;
+        self.sweep.open_probes.retain(|&(peer, sent_height)| {
+            height < sent_height + PROBE_TIMEOUT_BLOCKS && self.sender.is_silent(peer)
+        });
+        while self.sweep.open_probes.len() < self.get_open_probes_max() as usize
+            && !self.has_probed_all_peers()
+        {
             self.sweep.visited_count += 1;
             let peer = (self.shard + shard_count - self.sweep.visited_count) % shard_count;
             // The peer's own sweep may have caused both exchanges already.
             let is_probed = self.sender.probe_if_unconfirmed(ledger, peer);
             let is_prompted = self.receiver.prompt_if_unsynchronized(ledger, peer);
-            remaining_count -= u32::from(is_probed || is_prompted);
+            self.sweep.open_probes.extend((is_probed || is_prompted).then_some((peer, height)));
         }
     }
 
     /// No entry may be in flight. Between seals, it searches only once the links have doubled.
     pub(super) fn unload_idle_links(&mut self, ledger: &Ledger) {
         let is_seal = ledger.get_stamp().height < ledger.get_height();
-        let link_count_max =
-            2 * self.sweep.retained_link_count + self.get_probes_per_entry() as usize;
+        let link_count_max = 2 * self.sweep.retained_link_count + UNLOAD_MARGIN_LINKS;
         if self.is_sparse()
             && (is_seal || self.count_loaded_links() > link_count_max)
             && self.reconciler.is_idle(ledger)

@@ -40,7 +40,7 @@ pub struct Receiver {
     credit_quota: u64,
     serial: Serial,
     /// Indexed by source. Has every link with a backlog, with shared window or in `requesting`.
-    links: SparseTable<ReceiveState>,
+    links: SparseTable<Box<ReceiveState>>,
     /// The sources whose links were ever unloaded. They are synchronized.
     unloaded: ShardSet,
     congestion: Congestion,
@@ -205,7 +205,7 @@ impl Receiver {
         self.unlogged_count -= link.get_unlogged_count();
         self.shared_window -= link.shared_window;
         self.unsynchronized_count -= u32::from(link.is_unsynchronized);
-        *link = ReceiveState::new(&ledger.incoming[peer as usize], None);
+        **link = ReceiveState::new(&ledger.incoming[peer as usize], None);
         self.update_shared_window(peer);
         self.requesting.insert(peer);
     }
@@ -458,6 +458,7 @@ impl Receiver {
 
     pub fn send_replies(&mut self, ledger: &Ledger, replies: &[Reply], output: &mut Output) {
         self.serial.number += 1;
+        output.messages.reserve(replies.len());
         let asset_accounts = ledger.accounts.later.to_sets().map(Arc::new);
         for &Reply { peer, confirmation, is_halting } in replies {
             if is_halting {

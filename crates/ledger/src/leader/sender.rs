@@ -37,7 +37,7 @@ pub struct Sender {
     waiting_count_max: usize,
     nonce: u64,
     /// Indexed by destination. Has every link that the fields below name.
-    links: SparseTable<SendState>,
+    links: SparseTable<Box<SendState>>,
     unloaded: UnloadedLinks,
     /// Absent with few shards, whose probes cost little. The timeout is then one block.
     probe_timeout: Option<ProbeTimeout>,
@@ -176,7 +176,7 @@ impl Sender {
     }
 
     pub fn handle_peer_leader_change(&mut self, peer: ShardId) {
-        if self.links.get(peer).is_some_and(SendState::is_unanswered) {
+        if self.links.get(peer).is_some_and(|link| link.is_unanswered()) {
             self.due.insert(peer);
         }
     }
@@ -194,6 +194,12 @@ impl Sender {
             self.send_probe(ledger, peer);
         }
         is_unconfirmed
+    }
+
+    /// Whether `peer` has confirmed no delivery of this term, and no feedback of it waits for an entry.
+    pub fn is_silent(&self, peer: ShardId) -> bool {
+        !self.is_confirmed(peer, 1)
+            && self.links.get(peer).is_none_or(|link| link.feedback_index.is_none())
     }
 
     /// A link that awaits an answer sends by itself.
@@ -414,7 +420,7 @@ impl Sender {
 
     fn record_updates(&mut self, ledger: &Ledger, peer: ShardId, header: &mut Header) {
         let (link, pair) = (&self.links[peer as usize], &ledger.outgoing[peer as usize]);
-        let SendState { acknowledged, window, account_count, .. } = *link;
+        let SendState { acknowledged, window, account_count, .. } = **link;
         if (acknowledged, window) != (pair.acknowledged.sequence, pair.window) {
             header.pair_updates.push((peer, PairUpdate::Outgoing { acknowledged, window }));
         }
@@ -430,6 +436,7 @@ impl Sender {
     }
 
     pub fn send_deliveries(&mut self, ledger: &Ledger, peers: &[ShardId], output: &mut Output) {
+        output.messages.reserve(peers.len());
         for &peer in peers {
             let link = &mut self.links[peer as usize];
             let receipt_limit = match self.rule.mode {

@@ -72,7 +72,7 @@ fn create_cluster(random: &mut StdRng, is_sparse: bool) -> Cluster {
         entry_credits_max: random.random_range(1..50),
         pipelined_records_min: 0,
         dense_shard_count_max: if is_sparse { 1 } else { config.shard_count },
-        probes_per_entry: 1,
+        open_probes_max: 1,
         ..LeaderOptions::default()
     };
     let mut cluster = Cluster::with_options(config, options);

@@ -25,7 +25,7 @@ fn run_seed(seed: u64, is_sparse: bool) {
     let dense_shard_count_max = if is_sparse { 1 } else { shard_count };
     let options = bursa_ledger::LeaderOptions {
         dense_shard_count_max,
-        probes_per_entry: 1,
+        open_probes_max: 1,
         ..Default::default()
     };
     let mut cluster = Cluster::with_options(config, options);

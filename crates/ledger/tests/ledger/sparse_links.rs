@@ -7,10 +7,10 @@ use crate::harness::*;
 
 const SHARD_COUNT: u32 = 64;
 
-/// Its leaders probe one peer per entry.
+/// Its leaders probe three peers at a time, which is about one per entry.
 fn create_cluster() -> Cluster {
     let options =
-        LeaderOptions { dense_shard_count_max: 8, probes_per_entry: 1, ..Default::default() };
+        LeaderOptions { dense_shard_count_max: 8, open_probes_max: 3, ..Default::default() };
     Cluster::with_options(create_config(SHARD_COUNT, 10_000), options)
 }
 
@@ -124,4 +124,20 @@ fn a_blocked_link_is_probed_in_every_block() {
     cluster.network.blocked.clear();
     cluster.run_blocks(2);
     assert_eq!(cluster.get_balance(40), BALANCE + 5);
+}
+
+#[test]
+fn silent_peers_delay_the_other_probes_by_two_blocks() {
+    let options =
+        LeaderOptions { dense_shard_count_max: 8, open_probes_max: 16, ..Default::default() };
+    let mut cluster = Cluster::with_options(create_config(SHARD_COUNT, 10_000), options);
+    cluster.run_blocks(4);
+    (SHARD_COUNT - 16..SHARD_COUNT).for_each(|shard| cluster.stop_leader(shard, false));
+    cluster.stop_leader(0, false);
+    cluster.start_leader(0);
+    let get_leader = |cluster: &Cluster| cluster.shards[0].leader.clone().unwrap();
+    cluster.run_blocks(2);
+    assert_eq!(get_leader(&cluster).count_loaded_links(), 2 * 16);
+    cluster.run_blocks(5);
+    assert!(get_leader(&cluster).has_probed_all_peers());
 }

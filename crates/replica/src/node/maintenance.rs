@@ -13,7 +13,6 @@ use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
 use crate::node_services::NodeServices;
 use crate::shard_input::ShardInput;
-use crate::slot::ExecutorSlot;
 use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
 
 const TICKS_PER_REPORT: u64 = 10;
@@ -93,13 +92,14 @@ impl Node {
             return self.replicas.keys().copied().collect();
         }
         let slots = (self.tick_count..).zip(self.replicas.values_mut().zip(summaries));
-        let due_slots = slots.filter(|(number, (slot, _))| slot.idle_ticks.is_tick_due(*number));
-        let prepare_tick =
-            |(_, (slot, summary)): (_, (&mut ExecutorSlot, &mut ExecutorSummary))| {
+        let mut due_shards = Vec::new();
+        for (tick_number, (slot, summary)) in slots {
+            if !slot.try_skip_tick(tick_number, context) {
                 *summary = slot.prepare_tick(context);
-                summary.status.shard
-            };
-        due_slots.map(prepare_tick).collect()
+                due_shards.push(summary.status.shard);
+            }
+        }
+        due_shards
     }
 
     /// Returns the nodes that share a shard with this one, and are down or have a fault.

@@ -32,6 +32,11 @@ impl ShardPipeline {
         });
     }
 
+    /// Whether every ledger request is with the leader, so that none needs a poll.
+    pub fn has_submitted_all_requests(&self) -> bool {
+        self.leader.is_some() && self.id_prefetch.is_empty()
+    }
+
     /// Returns the job's read errors.
     pub fn complete_prefetch(
         &mut self,

@@ -168,6 +168,29 @@ fn a_trusted_source_replica_remembers_a_commit_through_a_power_loss() {
 }
 
 #[test]
+fn a_replica_that_skips_ticks_persists_a_commit_as_soon() {
+    for (survivor_index, tick_phase) in (0..3).flat_map(|it| [(it, 0), (it, 1), (it, 2)]) {
+        let mut options = create_options(2, 6);
+        (options.node.trusts_rebooted_disks, options.node.fully_ticked_replicas_max) = (true, 0);
+        options.ledger.block_interval_ms = 5_000;
+        let mut scenario = Scenario::with_options(options);
+        for _ in 0..2 * (4 + tick_phase) {
+            scenario.settle_new_transfers(0, 2, 1);
+            scenario.advance(Duration::from_millis(50));
+        }
+        let (sources, height) = (scenario.get_replica_nodes(0), get_height(&scenario, 0));
+        scenario.cluster.network.drops_pair_messages = true;
+        let transfers = save_transfers(&mut scenario, 1);
+        scenario.advance(Duration::from_millis(250));
+        assert_eq!(get_height(&scenario, 0), height);
+        sources.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::PowerLoss));
+        scenario.cluster.network.clear_faults();
+        scenario.cluster.start_node(sources[survivor_index]);
+        scenario.wait_until(|harness| is_credited(harness, &transfers[0]));
+    }
+}
+
+#[test]
 fn a_leader_that_has_contact_but_cannot_commit_delivers() {
     let mut scenario = Scenario::new(2, 6);
     let [_, follower, stopped] = scenario.get_replica_nodes(0);

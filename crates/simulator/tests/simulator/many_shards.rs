@@ -122,3 +122,9 @@ fn a_shard_on_nodes_with_few_replicas_resumes_within_3_s_of_its_return() {
     let delay = measure_resumption(SHARD_COUNT, 48);
     assert!(delay < Duration::from_secs(3), "the first credit took {delay:?}");
 }
+
+#[test]
+fn a_shard_on_nodes_with_many_replicas_resumes_within_3_s_of_its_return() {
+    let delay = measure_resumption(SHARD_COUNT, NODE_COUNT);
+    assert!(delay < Duration::from_secs(3), "the first credit took {delay:?}");
+}

@@ -15,7 +15,7 @@ impl Receiver {
                 ReceiveState::new(&ledger.incoming[peer as usize], ledger.backlogs.get(peer));
             link.was_unloaded = self.unloaded.contains(peer);
             link.is_unsynchronized = !link.was_unloaded;
-            self.links.get_or_insert_with(peer, || link);
+            self.links.get_or_insert_with(peer, || Box::new(link));
             self.update_shared_window(peer);
         }
     }

@@ -46,12 +46,12 @@ impl Sender {
     /// No entry in flight changes the pair of a link that is not loaded.
     #[inline(always)]
     pub(super) fn load_link(&mut self, ledger: &Ledger, peer: ShardId) -> &mut SendState {
-        self.links.get_or_insert_with(peer, || self.unloaded.create_link(ledger, peer))
+        self.links.get_or_insert_with(peer, || Box::new(self.unloaded.create_link(ledger, peer)))
     }
 
     pub(super) fn get_link(&self, ledger: &Ledger, peer: ShardId) -> Cow<'_, SendState> {
         let create_link = || Cow::Owned(self.unloaded.create_link(ledger, peer));
-        self.links.get(peer).map_or_else(create_link, Cow::Borrowed)
+        self.links.get(peer).map_or_else(create_link, |link| Cow::Borrowed(&**link))
     }
 
     pub fn count_loaded_links(&self) -> usize {
