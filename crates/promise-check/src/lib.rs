@@ -10,6 +10,7 @@ mod local;
 pub mod record;
 mod run;
 mod session;
+mod settle_drafts;
 mod settle_wallet;
 mod workload;
 

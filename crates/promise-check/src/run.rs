@@ -17,7 +17,8 @@ use crate::record::{
     Rewind, ShardIndex, ShardStatus, Transfer, compute_shard, is_issuer,
 };
 use crate::session::{ClusterSettings, EventCursor, RECOVERY_TIMEOUT, Session};
-use crate::settle_wallet::{settle_drafts, settle_wallet};
+use crate::settle_drafts::{pay_drafts_again, settle_drafts};
+use crate::settle_wallet::settle_wallet;
 use crate::workload::{
     ACCOUNTS_PER_SHARD, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, LARGE_BALANCE, LOW_BALANCE_INDEX,
     Payroll, PayrollAccounts, Role, SecondAsset, ShardAccounts, Workload, generate_id,
@@ -47,7 +48,7 @@ pub(crate) struct Load<'a> {
     pub cli: Option<Cli>,
     /// Transfers to settle on one shard before the load, and to resend during it.
     pub history_transfers: usize,
-    /// Leaves out tokens, payroll batches, closures and exports, which a rewind may lose.
+    /// Leaves out tokens, payroll files, closures and exports, which a rewind may lose.
     pub expects_rewind: bool,
     /// Adds holds, refunds, splits and reads of past times.
     pub has_wallet: bool,
@@ -59,6 +60,11 @@ pub(crate) struct Load<'a> {
 }
 
 impl Load<'_> {
+    /// After a rewind, only the command releases payroll.
+    fn has_drafts(&self) -> bool {
+        self.has_wallet && !self.is_upgrade_pending && (!self.expects_rewind || self.cli.is_some())
+    }
+
     fn list_case_groups(&self) -> BTreeSet<CaseGroup> {
         use CaseGroup::*;
         match self.cli {
@@ -155,9 +161,8 @@ pub(crate) fn record_run<'h>(
         })
         .transpose()?;
     let case_groups = load.list_case_groups();
-    let draft_accounts = (case_groups.contains(&CaseGroup::Drafts))
-        .then(|| PayrollAccounts::create(session.fork()))
-        .transpose()?;
+    let draft_accounts =
+        (load.has_drafts()).then(|| PayrollAccounts::create(session.fork())).transpose()?;
     let initial_audit = wait_until_credited(&mut session.fork())?;
     let mut workload =
         Workload::new(create_accounts(&mut session, &settings)?, settings.receipt_quota);
@@ -203,6 +208,9 @@ pub(crate) fn record_run<'h>(
     session.log_message("the load has ended; settling every transfer");
     settle_transfers(&mut session, &workload)?;
     settle_wallet(&mut session)?;
+    if let Some(cli) = load.cli.as_ref().filter(|_| load.expects_rewind && load.has_wallet) {
+        pay_drafts_again(&mut session, cli)?;
+    }
     settle_drafts(&mut session)?;
     if let Some(asset) = &workload.second_asset {
         session.retry_until("the audit of the second asset", |s| s.read_settled_audit(asset.id))?;
@@ -359,9 +367,15 @@ fn list_clients(node_count: usize, load: &Load) -> impl Iterator<Item = (Role, u
         }
     }
     if load.has_wallet && !load.is_upgrade_pending {
-        other_roles.extend([TransactionClient, TransactionClient, LimitedCustomer, Seizer]);
+        other_roles.extend([
+            TransactionClient,
+            TransactionClient,
+            LimitedCustomer,
+            Seizer,
+            DraftUploader,
+        ]);
         if !load.expects_rewind {
-            other_roles.extend([DraftUploader, Exporter]);
+            other_roles.push(Exporter);
         }
     }
     (node_roles.into_iter())

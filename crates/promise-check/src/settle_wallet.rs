@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 
-use crate::record::{AccountStatus, Call, CapturePayment, HoldAction, Payment, PayrollState};
+use crate::record::{AccountStatus, Call, CapturePayment, HoldAction, Payment};
 use crate::run::{RESEND_BATCH_SIZE, repeat_until_final};
 use crate::session::Session;
 use crate::workload::HIGH_MAX_FEE;
@@ -65,24 +65,6 @@ pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
         }
         session.retry_until(&format!("the closure of account {account} completes"), |session| {
             session.read_closure(account).filter(|c| c.status == AccountStatus::Closed)
-        })?;
-    }
-    Ok(())
-}
-
-/// Waits for each committed payroll, which must end without another request, and cancels each other draft.
-pub(crate) fn settle_drafts(session: &mut Session) -> Result<()> {
-    let drafts = session.operations.iter().filter_map(|operation| match &operation.call {
-        Call::UploadDraft(draft) => Some(draft.clone()),
-        _ => None,
-    });
-    for draft in Vec::from_iter(drafts) {
-        session.retry_until(&format!("the end of payroll {}", draft.index), |session| {
-            let state = session.read_payroll(&draft)?.state;
-            if state == PayrollState::Draft {
-                session.cancel_payroll(&draft);
-            }
-            state.has_ended().then(|| session.read_payroll_rows(&draft))?
         })?;
     }
     Ok(())

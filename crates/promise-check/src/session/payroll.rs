@@ -18,14 +18,14 @@ struct RowPage {
 
 impl Session<'_> {
     /// Records `draft` only if the cluster has confirmed its terms and every page.
-    pub fn upload_draft(&mut self, draft: &PayrollDraft) -> Option<()> {
+    pub fn upload_draft(&mut self, draft: &PayrollDraft, replace: bool) -> Option<()> {
         let (start, path) = (self.get_time(), format_path(draft));
         let mut terms =
             json!({ "row_count": draft.rows.len(), "expected_total": compute_total(&draft.rows) });
         if let Some(time) = draft.execute_at {
             terms["execute_at"] = json!(format_time(time));
         }
-        self.put_json(&path, &terms)?;
+        self.put_json(&format!("{path}?replace={replace}"), &terms)?;
         for (index, rows) in draft.rows.chunks(PAGE_LENGTH).enumerate() {
             let rows = rows.iter().map(|row| {
                 json!({ "reference": format!("E{}", row.amount), "account": row.to, "amount": row.amount })
@@ -39,8 +39,9 @@ impl Session<'_> {
         Some(())
     }
 
-    pub fn commit_draft(&mut self, draft: &PayrollDraft, allow_repeated_payee: bool) {
+    pub fn commit_draft(&mut self, draft: &PayrollDraft) {
         let (start, index) = (self.get_time(), draft.index);
+        let allow_repeated_payee = draft.rows[1..].iter().any(|row| row.to == draft.rows[0].to);
         let path =
             format!("{}/commit?allow_repeated_payee={allow_repeated_payee}", format_path(draft));
         match self.send_request(ApiRequest::new(&path, Some(""))) {

@@ -7,7 +7,7 @@ use rand::Rng;
 
 use super::Client;
 use super::payroll::{PAYEE_COUNT, PayrollAccounts};
-use crate::record::{Amount, Leg, PayrollDraft, UnixMs};
+use crate::record::{Amount, Call, Leg, Operation, PayrollDraft, UnixMs};
 
 /// Takes several blocks, so that faults and cancels meet a payroll that is paying.
 const LARGE_ROW_COUNT: usize = 1000;
@@ -18,9 +18,21 @@ const POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 impl Client<'_, '_> {
     pub(super) fn run_draft_step(&mut self) {
+        let counts = (self.session.operations.len(), self.session.malformed_replies.len());
+        self.submit_draft();
+        // A rewind can lose or cancel a payroll at any point, so only its final state is checked.
+        if self.workload.expects_rewind {
+            let is_reply =
+                |operation: &mut Operation| !matches!(operation.call, Call::UploadDraft(_));
+            self.session.operations.extract_if(counts.0.., is_reply).for_each(drop);
+            self.session.malformed_replies.truncate(counts.1);
+        }
+    }
+
+    fn submit_draft(&mut self) {
         let Some(accounts) = &self.workload.draft_accounts else { return };
         let draft = self.draw_draft(accounts);
-        if self.session.upload_draft(&draft).is_none() {
+        if self.session.upload_draft(&draft, false).is_none() {
             return;
         }
         let is_cancelled = self.rng.random_bool(0.2);
@@ -32,7 +44,7 @@ impl Client<'_, '_> {
             thread::sleep(delay);
             match is_cancel {
                 true => session.cancel_payroll(&draft),
-                false => session.commit_draft(&draft, draft.rows.len() > PAYEE_COUNT),
+                false => session.commit_draft(&draft),
             }
         });
         if self.rng.random_bool(0.3) {
