@@ -39,7 +39,8 @@ served the fork for good, and restarted peers adopted its placement and began to
 it meets more nodes at a version that it has reached. The real leader supersedes it, and its revocations are kept.
 
 Still open: an image from the seconds between `add-node` and the first placement change lists the new nodes, so nothing proves the rollback.
-In three runs, every shard stopped at the first contact and needed `recover-shard`.
+In three runs, every shard stopped at the first contact and needed `recover-shard`. It is a race, so it has no expected failure: a shard stopped in 1 of 16
+runs of a test on real nodes, and in 13 of 16 after 20 token creations on the image. The other runs ended healthy, with the real history.
 
 The cost: a drill on a copy of a one-node cluster can stop the live node, if the drill adds a node that reaches the live address.
 

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
+use std::time::Duration;
 
 use crate::load::{Load, start_cluster, start_load};
 use crate::support::{TestCluster, TestDirectory, wait_until};
@@ -175,28 +176,41 @@ fn trusted_disks_need_only_a_majority_after_a_power_loss() {
 /// Grows a cluster from one node to three, and pays account 1. Node 0 then starts alone, on an image
 /// from before the growth, which it cannot tell from a reboot.
 fn start_image_from_before_growth() -> TestCluster {
-    let directory =
-        TestDirectory::init_cluster(1, "--shards 2 --accounts 2 --initial-balance 1000");
-    let node_directory = get_node_directory(&directory.get_data_directory(), 0);
-    let run_script = |script| {
-        let status = Command::new("sh").args(["-ec", script]).current_dir(&node_directory).status();
-        assert!(status.unwrap().success(), "{script} failed");
-    };
-    let mut cluster = TestCluster::launch(directory);
-    cluster.nodes.kill_node(0).unwrap();
-    // The link keeps the file's identity, as the image of a block device would.
-    run_script("cp -a state image; ln -f state/node image");
-    cluster.nodes.start_node(0).unwrap();
+    let mut cluster = start_single_node();
+    take_image(&mut cluster);
     assert_eq!([cluster.add_node(), cluster.add_node()], [1, 2]);
-    wait_for_redundancy(&cluster);
-    cluster.run_command("transfer --from 0 --to 1 --amount 1").assert_code(0);
-
-    kill_nodes(&mut cluster, &NODES);
-    NODES.iter().for_each(|&node| cluster.nodes.erase_runtime_record(node).unwrap());
-    run_script("rm -r state; mv image state");
+    pay_and_restore_image(&mut cluster);
     start_nodes(&mut cluster, &[0], "Unproven");
     cluster.run_command("balance 1").assert_code(0).assert_contains("10.00");
     cluster
+}
+
+fn start_single_node() -> TestCluster {
+    let flags = "--shards 2 --accounts 2 --initial-balance 1000";
+    TestCluster::launch(TestDirectory::init_cluster(1, flags))
+}
+
+/// Runs `script` in the directory of node 0.
+fn run_script(cluster: &TestCluster, script: &str) {
+    let node_directory = get_node_directory(&cluster.directory.get_data_directory(), 0);
+    let status = Command::new("sh").args(["-ec", script]).current_dir(node_directory).status();
+    assert!(status.unwrap().success(), "{script} failed");
+}
+
+fn take_image(cluster: &mut TestCluster) {
+    cluster.nodes.kill_node(0).unwrap();
+    // The link keeps the file's identity, as the image of a block device would.
+    run_script(cluster, "cp -a state image; ln -f state/node image");
+    cluster.nodes.start_node(0).unwrap();
+}
+
+/// Leaves every node powered off.
+fn pay_and_restore_image(cluster: &mut TestCluster) {
+    wait_for_redundancy(cluster);
+    cluster.run_command("transfer --from 0 --to 1 --amount 1").assert_code(0);
+    kill_nodes(cluster, &NODES);
+    NODES.iter().for_each(|&node| cluster.nodes.erase_runtime_record(node).unwrap());
+    run_script(cluster, "rm -r state; mv image state");
 }
 
 fn wait_for_redundancy(cluster: &TestCluster) {
@@ -243,4 +257,26 @@ fn such_an_image_stops_its_shards_at_the_first_contact_if_it_has_confirmed_a_tra
     cluster.run_command(command).assert_code(0);
     wait_for_redundancy(&cluster);
     cluster.run_command("balance 1").assert_code(0).assert_contains("11.00");
+}
+
+#[test]
+#[should_panic(expected = "the recovered node has not noticed the added nodes")]
+fn known_issue_a_recovery_from_before_the_growth_ignores_the_added_nodes_that_have_rebooted() {
+    let mut cluster = start_single_node();
+    take_image(&mut cluster);
+    assert_eq!([cluster.add_node(), cluster.add_node()], [1, 2]);
+    pay_and_restore_image(&mut cluster);
+    run_script(&cluster, "cp -a state copy; rm -r state; mv copy state");
+    cluster.nodes.start_node(0).unwrap();
+    let command = &cluster.append_lost_nodes("cluster recover-shard --all --accept-data-loss");
+    wait_until("node 0 is recovered", || cluster.run_command(command).code == 0);
+    start_nodes(&mut cluster, &[1, 2], "Unproven");
+    // Contact takes under a second, and stops a shard that has two histories.
+    for _ in 0..20 {
+        std::thread::sleep(Duration::from_millis(500));
+        if !cluster.run_command("balance 1 --timeout 2s").stdout.contains("10.00") {
+            return;
+        }
+    }
+    panic!("the recovered node has not noticed the added nodes");
 }

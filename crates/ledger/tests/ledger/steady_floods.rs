@@ -54,13 +54,15 @@ fn submit_batch(cluster: &mut Cluster, stream: &Stream, ids: Range<u64>) -> Requ
 /// Returns each stream's results for `MEASURED_BLOCKS`, once for each of several ranges of a
 /// block's ticks in which its requests arrive. Checks that shard 0 uses its quota.
 fn run_streams(streams: &[Stream]) -> [Vec<Vec<TransferResult>>; 4] {
-    run_streams_with_delay(streams, 1)
+    run_streams_with(streams, 1, MEASURED_BLOCKS)
 }
 
-/// Like [`run_streams`], but each message takes a seeded random 1 to `delay_ticks_max` ticks.
-fn run_streams_with_delay(
+/// Like [`run_streams`], but each message takes a seeded random 1 to `delay_ticks_max` ticks, and the
+/// results are those of `result_blocks`.
+fn run_streams_with(
     streams: &[Stream],
     delay_ticks_max: u64,
+    result_blocks: Range<u64>,
 ) -> [Vec<Vec<TransferResult>>; 4] {
     [0..2, 4..6, 3..8, 0..TICKS_PER_BLOCK].map(|active_ticks| {
         let mut cluster = Cluster::new(SHARD_COUNT as u32, QUOTA);
@@ -76,7 +78,7 @@ fn run_streams_with_delay(
                     / (active_ticks.end - active_ticks.start);
                 let first_id = (index as u64) << 32 | tick << 16;
                 let request = submit_batch(&mut cluster, stream, first_id..first_id + count);
-                requests[index].extend(MEASURED_BLOCKS.contains(&block).then_some(request));
+                requests[index].extend(result_blocks.contains(&block).then_some(request));
             }
             cluster.run_tick();
             if MEASURED_BLOCKS.contains(&block) {
@@ -213,7 +215,7 @@ fn count_fully_charged_bids(light_count: u64, delay_ticks_max: u64) -> [usize; 4
     ];
     streams.extend((light_count > 0).then(|| create_transfer_stream(2, 0, light_count, 0)));
     let is_charged = |result: &&_| matches!(result, TransferResult::Saved { fee: HIGH_BID, .. });
-    run_streams_with_delay(&streams, delay_ticks_max)
+    run_streams_with(&streams, delay_ticks_max, MEASURED_BLOCKS)
         .map(|results| results[1].iter().filter(is_charged).count())
 }
 
@@ -231,4 +233,20 @@ fn high_bids_within_the_share_are_not_fully_charged_with_only_a_light_source_or_
 fn known_issue_round_trip_jitter_of_a_light_source_raises_the_fee_of_a_flooding_source() {
     let counts = count_fully_charged_bids(70, 2);
     assert_eq!(counts, [0; 4], "high bids within the share that paid max_fee, by active_ticks");
+}
+
+#[test]
+#[should_panic(expected = "high bids within the quota that paid max_fee at the start")]
+fn known_issue_high_bids_within_the_quota_are_fully_charged_at_the_start_of_a_flood() {
+    let streams = [
+        create_transfer_stream(1, 0, 3 * QUOTA, 0),
+        create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA * 9 / 10, HIGH_BID),
+    ];
+    let is_charged = |result: &&_| matches!(result, TransferResult::Saved { fee: HIGH_BID, .. });
+    let count_charged = |blocks| {
+        run_streams_with(&streams, 1, blocks).map(|it| it[1].iter().filter(is_charged).count())
+    };
+    assert_eq!(count_charged(MEASURED_BLOCKS), [0; 4], "charged in the steady blocks");
+    let counts = count_charged(0..MEASURED_BLOCKS.start);
+    assert_eq!(counts, [0; 4], "high bids within the quota that paid max_fee at the start");
 }

@@ -463,3 +463,23 @@ fn reads_continue_while_another_program_takes_every_freed_byte() {
     scenario.assert_convergence();
     assert_eq!(failed_read_index, None, "reads timed out with no free byte");
 }
+
+/// A vote is appended to the WAL, which only a snapshot could free.
+#[test]
+#[should_panic(expected = "no leader is elected without a free byte")]
+fn known_issue_elections_stop_while_another_program_takes_every_freed_byte() {
+    let node = NodeOptions::default();
+    let mut scenario = Scenario::with_options(ClusterOptions { node, ..create_options(1, 3) });
+    let transfers = scenario.settle_new_transfers(0, 1, 10);
+    let nodes = scenario.cluster.get_node_ids();
+    nodes.clone().for_each(|node| scenario.cluster.get_disk(node).set_capacity(Some(0)));
+    scenario.advance(Duration::from_secs(100));
+    let leader = scenario.cluster.find_leader(0).expect("the leader stays");
+    scenario.cluster.stop_node(leader, Stop::Kill);
+    scenario.advance(Duration::from_secs(30));
+    let next_leader = scenario.cluster.find_leader(0);
+
+    nodes.for_each(|node| scenario.cluster.get_disk(node).set_capacity(None));
+    scenario.assert_replayed(&transfers);
+    assert!(next_leader.is_some(), "no leader is elected without a free byte");
+}

@@ -5,7 +5,7 @@ mod checks;
 mod tests;
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -16,7 +16,7 @@ use serde_json::json;
 
 use self::checks::{
     CheckError, apply_drain, apply_removal, check_member, check_no_logged_retention,
-    check_no_retained_history, find_held_shards,
+    check_no_retained_history, find_held_shards, find_unconfirmed_recovery,
 };
 use super::{Refusal, fetch_overview};
 use crate::commands::status::describe_zones;
@@ -117,7 +117,9 @@ pub async fn remove_node(
     node: NodeId,
     is_loss_accepted: bool,
 ) -> anyhow::Result<()> {
+    let recovered_shard = OnceLock::new();
     let change = |map: &mut ClusterMap, overview: &Overview| {
+        recovered_shard.get_or_init(|| find_unconfirmed_recovery(overview, node));
         if !is_loss_accepted {
             check_no_logged_retention(overview, node)?;
         }
@@ -134,6 +136,13 @@ pub async fn remove_node(
     );
     if let Err(error) = record_removed_nodes(config_path, &map) {
         eprintln!("warning: add {node} to removed_nodes in {}: {error:#}", config_path.display());
+    }
+    if let Some(Some(shard)) = recovered_shard.get() {
+        eprintln!(
+            "warning: node {node} is down, and shard {shard} has been recovered. If the node has not \
+             run since, its disk may hold transfers that the ledger lacks; keep it until you have \
+             resent them"
+        );
     }
     print_state(context, node, "removed")
 }

@@ -342,6 +342,15 @@ fn a_stopped_node_that_retains_a_history_is_removed_only_with_accept_data_loss()
 }
 
 #[test]
+fn the_removal_of_a_node_that_a_recovery_did_not_reach_warns_of_its_history() {
+    let (mut cluster, nodes) = start_cluster(6);
+    lose_work(&mut cluster, nodes, |cluster| settle_new_transfer(cluster, 1, 3, 5));
+    cluster.run_json(&cluster.append_lost_nodes(RECOVER), 0);
+    let command = format!("cluster remove-node {}", nodes[0]);
+    cluster.run_command(&command).assert_code(0).assert_contains("shard 1 has been recovered");
+}
+
+#[test]
 fn a_node_is_not_removed_while_it_retains_a_history() {
     let (cluster, id) = create_retained_history();
     cluster.run_command("cluster drain-node 0").assert_code(0).assert_contains(&id);

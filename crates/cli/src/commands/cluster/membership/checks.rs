@@ -140,6 +140,14 @@ pub fn check_no_logged_retention(overview: &Overview, node: NodeId) -> Result<()
     }
 }
 
+/// Returns a recovered shard if `node` is down. A node retains its former history only once it has
+/// heard of the recovery, and no shard logs which nodes have yet to.
+pub fn find_unconfirmed_recovery(overview: &Overview, node: NodeId) -> Option<ShardId> {
+    let mut leaders = overview.get_shards().filter_map(|(shard, leader)| Some((shard, leader?)));
+    let (shard, _) = leaders.find(|(_, leader)| leader.summary.recovery.recovery_count > 0)?;
+    find_down_nodes(overview).contains(&node).then_some(shard)
+}
+
 pub fn check_member(map: &ClusterMap, node: NodeId) -> Result<(), CheckError> {
     map.is_member(node).then_some(()).ok_or(CheckError::NotMember(node))
 }
