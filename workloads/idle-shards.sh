@@ -11,7 +11,7 @@ process_ids=()
 
 clean_up() {
     kill -KILL "${process_ids[@]}" || true
-    wait 2>/dev/null
+    for process_id in "${process_ids[@]}"; do tail --pid "$process_id" --sleep-interval 0.1 -f /dev/null; done
     rm -rf "$directory"
 }
 trap clean_up EXIT
@@ -34,6 +34,7 @@ start_ms=$(get_time_ms)
 for node in 0 1 2 3 4 5; do
     "$bursa" node --data-dir "$directory/cluster/node-$node" 2>/dev/null &
     process_ids+=($!)
+    disown
 done
 # Each of these shards waits for the answers of all others.
 for payer in 0 1 2 3 4 5; do

@@ -7,7 +7,6 @@ use bursa_protocol::{BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPl
 
 use crate::history_maintainer::ScrubTarget;
 use crate::message::{Report, ShardMessage};
-use crate::raft_types::RaftMessageKind;
 use crate::reads::PendingRead;
 use crate::shard_outcome::ShardOutcome;
 
@@ -82,11 +81,6 @@ pub enum ShardInput {
 }
 
 impl ShardInput {
-    pub fn is_heartbeat_response(&self) -> bool {
-        matches!(self, Self::Message { message: ShardMessage::Raft(message), .. }
-            if message.kind == RaftMessageKind::HeartbeatResponse)
-    }
-
     pub fn is_ledger_request(&self) -> bool {
         matches!(
             self,

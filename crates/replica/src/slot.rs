@@ -112,10 +112,7 @@ impl ExecutorSlot {
     ) -> Option<&mut ShardExecutor> {
         // The most frequent inputs only add to the next entry.
         let is_request = input.is_ledger_request();
-        // Whatever a heartbeat response makes Raft send shows in the schedule.
-        let is_routine = matches!(input, ShardInput::PairMessage { .. })
-            || input.is_heartbeat_response() && self.idle_ticks.is_settled();
-        self.is_poll_requested |= !is_request && !is_routine;
+        self.is_poll_requested |= !is_request && !matches!(input, ShardInput::PairMessage { .. });
         self.idle_ticks.observe_input(&input);
         self.schedule = None;
         match &mut self.state {
