@@ -301,3 +301,9 @@ Two of 5000000..5100000 failed, with 1,610,353 faults in all.
 |---|---|---|
 | 5048633 | A shard is still degraded after 60 s | A learner had 75 segments to repair, and each waited a second for a silent source. The source that completed the last repair is now asked first, and the seed passes with that. |
 | 5091773 | A learner cannot read a segment | A sole voter was rolled back and sealed the segment again with other events. The learner kept the former list of segments. It now compares its files with each new leader's list. |
+
+## A failed relink of retained segments (product)
+
+Seed 71006526 at `6731f75a` was the one failure of 30,000. A node rebooted during a rebuild, and a write error stopped its start from linking the retained
+segments back. The start only logged that, so the replica's snapshot named another history's files, and a recovery from it would have had an unreadable history.
+The start now fails, as it does for any other write error. A full disk still does not stop it.

@@ -141,6 +141,11 @@ fn load_replica(
         && let Err(error) =
             restore_retained_segments(&context.store.disk, shard, &machine.history.get_view())
     {
+        // A node must start on a full disk. Reads of those segments then fail their checksums.
+        let error = StorageError::from(error);
+        if !error.is_disk_full() {
+            return Err(error);
+        }
         tracing::warn!(shard, %error, "restoring the retained segments failed");
     }
     if let Some(promise) = promise {

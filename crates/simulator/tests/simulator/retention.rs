@@ -195,6 +195,15 @@ fn a_replica_whose_rebuild_was_interrupted_has_its_own_segments_when_it_is_recov
 
         scenario.expect_loss([0], Loss::Noticed).unwrap();
         (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+        // A start that cannot link the segments back must not open with those of the rebuild.
+        for write_count in 0..25 {
+            scenario.cluster.fail_writes_after(leader, write_count, None);
+            scenario.cluster.start_node(leader);
+            if let Some(history) = scenario.cluster.get_history(leader, 0) {
+                history.get_events(0, expected.len()).unwrap();
+            }
+            scenario.cluster.stop_node(leader, Stop::Kill);
+        }
         scenario.cluster.start_node(leader);
         scenario.advance(Duration::from_secs(3));
         if scenario.get_replica(leader, 0).summary.unwrap().recovery.recovery_count == 0 {
