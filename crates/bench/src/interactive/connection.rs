@@ -82,7 +82,7 @@ impl Connection {
         }
     }
 
-    /// It must have capacity.
+    /// It must have capacity. With HTTP/2, the request leaves with [`Self::flush_requests`].
     pub fn send_request(
         &mut self,
         endpoint: &Endpoint,
@@ -94,10 +94,15 @@ impl Connection {
         match &mut self.session {
             Session::Connecting => unreachable!("the connection has no capacity"),
             Session::Http1(it) => it.send_request(&endpoint.http1_head, request, ticket, output),
-            Session::Http2(it) => {
-                it.send_request(&endpoint.http2_head, request, ticket, output, on_end)?
-            }
+            Session::Http2(it) => it.queue_request(&endpoint.http2_head, request, ticket, on_end),
         }
+        if output.is_empty() { Ok(()) } else { Ok(self.write_output(output)?) }
+    }
+
+    /// Sends the queued requests in one write.
+    pub fn flush_requests(&mut self, Buffers { output, .. }: &mut Buffers) -> anyhow::Result<()> {
+        let Session::Http2(session) = &mut self.session else { return Ok(()) };
+        session.poll_driver(output)?;
         Ok(self.write_output(output)?)
     }
 

@@ -105,18 +105,17 @@ impl Session {
         self.is_closing && self.streams.is_empty()
     }
 
-    pub fn send_request(
+    /// The request leaves with the next call of [`Self::poll_driver`].
+    pub fn queue_request(
         &mut self,
         head: &CommonHead,
         request: &HttpRequest,
         ticket: Ticket,
-        output: &mut Vec<u8>,
         on_end: &mut impl OnEnd,
-    ) -> anyhow::Result<()> {
+    ) {
         let Ok(response) = self.open_stream(head, request) else {
             self.is_closing = true;
-            on_end(ticket, None);
-            return Ok(());
+            return on_end(ticket, None);
         };
         let key = self.streams.insert(Stream { ticket, stage: Stage::Head(response) });
         if key == self.wakers.len() {
@@ -124,7 +123,6 @@ impl Session {
             self.wakers.push(Arc::new(StreamWaker { key, woken_keys }).into());
         }
         self.poll_stream(key, on_end);
-        self.poll_driver(output)
     }
 
     pub fn receive(
@@ -138,10 +136,11 @@ impl Session {
         if self.stream_count_max == 0 {
             self.stream_count_max = self.sender.current_max_send_streams().min(STREAM_COUNT_MAX);
         }
-        // The window updates that this causes leave with the next poll of the driver.
         while let Some(key) = { self.woken_keys.lock().pop() } {
             self.poll_stream(key, on_end);
         }
+        // Window updates leave with the next poll of the driver. The input that the server can still
+        // send causes one, since `h2` grants more when half of a window is used.
         Ok(())
     }
 
@@ -152,6 +151,7 @@ impl Session {
         output: &mut Vec<u8>,
         on_end: &mut impl OnEnd,
     ) -> anyhow::Result<()> {
+        let stream_count = self.streams.len();
         self.streams.retain(|_, stream| {
             let is_open = stream.ticket.deadline > now;
             if !is_open {
@@ -159,7 +159,7 @@ impl Session {
             }
             is_open
         });
-        self.poll_driver(output)
+        if self.streams.len() == stream_count { Ok(()) } else { self.poll_driver(output) }
     }
 
     fn open_stream(
@@ -183,7 +183,7 @@ impl Session {
         Ok(response)
     }
 
-    fn poll_driver(&mut self, output: &mut Vec<u8>) -> anyhow::Result<()> {
+    pub fn poll_driver(&mut self, output: &mut Vec<u8>) -> anyhow::Result<()> {
         std::mem::swap(output, &mut self.buffers.borrow_mut().output);
         let poll = self.driver.poll_unpin(&mut Context::from_waker(Waker::noop()));
         std::mem::swap(output, &mut self.buffers.borrow_mut().output);

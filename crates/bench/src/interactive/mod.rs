@@ -218,12 +218,13 @@ impl<'a> InteractiveBenchmark<'a> {
             u64::MAX,
             get_core_count(),
         )?;
-        let cores_per_thread = if self.cluster.nodes.is_some() { 2 } else { 1 };
+        // Beside local nodes, further threads would only wait for a core.
+        let eighths_of_cores = if self.cluster.nodes.is_some() { 3 } else { 8 };
         let options = GeneratorOptions {
             config: &self.cluster.config,
             part: self.options.part,
             shards: &self.shards,
-            thread_count_max: get_core_count().div_ceil(cores_per_thread),
+            thread_count_max: (get_core_count() * eighths_of_cores).div_ceil(8),
         };
         Generator::start(&self.client, readiness, (&plan, &reads), options).await
     }

@@ -35,6 +35,8 @@ pub struct Pool {
     /// Indexed by token.
     slots: Vec<Slot>,
     nodes: Vec<NodePool>,
+    /// The slots that have taken a request since the last flush.
+    unflushed_slots: Vec<usize>,
     buffers: Buffers,
     next_scan: Instant,
     readiness: Arc<Readiness>,
@@ -137,6 +139,7 @@ impl Pool {
             events: Events::with_capacity(EVENT_COUNT_MAX),
             slots,
             nodes,
+            unflushed_slots: Vec::new(),
             buffers: Buffers::default(),
             next_scan: Instant::now(),
             readiness,
@@ -190,7 +193,7 @@ impl Pool {
         }
     }
 
-    /// `index` must be the last result of [`Self::acquire_slot`].
+    /// `index` must be the last result of [`Self::acquire_slot`]. [`Self::flush_requests`] must follow.
     pub fn send_request(
         &mut self,
         index: usize,
@@ -203,6 +206,19 @@ impl Pool {
         let endpoint = &self.nodes[*node].endpoint;
         let result = connection.send_request(endpoint, request, ticket, &mut self.buffers, on_end);
         self.update_slot(index, result, on_end);
+        self.unflushed_slots.push(index);
+    }
+
+    /// Connections are used in turn, so requests share a write only if the thread has a backlog.
+    pub fn flush_requests(&mut self, on_end: &mut impl OnEnd) {
+        self.unflushed_slots.sort_unstable();
+        self.unflushed_slots.dedup();
+        while let Some(index) = self.unflushed_slots.pop() {
+            if let Some(connection) = &mut self.slots[index].connection {
+                let result = connection.flush_requests(&mut self.buffers);
+                self.update_slot(index, result, on_end);
+            }
+        }
     }
 
     /// Serves the connections for a short time, while no request is open.

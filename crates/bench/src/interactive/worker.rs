@@ -34,7 +34,7 @@ const SLEEP_MIN: Duration = Duration::from_micros(100);
 
 /// A busy thread wakes only this often, so that many sends and responses share a wake-up. That adds
 /// up to twice as much to a latency.
-const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+const BATCH_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Requests per second from which a thread is busy.
 const BATCHING_RATE_MIN: f64 = 5000.0;
@@ -43,7 +43,7 @@ const BATCHING_RATE_MIN: f64 = 5000.0;
 const SLEEP_MAX: Duration = Duration::from_millis(2);
 
 /// A thread that lags handles responses after each of these many sends.
-const BURST_LENGTH_MAX: usize = 128;
+const BURST_LENGTH_MAX: usize = 256;
 
 /// The most transfers and reads in a thread's queues. It exceeds the load of one `REQUEST_TIMEOUT`,
 /// so that a slow node does not delay the requests to the others.
@@ -225,6 +225,7 @@ impl Worker {
                 wait = None;
             }
         }
+        self.pool.flush_requests(&mut |ticket, response| self.state.end_request(ticket, response));
         wait
     }
 
