@@ -3,8 +3,8 @@
 //! Its leaders build their entries together, in a round. One append holds those, and whatever its
 //! followers have received since the previous one. When it completes, one packet per peer carries the
 //! entries, the acknowledgements and the pair messages. Short intervals cut latency; long ones cut the
-//! cost per transfer. They follow the rate of records and the measured load of the core's thread, and
-//! are zero on an idle node. See journal/pacing.md.
+//! cost per transfer. They follow the rates of records and reads and the measured load of the core's
+//! thread, and are zero on an idle node. See journal/pacing.md.
 
 use std::time::Duration;
 
@@ -27,6 +27,12 @@ const RATE_POINTS: [(f64, Duration); 5] = [
     (RECORDS_PER_SECOND_MAX, Duration::from_millis(32)),
 ];
 const RECORDS_PER_SECOND_MAX: f64 = 2_000_000.0;
+
+/// Many small reads take most of a machine's CPU time on its client threads, so rounds then yield theirs.
+/// The interval grows by this for each read per second beyond the free rate (journal/connection-pacing.md).
+const INTERVAL_PER_READ_RATE: Duration = Duration::from_micros(1);
+const FREE_READS_PER_SECOND: f64 = 10_000.0;
+const READS_PER_SECOND_MAX: f64 = 30_000.0;
 
 /// An entry costs its three replicas about 100 µs, whatever it holds. So each one beyond a free number
 /// delays the next round, up to a multiple of the rate's interval, which is zero on an idle node.
@@ -56,14 +62,21 @@ pub struct Pacer {
     interval_max: Duration,
     /// A moving average.
     busy_permille: u32,
-    /// A moving average, with the time and the total of its last sample.
-    records_per_second: f64,
-    last_sample: (Duration, u64),
+    record_rate: AverageRate,
+    read_rate: AverageRate,
     peer_count: u32,
     next_append: Duration,
     pub last_round: Duration,
     pub next_round: Duration,
     pub next_flush: Duration,
+}
+
+/// A moving average of a counter's rate.
+#[derive(Default)]
+struct AverageRate {
+    per_second: f64,
+    /// The time and the counter's total.
+    last_sample: (Duration, u64),
 }
 
 impl Pacer {
@@ -72,8 +85,8 @@ impl Pacer {
             fixed_interval,
             interval_max: (block_interval / ROUNDS_PER_BLOCK_MIN).max(WAIT_MIN),
             busy_permille: 0,
-            records_per_second: 0.0,
-            last_sample: (Duration::ZERO, 0),
+            record_rate: AverageRate::default(),
+            read_rate: AverageRate::default(),
             peer_count: 0,
             next_append: Duration::ZERO,
             last_round: Duration::ZERO,
@@ -92,15 +105,16 @@ impl Pacer {
 
     /// Takes the total of the node's replicas, which jumps when one is installed or removed.
     pub fn record_event_count(&mut self, event_count: u64, now: Duration) {
-        let (last_time, last_count) = std::mem::replace(&mut self.last_sample, (now, event_count));
-        let elapsed = (now - last_time).max(TICK_INTERVAL);
-        let rate = event_count.saturating_sub(last_count) as f64 / elapsed.as_secs_f64();
-        let average = (3.0 * self.records_per_second + rate) / 4.0;
-        self.records_per_second = average.min(RECORDS_PER_SECOND_MAX);
+        self.record_rate.record_total(event_count, now, RECORDS_PER_SECOND_MAX);
+    }
+
+    /// Takes the total since the node started.
+    pub fn record_read_count(&mut self, read_count: u64, now: Duration) {
+        self.read_rate.record_total(read_count, now, READS_PER_SECOND_MAX);
     }
 
     pub fn get_records_per_second(&self) -> f64 {
-        self.records_per_second
+        self.record_rate.per_second
     }
 
     /// Returns the time in which the node can afford a packet to every peer. It grows without bound
@@ -109,7 +123,7 @@ impl Pacer {
         let unloaded = INTERVAL_PER_PEER * self.peer_count;
         let loaded = unloaded * 1_000_000 / (1000 - self.busy_permille).max(1).pow(2);
         // With many peers, the packets also cost time that the core's load does not show.
-        let traffic_share = (self.records_per_second / ALL_PEERS_RECORDS_PER_SECOND).min(1.0);
+        let traffic_share = (self.record_rate.per_second / ALL_PEERS_RECORDS_PER_SECOND).min(1.0);
         loaded - unloaded + unloaded.mul_f64(if self.is_small() { 0.0 } else { traffic_share })
     }
 
@@ -120,7 +134,7 @@ impl Pacer {
     fn get_rate_interval(&self) -> Duration {
         let get_increase = |points: &[(f64, Duration)]| {
             let ((low_rate, low), (high_rate, high)) = (points[0], points[1]);
-            let share = (self.records_per_second - low_rate) / (high_rate - low_rate);
+            let share = (self.record_rate.per_second - low_rate) / (high_rate - low_rate);
             (high - low).mul_f64(share.clamp(0.0, 1.0))
         };
         RATE_POINTS.windows(2).map(get_increase).sum()
@@ -130,9 +144,10 @@ impl Pacer {
     pub fn get_interval(&self) -> Duration {
         // A relayed message takes two flushes, so more rounds would not speed it up.
         let flush_count = if self.is_small() { 1 } else { 2 };
-        self.limit_interval(
-            (self.get_packet_interval() * flush_count).max(self.get_rate_interval()),
-        )
+        let excess_read_rate = (self.read_rate.per_second - FREE_READS_PER_SECOND).max(0.0);
+        let rate_interval =
+            self.get_rate_interval().max(INTERVAL_PER_READ_RATE.mul_f64(excess_read_rate));
+        self.limit_interval((self.get_packet_interval() * flush_count).max(rate_interval))
     }
 
     fn limit_interval(&self, interval: Duration) -> Duration {
@@ -184,6 +199,15 @@ impl Pacer {
     }
 }
 
+impl AverageRate {
+    fn record_total(&mut self, total: u64, now: Duration, per_second_max: f64) {
+        let (last_time, last_total) = std::mem::replace(&mut self.last_sample, (now, total));
+        let elapsed = (now - last_time).max(TICK_INTERVAL);
+        let rate = total.saturating_sub(last_total) as f64 / elapsed.as_secs_f64();
+        self.per_second = ((3.0 * self.per_second + rate) / 4.0).min(per_second_max);
+    }
+}
+
 fn omit_short_wait(wait: Duration) -> Duration {
     if wait < WAIT_MIN { Duration::ZERO } else { wait }
 }
@@ -219,6 +243,18 @@ mod tests {
         assert_eq!(get_interval(5, 200, 115_000).as_millis(), 24);
         assert_eq!(get_interval(5, 200, 1_000_000), Duration::from_millis(32));
         assert_eq!(get_interval(5, 1000, 0), Duration::from_millis(100));
+    }
+
+    #[test]
+    fn only_a_high_rate_of_reads_lengthens_the_interval() {
+        let get_interval_ms = |reads_per_second: f64| {
+            let mut pacer = create_pacer(5, 0, 0);
+            for now in (1..100).map(|tick| TICK_INTERVAL * tick) {
+                pacer.record_read_count((reads_per_second * now.as_secs_f64()) as u64, now);
+            }
+            pacer.get_interval().as_millis()
+        };
+        assert_eq!([9_000.0, 15_500.0, 1e6].map(get_interval_ms), [0, 5, 20]);
     }
 
     #[test]

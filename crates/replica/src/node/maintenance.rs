@@ -46,6 +46,7 @@ impl Node {
         );
         let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
         self.pacer.record_event_count(event_count, self.services.get_time());
+        self.pacer.record_read_count(self.services.counters.reads, self.services.get_time());
         self.adjust_bulk_rate();
         let NodeServices { health, context, .. } = &mut self.services;
         let needs_peers = summaries.iter().any(|summary| !summary.is_sole_voter);
