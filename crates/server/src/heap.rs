@@ -7,6 +7,7 @@ use std::hint::black_box;
 use std::sync::mpsc;
 use std::{io, thread};
 
+use bursa_budget::lower_thread_priority;
 use bursa_protocol::{Amount, ClusterMap, NodeId};
 
 use crate::process::spawn_thread;
@@ -62,6 +63,8 @@ pub fn prefault_heap(
     spawn_thread("prefault", move || {
         let chunks = allocate_chunks(total_bytes - startup_bytes);
         drop(sender);
+        // The node already serves, possibly on a full machine.
+        lower_thread_priority();
         chunks.into_iter().for_each(|mut chunk| touch_chunk(&mut chunk));
     })?;
     // The thread signals by dropping the sender.
