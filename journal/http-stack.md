@@ -80,5 +80,4 @@ that followed are 2.5 ms under load and 1 ms. Latencies are the bystanders' p50/
 - **HTTP/1.1 at 1.0** does not recover from the kill within the run. Five nodes have 13,650 connections, which at 241,000 requests/s allow a mean latency of 57 ms, so a backlog drains slowly.
 - **A lower priority costs statements their tail on a full machine:** a p99 of 279 ms against 121 for balances.
 
-Not tried: an executor that polls hyper's streams in their connection's task, one write for several long HTTP/2 responses, a faster JSON parser in the generator (10% of its time), and an allocator
-that reuses the newest freed block.
+[Connection pacing](connection-pacing.md) continues, with pinning, another allocator and an executor for streams. A faster JSON parser in the generator (10% of its time) was not tried.

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bursa_gateway::FlushSchedule;
+use bursa_gateway::{FlushSchedule, get_connection_interval};
 use parking_lot::Mutex;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep_until};
@@ -29,6 +29,11 @@ impl Pacer {
     pub fn delay_poll(&self) {
         let delay = self.schedule.lock().take_poll_delay(self.get_open_count(), self.get_time());
         std::thread::sleep(delay);
+    }
+
+    /// Returns the least time between two polls of a client's HTTP/2 connection, if there is one.
+    pub fn get_connection_interval(&self) -> Option<Duration> {
+        get_connection_interval(self.get_open_count())
     }
 
     pub(crate) fn get_time(&self) -> Duration {

@@ -10,6 +10,10 @@ const DELAY_PER_OPEN_REQUEST: Duration = Duration::from_micros(25);
 const DELAY_MIN: Duration = Duration::from_millis(1);
 const DELAY_MAX: Duration = Duration::from_millis(5);
 
+/// With fewer open requests, a thread has CPU time to spare, and its connections are not paced.
+const PACED_OPEN_COUNT_MIN: u32 = 200;
+const CONNECTION_INTERVAL_MAX: Duration = Duration::from_millis(12);
+
 /// All connections of a thread flush together, so that the thread wakes once for them.
 #[derive(Debug, Default)]
 pub struct FlushSchedule {
@@ -38,8 +42,17 @@ impl FlushSchedule {
     }
 }
 
+/// Returns the least time between two polls of a client's HTTP/2 connection, if there is one.
+pub fn get_connection_interval(open_count: u32) -> Option<Duration> {
+    get_delay(open_count.saturating_sub(PACED_OPEN_COUNT_MIN), CONNECTION_INTERVAL_MAX)
+}
+
 fn get_flush_delay(open_count: u32) -> Option<Duration> {
-    Some(DELAY_MAX.min(DELAY_PER_OPEN_REQUEST * open_count)).filter(|&delay| delay >= DELAY_MIN)
+    get_delay(open_count, DELAY_MAX)
+}
+
+fn get_delay(request_count: u32, delay_max: Duration) -> Option<Duration> {
+    Some(delay_max.min(DELAY_PER_OPEN_REQUEST * request_count)).filter(|&delay| delay >= DELAY_MIN)
 }
 
 #[cfg(test)]
@@ -53,6 +66,16 @@ mod tests {
         assert_eq!(schedule.get_flush_time(80, ms(10)), Some(ms(12)));
         assert_eq!(schedule.get_flush_time(160, ms(11)), Some(ms(12)));
         assert_eq!(schedule.get_flush_time(100_000, ms(12)), Some(ms(12) + DELAY_MAX));
+    }
+
+    #[test]
+    fn connections_are_paced_by_the_open_requests_above_the_minimum() {
+        let intervals =
+            [0, 80, 100_000].map(|excess| get_connection_interval(PACED_OPEN_COUNT_MIN + excess));
+        assert_eq!(
+            intervals,
+            [None, Some(Duration::from_millis(2)), Some(CONNECTION_INTERVAL_MAX)]
+        );
     }
 
     #[test]

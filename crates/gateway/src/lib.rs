@@ -7,7 +7,7 @@ mod load_shedder;
 mod read_batcher;
 
 pub use batch_gate::{BATCH_WAIT_TIMEOUT, BatchEnd, BatchGate};
-pub use flush_schedule::FlushSchedule;
+pub use flush_schedule::{FlushSchedule, get_connection_interval};
 pub use load_shedder::{LoadShedder, RequestClass, SAMPLE_INTERVAL};
 pub use read_batcher::{
     OutgoingBatch, READ_ATTEMPT_COUNT_MAX, ReadBatcher, ReadRoute, is_batchable,

@@ -266,9 +266,15 @@ impl Process {
             connections: ConnectionTable::new(limits.client_count),
             http_budget: MemoryBudget::new(CLIENT_BUDGET_BYTES),
         };
-        let runtimes = self.client_threads.get_runtimes().iter().cloned();
-        let threads = runtimes.zip(gateway.thread_clients).collect();
-        let http = HttpServer::start(clients.listener, client_tls, api, threads, sessions, limits);
+        let http = HttpServer::start(
+            clients.listener,
+            client_tls,
+            api,
+            &self.client_threads,
+            gateway.thread_clients,
+            sessions,
+            limits,
+        );
         Ok(RunningNode { inbox, http, failure })
     }
 

@@ -10,7 +10,7 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use bursa_api::{Api, ApiState, Authenticator, Problem};
 use bursa_budget::MemoryBudget;
-use bursa_client::Client;
+use bursa_client::{Client, Pacer};
 use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL, offers_protocol};
 use hyper_util::rt::TokioIo;
 use rustls::server::Acceptor;
@@ -23,7 +23,7 @@ use tokio_rustls::LazyConfigAcceptor;
 use super::handshake_queue::HandshakeQueue;
 use super::http_connection::serve_http;
 use super::socket::ClientSocket;
-use super::{Principal, Sessions};
+use super::{ClientThreads, Principal, Sessions};
 use crate::connection_table::{Connection, ConnectionTable};
 use crate::socket::{accept_connection, adopt_stream, configure_client_stream};
 use crate::tls::Tls;
@@ -51,6 +51,13 @@ struct UpgradeState {
     sessions: Arc<Sessions>,
 }
 
+/// What serves the connections of one client thread.
+struct HttpThread {
+    runtime: Handle,
+    api: Api,
+    pacer: Arc<Pacer>,
+}
+
 /// The limits of the client port.
 pub struct ClientLimits {
     pub connections: Arc<ConnectionTable>,
@@ -59,12 +66,13 @@ pub struct ClientLimits {
 }
 
 impl HttpServer {
-    /// Must be called within a client runtime. `threads` has each thread's runtime and gateway client.
+    /// Must be called within a client runtime. `clients` has the gateway client of each of `threads`.
     pub fn start(
         listener: TcpListener,
         tls: Option<Tls>,
         api: ApiState,
-        threads: Vec<(Handle, Client)>,
+        threads: &ClientThreads,
+        clients: Vec<Client>,
         sessions: Arc<Sessions>,
         limits: ClientLimits,
     ) -> Self {
@@ -74,9 +82,11 @@ impl HttpServer {
         let authenticator = Arc::new(Authenticator::new(&api.client));
         let state = UpgradeState { authenticator, sessions };
         let upgrade = get(upgrade_connection).with_state(state);
-        let (runtimes, clients): (Vec<_>, _) = threads.into_iter().unzip();
         let apis = Api::create_instances(api, clients, &Router::new().route(UPGRADE_PATH, upgrade));
-        let threads = runtimes.into_iter().zip(apis).collect();
+        let runtimes = threads.get_runtimes().iter().cloned();
+        let threads = (runtimes.zip(apis).zip(threads.get_pacers().iter().cloned()))
+            .map(|((runtime, api), pacer)| HttpThread { runtime, api, pacer })
+            .collect();
         let (shutdown, mut receiver) = watch::channel(());
         let accept_loop = accept_connections(listener, tls, threads, limits, receiver.clone());
         tokio::spawn(async move {
@@ -99,13 +109,13 @@ impl HttpServer {
 async fn accept_connections(
     listener: TcpListener,
     tls: Option<Tls>,
-    threads: Vec<(Handle, Api)>,
+    threads: Vec<HttpThread>,
     limits: ClientLimits,
     shutdown: watch::Receiver<()>,
 ) {
     let turn_count = TLS_HANDSHAKES_PER_THREAD * threads.len();
     let tls = tls.map(|tls| (tls, HandshakeQueue::start(turn_count)));
-    for (runtime, api) in threads.iter().cycle() {
+    for HttpThread { runtime, api, pacer } in threads.iter().cycle() {
         let (stream, address) = accept_connection(&listener).await;
         if let Err(error) = configure_client_stream(&stream, SILENCE_TIMEOUT) {
             tracing::debug!(%address, %error, "cannot configure a client connection");
@@ -114,10 +124,11 @@ async fn accept_connections(
         let slot = limits.connections.admit_connection(limits.http_budget.add_connection()).await;
         let connection = Arc::clone(&slot.connection);
         let (tls, api, shutdown) = (tls.clone(), api.clone(), shutdown.clone());
+        let pacer = Arc::clone(pacer);
         runtime.spawn(async move {
             let serve = async {
                 let socket = ClientSocket::new(adopt_stream(stream)?, slot);
-                serve_socket(socket, &connection, tls, api, shutdown).await
+                serve_socket(socket, &connection, tls, api, &pacer, shutdown).await
             };
             match connection.run_until_evicted(serve).await {
                 None => tracing::debug!(%address, "client connection evicted"),
@@ -133,10 +144,11 @@ async fn serve_socket(
     connection: &Arc<Connection>,
     tls: Option<(Tls, HandshakeQueue)>,
     api: Api,
+    pacer: &Pacer,
     shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     let Some((tls, queue)) = tls else {
-        return serve_http(socket, connection, api, shutdown).await;
+        return serve_http(socket, connection, api, pacer, shutdown).await;
     };
     let handshake = queue.run_handshake(async {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
@@ -147,7 +159,7 @@ async fn serve_socket(
     });
     let mut stream = Box::pin(timeout(TLS_HANDSHAKE_TIMEOUT, handshake)).await??;
     stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES));
-    serve_http(stream, connection, api, shutdown).await
+    serve_http(stream, connection, api, pacer, shutdown).await
 }
 
 async fn upgrade_connection(

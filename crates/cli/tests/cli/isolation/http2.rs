@@ -120,6 +120,33 @@ fn a_long_poll_and_an_unread_export_block_no_other_stream() {
     });
 }
 
+/// The open transfers make the thread pace the connection, and the upload needs many of its polls.
+#[test]
+fn a_paced_connection_completes_a_large_upload_and_its_open_transfers() {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(3, INIT_FLAGS));
+    let target = create_target(cluster.nodes.get_client_config());
+    let connection = cluster.block_on(Http2Connection::open(&target, &Builder::new()));
+    assert_eq!(cluster.block_on(connection.send_transfer(1, 3)), "credited");
+    [1, 2].into_iter().for_each(|node| cluster.nodes.pause_node(node).unwrap());
+    let mut transfers = Box::pin(join_all((0..255).map(|_| connection.send_transfer(1, 3))));
+    let (status, problem) = cluster.block_on(async {
+        let upload = async {
+            let head = connection.create_head("POST", "/v1/transfers");
+            let (response, mut stream) = connection.send_head(head).await.unwrap();
+            stream.send_data(format!("{}{{}}", " ".repeat(2 << 20)).into(), true).unwrap();
+            read_response(response).await
+        };
+        tokio::select! {
+            biased;
+            statuses = &mut transfers => panic!("transfers ended without a quorum: {statuses:?}"),
+            response = upload => response,
+        }
+    });
+    assert!(status == 400 && problem.contains("transfers"), "{status}: {problem}");
+    [1, 2].into_iter().for_each(|node| cluster.nodes.resume_node(node).unwrap());
+    assert_eq!(cluster.block_on(transfers), vec![json!("credited"); 255]);
+}
+
 #[test]
 fn an_oversized_head_or_body_fails_only_its_stream() {
     let (cluster, target) = start_node();

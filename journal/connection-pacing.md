@@ -1,0 +1,64 @@
+# Pacing HTTP/2 connections and rounds
+
+## Problem
+
+At 100,000 transfers/s the interactive payday took 109 µs of CPU per request, 75 in the nodes and 34 in the generator, and the machine is full at 27 busy cores
+([the HTTP stack](http-stack.md)). A profile of a client thread had 35% in the kernel, 28% in `h2` and 20% in Bursa, with no function of Bursa's above 1%. So no local fix is worth much.
+But a connection gets a request only every 4 ms, and nearly each one had its own read, poll, TLS record and write, at both ends. The deadlines left room: a read's p99 was 39 ms of 100.
+
+## Method
+
+Release builds on an otherwise idle virtual machine with 32 cores, one run per row, with 400,000 accounts, 6 million prefilled transfers and 10 s of load, or 25 s with the kill. No run had a violation.
+Cores are sampled from `/proc` for 4 s. **The host withheld up to 7 cores during a sample ("stolen").** That moves latency more than any change below, and it lowers the CPU time per request, since
+threads that wait form larger batches. Differences under 5% mean nothing.
+
+## What did not help
+
+HTTP/2 at `--scale 1`, on `6731f75a` with one switch for each experiment. "Waiting" is the time of client and generator threads in run queues.
+
+| Experiment | Client threads, generator: cores | Waiting | Idle | Stolen | Balances: p50/p99, ms |
+|---|---|---|---|---|---|
+| `SCHED_BATCH` for client and generator threads | 12.7, 8.2 | 12.9 | 5.5 | 0.1 | 38/136 |
+| Each node on 4 cores of its own, the generator on 8 | 13.0, 7.8 | 14.3 | 4.4 | 2.5 | 288/1,007 |
+| 18 client and 12 generator threads, each pinned to a core | 13.1, 9.0 | 3.0 | 3.7 | 2.9 | 49/169 |
+| 12 client and 10 generator threads | 11.6, 8.8 | 0.3 | 5.5 | 0.8 | 47/168 |
+| Flushes to peers every 10 ms instead of 5, and the generator wakes every 3 ms | 12.6, 8.2 | 9.2 | 5.7 | 0.4 | 39/102 |
+| Socket polls every 5 ms instead of 2.5, that generator, and scans at normal priority | 12.9, 8.5 | 11.4 | 4.7 | 0.7 | 51/155 |
+
+- **Pinning moves the wait** to the core threads, which then waited as long as they ran. The idle cores fit Linux's rule of not searching for an idle core above 85% utilization. That was not verified.
+- **Twelve client threads never wait, but they are saturated,** and a killed node leaves ten.
+- **A longer poll interval of the whole thread delays every hop,** and a read has up to five.
+
+## What each change gained
+
+Each row adds to the one above, with three client threads per node and a generator of 12 threads that wake every 2 ms.
+
+| Change | Client threads: user, kernel cores | Generator | Core and WAL threads | Node µs per request | Stolen | Kept |
+|---|---|---|---|---|---|---|
+| None | 8.7, 2.8 | 7.5 | 3.4 | 70.2 | 4.0 | |
+| All HTTP/2 connections of a thread are polled together, 10 ms after the first wake-up | 8.2, 2.2 | 7.1 | 3.5 | 64.5 | 4.8 | Changed |
+| hyper's streams run in their connection's task, on `FuturesUnordered` | 8.4, 2.3 | 7.9 | 4.0 | 66.4 | 1.5 | No |
+| Rounds of 20 ms, and rounds of reads of 8 ms instead of 4 | 8.2, 2.2 | 7.7 | 3.0 | 62.4 | 1.8 | The first |
+| jemalloc, whose thread cache reuses the newest freed block | 8.4, 2.3 | 7.8 | 3.2 | 63.7 | 3.9 | No |
+
+**Wrong guess: the allocator.** `malloc`, `free` and `memmove` had 13 to 19% of a client thread, and mimalloc's free lists walk through cold memory. jemalloc changed nothing with HTTP/1.1 either: 78.6 µs against 78.1.
+
+**The first pacing cost 46 ms instead of 10.** At `--scale 1.15` with the kill it left 8.4 cores idle, but reads had a p50 of 68 ms and a p99 of 105. The likely cause is that the next interval began only
+after the burst of all connections and a sleep, so the period was over 20 ms, and the peers' requests waited behind each burst.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| Each connection has its own least interval between polls | No burst, and a quiet connection is read at once |
+| 25 µs per open request of the thread beyond 200, up to 12 ms | As for [the flush](interactive-gateway.md#design), a few closed-loop clients are never delayed |
+| The connection's task is delayed, not its bytes | No further buffer to account for, and reads are batched as well as writes |
+| No pacing during a bulk transfer | A window of 128 KiB per two polls would limit an upload to 5 MB/s |
+| A round lasts 1 ms per 1,000 reads/s of the node beyond 10,000, up to 20 ms | The rate of records cannot tell this load from the normal day, whose target is a p50 of 12 ms |
+| The generator has at most 3 threads per 8 cores beside local nodes, and they wake every 2 ms | They waited for a core half as long or less. The wait counts as latency, as before |
+| The generator flushes a connection once per iteration | A backlog drains with fewer writes. Connections are still used in turn, so a generator that keeps up sends one request per write |
+| The background prefault has a low priority | It runs just as a returning node takes load. It was not measured by itself |
+
+The cost is latency under load: a credit waits for two or three longer rounds, and an HTTP/2 response for its connection's next poll.
+
+Not tried: link-time and profile-guided optimization, which would double the build time, and one write for several statements, since `h2` flushes after each body over 256 bytes.
