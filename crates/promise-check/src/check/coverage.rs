@@ -173,6 +173,7 @@ const OPTIONAL_CASES: &[(&str, Predicate)] = {
         case!("split: unknown", SendPayment { payment, outcome: Unknown } if payment.legs.len() > 1 && !payment.is_transaction()),
         case!("transaction: unknown", SendPayment { payment, outcome: Unknown } if payment.is_transaction()),
         case!("payroll over HTTP: cancelled while paying", ReadPayroll { progress, .. } if progress.state == PayrollState::Cancelled && progress.paid_count > 0),
+        case!("payroll over HTTP: uploaded", UploadDraft(_)),
         case!("payroll over HTTP: commit refused", RefuseCommit { .. }),
         case!("closure: unknown", CloseAccount { closure: None, .. }),
         case!("feed: cursor refused", RefuseFeedCursor),

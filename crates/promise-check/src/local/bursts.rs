@@ -17,7 +17,7 @@ use crate::workload::{BURST_SHARD, Burst};
 const PIPELINE_BURST: Burst = Burst { client_count: 12, batch_size: 4096 };
 const OVERLOAD_BURST: Burst = Burst { client_count: 48, batch_size: 8192 };
 const MAX_KILL_DELAY_MS: u64 = 300;
-/// Shorter than an election timeout, so that the leader stays.
+/// Shorter than the election timeout of starved nodes, so that the leader stays.
 const STALL_DURATION: Duration = Duration::from_millis(400);
 const RUN_DURATION: Duration = Duration::from_millis(20);
 const MAX_STALL_COUNT: usize = 30;
@@ -31,7 +31,7 @@ enum Fault {
     KillLeaderBehindPausedFollowers,
     /// All replicas die with entries in flight, and each loses another entry of its WAL.
     DamageWalDuringBurst,
-    /// The leader runs for a twentieth of the time.
+    /// All replicas run for a twentieth of the time. A leader that stalled alone would be replaced.
     Overload,
 }
 
@@ -106,9 +106,9 @@ fn inject_burst_fault(
         }
         Fault::Overload => {
             for _ in (0..MAX_STALL_COUNT).take_while(|_| !is_answered()) {
-                cluster.pause_node(leader)?;
+                nodes.iter().try_for_each(|&node| cluster.pause_node(node))?;
                 thread::sleep(STALL_DURATION);
-                cluster.resume_node(leader)?;
+                nodes.iter().try_for_each(|&node| cluster.resume_node(node))?;
                 thread::sleep(RUN_DURATION);
             }
         }
