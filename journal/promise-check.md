@@ -403,6 +403,27 @@ Use through HTTP and the command line found what the load does not try:
 | A capture for a frozen payer | The command advised repeating it, which cannot help |
 | `transfer --leg issuer=1` with an admin token | It burned the money, although HTTP refuses a system account |
 
+## Assets, payroll over HTTP, five replicas and upgrades
+
+A model that wrote none of Bursa compared the check with the guarantees of 0.4.0, and added what it did not send. [Its runs](promises-0.4.0.md) are recorded separately.
+
+| Gap | Now |
+|---|---|
+| Captures with legs | Clients derive the second payee from the hold's id, so their captures race as equal and as conflicting ones. The debits must be all legs of one capture, adjacent, and within the hold. |
+| Monthly limits and seizures | Half of the limited customers have a monthly limit, and they also send splits and captures. A seizure passes a freeze and a limit, and uses none of it. |
+| Assets through recoveries and restores | `wallet-rewinds` has the limited customers, and checks the second asset's debts. A restored debit counts toward a limit, but may exceed it. |
+| Payroll over HTTP | Two commits, or a commit and a cancel, race through two nodes. `paid_count` is linearizable against the payer's log, `reserved` is exact, and `complete` implies every credit. After a rewind, the check releases payroll and commits every draft again, and each row must then be paid exactly once. |
+| Five replicas | `five-replicas` kills, pauses, wipes and rolls back two nodes at once, reboots one beside a dead one, and changes the count to three and back. |
+| Upgrades | `upgrade` replaces the base binary node by node, rolls back, upgrades again and finalizes, with a wipe and a reboot in each mixed phase. The base binary runs the payroll files meanwhile. The faults of `nodes` follow with the full load. |
+
+CI runs neither of the two new scenarios.
+
+| Alarm | Cause |
+|---|---|
+| A mint's rejection was missing from the log | The check was wrong. It ignored the issuer's rejections, which no earlier load had caused. |
+| A retained transfer was `paid` without a debit | The check was wrong. It looked a posting up under its own payer, and not under `first_payer`. |
+| `bursts` shed no id, in three of four runs | Its fault stalled only the leader, which is now replaced after 250 ms. It stalls all three replicas, and then shed over 200,000 ids in each of three runs. |
+
 ## Mistakes
 
 - I guessed that mint and burn were operations of their own. They are transfers with the issuer, so
