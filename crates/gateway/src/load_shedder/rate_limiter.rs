@@ -5,6 +5,10 @@ use foldhash::HashMap;
 /// Refusing so few would not relieve a thread, whose delay then has another cause.
 const LIMIT_MIN: f64 = 64.0;
 
+/// The limit of a token that offers more can fall to this. With `LIMIT_MIN` on each of a machine's threads,
+/// a storm would keep more reads than the usual load has.
+const EXCESS_LIMIT_MIN: f64 = 8.0;
+
 /// Credit is added at each sample, so the refusals spread over the interval. This much can be saved.
 const CREDIT_MAX: f64 = 256.0;
 
@@ -57,7 +61,8 @@ impl Limits {
     const NONE: Self = Self { common_rate: f64::INFINITY, usual_factor: USUAL_FACTOR_MAX };
 
     fn get_limit(self, token: &TokenState) -> f64 {
-        self.common_rate.max(self.usual_factor * token.usual_rate)
+        let limit_min = if token.offered_rate <= LIMIT_MIN { LIMIT_MIN } else { 0.0 };
+        self.common_rate.max(self.usual_factor * token.usual_rate).max(limit_min)
     }
 
     fn get_admitted_rate(self, token: &TokenState) -> f64 {
@@ -110,13 +115,15 @@ impl RateLimiter {
     /// Limits the busiest of the tokens that exceed their usual rates. Returns false if there is none.
     pub fn lower_excess(&mut self) -> bool {
         let limits = self.limits.unwrap_or(Limits::NONE);
-        let floor = Limits { common_rate: LIMIT_MIN, ..limits };
+        let floor = Limits { common_rate: EXCESS_LIMIT_MIN, ..limits };
         let rates = self.tokens.values().filter_map(|token| {
             Some(limits.get_admitted_rate(token)).filter(|&rate| rate > floor.get_limit(token))
         });
         let Some(rate) = rates.reduce(f64::max) else { return false };
-        self.limits =
-            Some(Limits { common_rate: LIMIT_MIN.max(rate * EXCESS_DECREASE_FACTOR), ..limits });
+        self.limits = Some(Limits {
+            common_rate: EXCESS_LIMIT_MIN.max(rate * EXCESS_DECREASE_FACTOR),
+            ..limits
+        });
         true
     }
 
@@ -129,8 +136,10 @@ impl RateLimiter {
             (rate > LIMIT_MIN).then(|| rate / token.usual_rate)
         });
         let Some(factor) = factors.reduce(f64::max) else { return false };
-        self.limits =
-            Some(Limits { common_rate: LIMIT_MIN, usual_factor: factor * USUAL_DECREASE_FACTOR });
+        self.limits = Some(Limits {
+            common_rate: EXCESS_LIMIT_MIN,
+            usual_factor: factor * USUAL_DECREASE_FACTOR,
+        });
         true
     }
 

@@ -238,3 +238,12 @@ fn a_slow_tail_limits_a_storm_and_spares_the_usual_reads() {
     }
     assert!((1..150).contains(&admitted_counts[1]), "{admitted_counts:?} are admitted");
 }
+
+/// The usual reads leave the replicas 1,000 reads per second, which is less than a light token keeps.
+#[test]
+fn a_storm_on_nearly_full_replicas_gets_less_than_a_light_token() {
+    let mut model = Model::with_usual_load(Duration::from_micros(100), STEP);
+    let streams = add_streams(&[(Read, 2, 15)]);
+    model.run_streams(5, &streams);
+    assert_payday_is_on_time(&model.run_streams(60, &streams));
+}
