@@ -41,7 +41,10 @@ def create_overlay(case: str) -> str:
         return "".join(overlay.replace("leader_of_shard = 29", target) for target in targets)
     if case == "partition":
         return create_overlay("pause").replace('"pause"', '"partition"')
-    return shorten_schedule((WORKLOADS / "overlays" / f"{case}.toml").read_text())
+    text = (WORKLOADS / "overlays" / f"{case}.toml").read_text()
+    if case == "double-wipe":
+        return text.replace("at_block = 80", f"at_block = {BLOCKS['at_block']}")
+    return text if case == "surge" else shorten_schedule(text)
 
 
 def describe_late_seconds(results: list[dict[str, Any]]) -> str:
@@ -59,7 +62,7 @@ def describe_late_seconds(results: list[dict[str, Any]]) -> str:
 def describe_report(report: dict[str, Any], logs: str) -> str:
     streams = list(report["streams"].values())
     reads = [read for stream in streams for read in stream["reads"].values()]
-    reads += report["read_streams"].values()
+    reads += [read for name, read in report["read_streams"].items() if name != "storm"]
     fault = (report["faults"] or [{}])[0]
     fields = {
         "sustained": report["sustained"],
