@@ -20,6 +20,14 @@ The plan file holds every text that will be written, so a repeated command write
 
 Peers check no expiry: their trust anchor is the cluster's CA, and node certificates last until 9999. An expired company CA therefore stops clients, but cannot split the cluster.
 
+## Open connections
+
+A connection is authenticated only at its handshake, so a leaked key kept its peer connections through a rotation. Each peer socket now fails when its node stops trusting any CA
+that it trusted at the handshake. The last step therefore resets all peer connections once, which costs what any reset does: the load of the rotation's test has no failed request.
+
+Verifying each connection's certificate again would spare only those opened between the last two steps, and moving the honest ones beforehand needs a second mechanism. Neither was built.
+Clients present no certificate, so their connections stay.
+
 ## Details as of `6731f75a`
 
 ### Replace the CA

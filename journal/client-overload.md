@@ -118,6 +118,12 @@ This is arithmetic, not a measurement. A transfer is about 130 bytes of JSON, an
 are the limit, refusing a transfer costs about three quarters of serving it. A 5 s surge to 2.6 times two thirds of the capacity leaves 3.7 s of work, and
 the spare third takes 11 s to serve it. Refusing each transfer four times, as these clients ask for, would take longer still.
 
+### A smaller window does not end the starvation on slow links
+
+In `known_issue_a_lasting_overload_of_the_links_starves_a_payroll_shard`, a link carries 4,600 transfers/s, so the smallest window is 3.6 s of it and the first one 14 s.
+Windows of a 64th of those sizes raised the share that is answered within 2 s from 50% to 97%. But all shards still stalled after about 6 s, and the payroll shard's mean
+stayed at 504 transfers per block, against 146 before and 1,260 that the test expects. That stall was not explained, and the change was not kept.
+
 ## Details as of `6731f75a`
 
 ### Overload

@@ -93,6 +93,33 @@ The overlays at `--scale 0.5` on `b1037e09`, [shortened](http-stack.md#problem) 
 In the storms, the other token's reads had a p50 of 30 ms and a p99 of 125 to 155. The threads waited for cores, which the lowest delay of an interval does not show, and reads counted as slow only when
 most were. One in eight now suffices. That was not measured on the idle machine.
 
+## The floor of a storm
+
+Each token kept 1,280 reads/s on each thread. Six nodes have 24 threads, so a storm kept 30,000 statements/s, which is more than the 22,500 of the load that it disturbs.
+A token that offers more than that floor can now fall to 160/s. In the model, with replicas that the usual reads fill to 90%, those went from 0% to 100% on time.
+
+Real nodes ran 37,500 transfers/s beside 112,500 reads/s for 20 s, one run per row. The last column is the time for which the host withheld the machine's 32 CPUs.
+
+| Storm | Floor | Credits, reads on time | Storm answered | Generator's lag, ms | Withheld, s |
+|---|---|---|---|---|---|
+| Statements, 20 million prefilled | 1,280 | 98.3%, 95.6% | 43% | 426 | 105 |
+| Statements, 8 million | 1,280 | 99.3%, 94.7% | 73% | 244 | 22 |
+| | 160 | 99.7%, 97.9% | 54% | 280 | 10 |
+| | 160, and a margin of 15 ms | 96.9%, 93.6% | 8% | 606 | 28 |
+| Statuses | 1,280 | 99.98%, 98.6% | 95% | 158 | 46 |
+| | 160 | 90.8%, 84.6% | 10% | 567 | 211 |
+
+**None of these holds the limits, and they do not separate the floors.** The generator, which shares the machine, was itself late by more than the reads' deadline in each.
+With the shorter margin, a third of some seconds' reads were late while 98% of the storm was refused, so no shedder could have helped then. That margin was not kept.
+
+On `6731f75a`, the threefold surge at that rate was sustained with 100% on time. A lasting load of 225,000 transfers/s had no election, and every transfer was credited: 82% and 97%
+of the two payroll streams within 1 s, while 70% of the reads were refused.
+
+## Idle connections that send pings
+
+A closing connection was dropped once it had moved no byte for 60 s. An HTTP/2 client that sent pings and did not acknowledge the server's stayed for good. It now needs 8 KiB in that time,
+and such a client was dropped after 180 s. hyper's keep-alive would do the same, but it takes a lock and reads the clock for each request.
+
 ## Details as of `6731f75a`
 
 ### At the HTTP edge

@@ -91,6 +91,14 @@ A node cannot tell its own isolation from the silent death of all its peers, but
 The other outages of slow nodes remain, and no detector caused them: no election while all appends take over 15 s, no commit while the only follower fetches history,
 and large batches that keep a blocked connection for 10 s.
 
+## Two late answers
+
+- **The requests that a partition left unfinished** were 9 reads at 37,500 transfers/s and 41 at 75,000, and none after a pause. A cut-off leader holds a read until its timeout of 1 s, and then drops
+  it with `Overloaded`. A gateway thread with over 256 open requests resends no shed read, so it answered 503, just before the generator would have resent. The gateway now resends a read that was
+  held that long. The cause was found by reading the code, and a test has the sequence.
+- **A kill was noticed up to a tick late.** The dying process closes its connections before its listener, so most peers' first redial is reset and not refused. The link then waited for its next
+  packet: in one log, the refusals came 1 to 165 ms after the resets, and the shard whose followers were late waited for them. The control lane now redials without a packet at first.
+
 ## Details as of `6731f75a`
 
 ### Faults

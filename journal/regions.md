@@ -32,6 +32,18 @@ Killing and erasing both nodes of the leader zone under that load lost none of 2
 The p90 is 1.8 times the minimum. By send time within the block, the slow transfers are those of about 100 ms around the seal. A seal is a barrier, so the next entry waits for its
 commit, and a pair with receipts of an earlier block reports only after a third commit (early-credits.md). Both rules protect invariants, and were not touched.
 
+## On a quiet disk
+
+The 1.44 was the disk's. `workloads/regions.py` repeats the measurement with 1,000 transfers/s, one run each. Its links are exact, so the minimum is 60 ms.
+
+| Machine | p50, p99 in ms | p50 over the minimum |
+|---|---|---|
+| Idle, 0.43 ms per synchronous write, release build | 72.7, 146 | 1.21 |
+| Load average 60, a shared disk, dev build | 89.1, 183 | 1.48 |
+
+So 1.3 needs a disk with syncs of about a millisecond. Sending an entry before the leader's own sync would save two of them. It was not tried, since it changes what
+the checks of a rolled-back disk may assume about a leader's log.
+
 ## Details as of `6731f75a`
 
 ### Regions

@@ -54,6 +54,19 @@ time that a batch across all 8 shards took. The machine was very busy (load aver
 | Kill of shard 0's leader | 199 to 374 ms | 266 to 459 ms |
 | Finalization with that kill | 364 ms | 243 ms |
 
+## On the idle machine
+
+Six nodes, from a dev build of the base to a release build after `282378a8`, in two runs. The longest batch of each kind of step, in ms:
+
+| None | SIGTERM and restart | With an empty disk | Kill | Finalization with a kill |
+|---|---|---|---|---|
+| 26, 17 | 33, 34 | 31, 40 | 143, 45 | 31, 30 |
+
+**The stalls of seconds on a busy machine follow its disk.** One such run had 3.4 s. Its latency rose and fell over 10 s and across several steps, for saves and credits alike.
+Four runs on that machine with `fsync` turned into a no-op had at most 215, 220, 214 and 271 ms. An earlier stall of 2 s left no logs, so that it had the same cause is an inference.
+
+The logs of those runs did show a [late detection of kills](node-health.md#two-late-answers), which the base still has.
+
 ## Details as of `6731f75a`
 
 ### Finalization
