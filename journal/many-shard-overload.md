@@ -43,3 +43,38 @@ With the first three switched off and on, at the same time on two sets of 4 core
 | Left unknown after 10 s | 3,051,475 | 0 |
 | Elections | 736 | 34 |
 | Credited per CPU-second | 48,000 | 74,000 |
+
+Two later runs, beside two others on a machine with a load average of 50, had no violation either:
+
+| Only | Credited | Shed | Elections | Credited per CPU-second |
+|---|---|---|---|---|
+| The node's limit | 2,617,896 | 3,382,052 | 0 | 44,000 |
+| The probe timeout and the spacing | 5,973,947 | 0 | 40 | 90,000 |
+
+So the repeated messages cost the throughput, and the missing limit caused the elections. The runs share their cores with other programs, and differ by a factor of two between minutes.
+
+**Wrong guess:** that the latency of 4 to 6 s which remains is the nodes'. With all changes and a kill, no commit took over 0.9 s and no pair message over 0.6 s, while 1.5 million transfers
+were in flight. They waited before the cores, probably in the generator's single thread. One other run with a kill sagged to 8,000 credits/s for 6 s. It had no counters, and its cause is unknown.
+
+## A shard that returns
+
+A leader whose process has restarted holds requests until all other shards have answered its probes. At 16 probes per entry that took 64 rounds with 1,024 shards, or 6.4 s at rounds of 100 ms,
+even on a node with three replicas. The limit exists for the memory of nodes with hundreds of leaders, so it is now one of unanswered probes, and shared by the node:
+16,384 divided by its replicas, at least 32 and a 32nd of the shards, and eight times that once receipts arrive. A node with up to 16 replicas probes 1,024 peers at once.
+
+| Unanswered probes per leader | Idle memory, 1,024 shards on six nodes |
+|---|---|
+| 160 | 1.80 GB |
+| 80 | 1.39 GB |
+| 64 | 1.28 GB |
+| 32 | 1.07 GB |
+
+The probes of all leaders collect at whichever node is slowest, and the allocator keeps that peak. Without transparent huge pages the figure for 64 is 0.83 GB.
+With 4,096 shards, a start took 66 s and 4.4 GB with 64 probes, and 160 s and 4.0 GB with 32, side by side on a busy machine: each round then builds 680 entries for few probes.
+
+Not built:
+
+- **A surviving follower vouches for the new leader.** That would remove the wait after a majority's return. But the survivor may have lagged while the other two committed what their images lack.
+- **Nodes list the pairs that were ever used, and only those are probed.** A cluster that has carried traffic has used nearly all, so only an idle one would start sooner.
+
+A full start therefore still costs about 20 µs per ordered pair, in five messages for two pairs, and its profile is flat.

@@ -116,7 +116,7 @@ impl Default for NodeOptions {
             disk_reserve_bytes: 512 << 20,
             entry_interval: None,
             fully_ticked_replicas_max: 128,
-            open_probes_max: 32_768,
+            open_probes_max: 16_384,
             sends_to_self: false,
             trusts_rebooted_disks: false,
             routing: Routing::Automatic,

@@ -27,8 +27,8 @@ pub struct LeaderOptions {
     pub pipelined_records_min: usize,
     /// Up to this many shards, a leader probes all its peers at once and keeps every link in memory.
     pub dense_shard_count_max: u32,
-    /// With more shards, a new leader awaits the first answer of this many peers at a time, and of
-    /// four times as many once receipts arrive.
+    /// With more shards, a new leader awaits the first answer of at least this many peers at a time, and of
+    /// eight times as many once receipts arrive.
     pub open_probes_max: u32,
 }
 
@@ -44,8 +44,7 @@ impl Default for LeaderOptions {
             entries_in_flight_max: 8,
             pipelined_records_min: 1,
             dense_shard_count_max: 256,
-            // With fewer, the entries would cost more than the probes.
-            open_probes_max: 64,
+            open_probes_max: 32,
         }
     }
 }

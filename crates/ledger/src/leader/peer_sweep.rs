@@ -9,14 +9,14 @@ use bursa_protocol::ShardId;
 use super::Leader;
 use crate::ledger::Ledger;
 
-/// A peer that is silent for this many seals no longer delays the probes of the others.
-const PROBE_TIMEOUT_BLOCKS: u64 = 2;
+/// A smaller window would save memory, but the entries of its round trips would cost more than the probes.
+const ROUND_TRIP_COUNT_MAX: u32 = 32;
 
 /// Fewer new links are not worth a search for idle ones.
 const UNLOAD_MARGIN_LINKS: usize = 16;
 
 /// Under load, a round trip takes several long rounds, and the links need their memory anyway.
-const LOADED_WINDOW_FACTOR: u32 = 4;
+const LOADED_WINDOW_FACTOR: u32 = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct PeerSweep {
@@ -46,12 +46,10 @@ impl Leader {
     }
 
     fn get_open_probes_max(&self) -> u32 {
+        let shard_count = self.config.shard_count;
         let factor = if self.sweep.is_loaded { LOADED_WINDOW_FACTOR } else { 1 };
-        if self.is_sparse() {
-            factor * self.options.open_probes_max
-        } else {
-            self.config.shard_count
-        }
+        let window = self.options.open_probes_max.max(shard_count / ROUND_TRIP_COUNT_MAX);
+        if self.is_sparse() { factor * window } else { shard_count }
     }
 
     pub(super) fn advance_sweep(&mut self, ledger: &Ledger) {
@@ -61,8 +59,10 @@ impl Leader {
         }
         let (shard_count, height) = (self.config.shard_count, ledger.get_height());
         self.sweep.is_loaded |= self.receiver.get_pending_count() > 0;
+        // A peer that is silent until its probe is repeated no longer delays the others.
+        let timeout_blocks = self.sender.get_probe_timeout_blocks();
         self.sweep.open_probes.retain(|&(peer, sent_height)| {
-            height < sent_height + PROBE_TIMEOUT_BLOCKS && self.sender.is_silent(peer)
+            height <= sent_height + timeout_blocks && self.sender.is_silent(peer)
         });
         while self.sweep.open_probes.len() < self.get_open_probes_max() as usize
             && !self.has_probed_all_peers()

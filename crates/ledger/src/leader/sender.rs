@@ -397,7 +397,12 @@ impl Sender {
         }
     }
 
+    pub fn get_probe_timeout_blocks(&self) -> u64 {
+        self.probe_timeout.as_ref().map_or(1, ProbeTimeout::get_blocks)
+    }
+
     fn seal_link(&mut self, ledger: &Ledger, peer: ShardId) {
+        let timeout_blocks = self.get_probe_timeout_blocks();
         let link = &mut self.links[peer as usize];
         let height = ledger.get_height();
         if link.get_base_fee(height).is_some() {
@@ -410,7 +415,6 @@ impl Sender {
                 self.rule.policy.update_state_after_seal(&link.get_load(ledger, peer));
         }
         let can_release = link.window.send_limit < UNLIMITED_WINDOW && !link.is_halted;
-        let timeout_blocks = self.probe_timeout.as_ref().map_or(1, ProbeTimeout::get_blocks);
         if (can_release && link.release_surplus(&ledger.limits))
             || link.is_due(height, timeout_blocks)
         {
