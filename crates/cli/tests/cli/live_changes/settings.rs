@@ -130,8 +130,9 @@ fn changed_settings_survive_restarts_a_lost_disk_and_a_restore() {
     let (directory, port) =
         (TestDirectory::create(), bursa_server::find_free_base_port(1).unwrap());
     directory.run_command(&format!("restore {url} --nodes 1 --base-port {port}")).assert_code(0);
-    assert!(directory.get_data_directory().join("bootstrapped").exists());
     let restored = TestCluster::launch(directory);
+    let output = restored.run_command("cluster bootstrap --timeout 60s");
+    output.assert_code(1).assert_contains("lacks the file bootstrap-permit");
     let height = get_height(&restored, 1);
     wait_until("a block is sealed", || get_height(&restored, 1) > height + 1);
     assert_settings(&restored, 1, "5");
