@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use bursa_workload::HttpVersion;
 use mio::net::TcpStream;
+use rustix::net::sockopt::set_tcp_user_timeout;
 use rustls::ClientConnection;
 
 use super::endpoint::Endpoint;
@@ -15,6 +16,10 @@ use super::exchange::{HttpRequest, OnEnd, Ticket};
 use super::{http1, http2};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// The kernel closes a connection whose output stays unacknowledged for this long. After a network
+/// outage, its next retransmission could otherwise be as far away as the outage was long.
+const ACKNOWLEDGEMENT_TIMEOUT_MS: u32 = 3000;
 
 pub struct Connection {
     pub socket: TcpStream,
@@ -55,6 +60,7 @@ impl Connection {
     pub fn open(endpoint: &Endpoint, address: SocketAddr) -> anyhow::Result<Self> {
         let socket = TcpStream::connect(address)?;
         socket.set_nodelay(true)?;
+        set_tcp_user_timeout(&socket, ACKNOWLEDGEMENT_TIMEOUT_MS)?;
         let mut tls = None;
         if let Some((config, name)) = &endpoint.tls {
             let client = ClientConnection::new(Arc::clone(config), name.clone())?;
@@ -258,5 +264,41 @@ impl Write for SocketWriter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use mio::{Events, Interest, Poll, Token};
+
+    use super::*;
+
+    #[test]
+    fn a_connection_fails_if_its_output_is_not_acknowledged() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let endpoints = vec![format!("http://{address}")];
+        let config = bursa_client::ClientConfig {
+            endpoints,
+            token: "token".into(),
+            ca_file: None,
+            removed_nodes: Default::default(),
+        };
+        let endpoint = Endpoint::create_all(&config, HttpVersion::Http2).unwrap().remove(0);
+        let mut connection = Connection::open(&endpoint, address).unwrap();
+        let (mut poll, mut events) = (Poll::new().unwrap(), Events::with_capacity(1));
+        poll.registry().register(&mut connection.socket, Token(0), Interest::WRITABLE).unwrap();
+        // Nothing reads the other end, so its window closes.
+        let mut output = vec![0; 32 << 20];
+        let error = loop {
+            poll.poll(&mut events, Some(Duration::from_secs(60))).unwrap();
+            assert!(!events.is_empty(), "the connection stays open");
+            if let Err(error) = connection.write_output(&mut output) {
+                break error;
+            }
+        };
+        assert_eq!(error.kind(), ErrorKind::TimedOut);
     }
 }
