@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -15,6 +16,7 @@ from client_drivers import DRIVERS, Submit
 from local_cluster import LocalCluster, run_cluster, wait_until
 
 from bursa import ApiError, UnavailableError, create_transfer_id
+from bursa._transport import ATTEMPT_TIMEOUT_SECONDS
 
 INITIAL_BALANCE = 1_000_000
 CREDITED = {"wait": "credited"}
@@ -55,6 +57,9 @@ def run_proxy(endpoint: str, intercept: Intercept) -> Iterator[str]:
                 self.wfile.write(response.content)
 
         def do_GET(self) -> None:
+            self.do_POST()
+
+        def do_PUT(self) -> None:
             self.do_POST()
 
     with (
@@ -167,6 +172,57 @@ def test_a_payroll_is_paid_once_through_a_kill(connect: Connect, cluster: LocalC
     assert results == [(account["id"], "credited") for account in accounts]
     assert call_payroll("cancelUnpaidRows")["cancelled_count"] == 0
     assert get_balance(submit, 0) == INITIAL_BALANCE - 2 * row_count
+
+
+def test_delayed_requests_neither_change_nor_commit_a_corrected_payroll(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    forwarders: list[Callable[[], httpx.Response]] = []
+
+    def record_request(_: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        forwarders.append(forward)
+        return forward()
+
+    with run_proxy(cluster.endpoints[0], record_request) as url:
+        submit = connect(cluster, endpoints=[url])
+
+        def call_payroll(name: str, *arguments: object) -> Any:
+            return submit(f"payroll.{name}", 0, "march", *arguments).result()
+
+        call_payroll("openDraft", {"row_count": 1, "expected_total": 6})
+        call_payroll("uploadRows", [{"reference": "a", "account": 1, "amount": 5}])
+        with pytest.raises(ApiError, match="HTTP 409"):
+            call_payroll("commitDraft")
+        delayed_requests = forwarders.copy()
+        call_payroll("openDraft", {"row_count": 1, "expected_total": 5})
+        call_payroll("uploadRows", [{"reference": "a", "account": 2, "amount": 5}])
+
+        responses = [forward() for forward in delayed_requests]
+        writes = [response for response in responses if response.request.method != "GET"]
+        outcomes = [(write.status_code, write.json().get("field")) for write in writes]
+        assert outcomes == [(409, "revision")] * 3
+        call_payroll("commitDraft")
+        assert call_payroll("waitUntilEnded")["paid_total"] == 5
+        assert [get_balance(submit, it) - INITIAL_BALANCE for it in range(3)] == [-5, 0, 5]
+
+
+def test_a_slow_recount_of_a_payroll_does_not_prevent_its_commit(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    """After a recovery, the read of a payroll's revision recounts all its rows."""
+
+    def delay_read(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        if path.endswith("/march"):
+            time.sleep(ATTEMPT_TIMEOUT_SECONDS + 1)
+        return forward()
+
+    submit = connect(cluster)
+    submit("payroll.openDraft", 0, "march", {"row_count": 1, "expected_total": 5}).result()
+    rows = [{"reference": "a", "account": 1, "amount": 5}]
+    submit("payroll.uploadRows", 0, "march", rows).result()
+    with run_proxy(cluster.endpoints[0], delay_read) as url:
+        connect(cluster, endpoints=[url])("payroll.commitDraft", 0, "march").result()
+    assert submit("payroll.waitUntilEnded", 0, "march").result()["paid_total"] == 5
 
 
 def test_a_limited_token_waits_for_its_credit(connect: Connect, cluster: LocalCluster) -> None:

@@ -19,17 +19,20 @@ export class PayrollBatch {
   }
 
   /** With `replace`, the draft replaces a committed payroll that has ended. */
-  openDraft(terms: Body<"open_payroll">, query: Query<"open_payroll"> = {}) {
+  async openDraft(terms: Body<"open_payroll">, options: Query<"open_payroll"> = {}) {
+    const query = { ...options, revision: options.revision ?? (await this.readRevision()) };
     return this.transport.send("open_payroll", { path: this.path, query, body: terms });
   }
 
   /** Replaces the draft's pages from `firstPage` on. Returns the number of the next page. */
   async uploadRows(rows: Body<"upload_payroll_rows">["rows"], firstPage = 0): Promise<number> {
+    const query = { revision: await this.readRevision() };
     let page = firstPage;
     for (let start = 0; start < rows.length; start += PAGE_LENGTH) {
       const body = { rows: rows.slice(start, start + PAGE_LENGTH) };
       await this.transport.send("upload_payroll_rows", {
         path: { ...this.path, page: page++ },
+        query,
         body,
       });
     }
@@ -37,8 +40,9 @@ export class PayrollBatch {
   }
 
   /** Throws `ApiError` with the status 409 if the totals, the funds or a guard refuse the draft. */
-  commitDraft(overrides: Query<"commit_payroll"> = {}) {
-    return this.transport.send("commit_payroll", { path: this.path, query: overrides });
+  async commitDraft(overrides: Query<"commit_payroll"> = {}) {
+    const query = { ...overrides, revision: overrides.revision ?? (await this.readRevision()) };
+    return this.transport.send("commit_payroll", { path: this.path, query });
   }
 
   getStatus() {
@@ -68,5 +72,10 @@ export class PayrollBatch {
   /** Stops the rows that are not paid, and frees their reservation. */
   cancelUnpaidRows() {
     return this.transport.send("cancel_payroll", { path: this.path });
+  }
+
+  /** With this revision, a delayed copy of a request cannot follow a later write. */
+  private async readRevision(): Promise<bigint> {
+    return (await this.getStatus())?.revision ?? 0n;
   }
 }

@@ -10,6 +10,7 @@ const ATTEMPT_TIMEOUT_MS = 12_000;
 /** These make several such reads in series. */
 const LONG_ATTEMPT_TIMEOUTS_MS: Partial<Record<OperationId, number>> = {
   get_feed: 32_000,
+  get_payroll: 32_000,
   commit_payroll: 32_000,
   run_audit: 62_000,
 };

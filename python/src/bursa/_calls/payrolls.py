@@ -27,8 +27,8 @@ PayrollOverride = Literal[
 # With references and external ids of up to 128 bytes, a page stays below the limit on a body.
 PAGE_LENGTH = 10_000
 
-# A commit checks every row before it answers.
-COMMIT_TIMEOUT_SECONDS = 30.0
+# A commit checks every row before it answers. So does a read after a recovery.
+ROW_SCAN_TIMEOUT_SECONDS = 30.0
 
 
 class PayrollRow(Struct, frozen=True, gc=False, omit_defaults=True):
@@ -123,7 +123,7 @@ class PayrollCalls(BaseCalls):
             "POST",
             f"{_get_payroll_path(payer, batch)}/commit",
             query=await self._create_precondition(payer, batch) | dict.fromkeys(overrides, "true"),
-            attempt_timeout=COMMIT_TIMEOUT_SECONDS,
+            attempt_timeout=ROW_SCAN_TIMEOUT_SECONDS,
             needs_health_check=True,
         )
         return await self._transport.send(request, Payroll)
@@ -169,7 +169,9 @@ class PayrollCalls(BaseCalls):
         return {"revision": str(payroll.revision if payroll else 0)}
 
     async def _read_payroll(self, payer: int, batch: str) -> Payroll:
-        return await self._transport.send(Request("GET", _get_payroll_path(payer, batch)), Payroll)
+        path = _get_payroll_path(payer, batch)
+        request = Request("GET", path, attempt_timeout=ROW_SCAN_TIMEOUT_SECONDS)
+        return await self._transport.send(request, Payroll)
 
 
 def _get_payroll_path(payer: int, batch: str) -> str:
