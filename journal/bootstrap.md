@@ -45,4 +45,8 @@ In a test, shards stopped for conflicting commits once the old volumes returned 
 The operator's file became a permit, so that losing it refuses a bootstrap instead of allowing one. What remains is a rollback of the whole cluster: every volume empty, and every
 directory that has a record replaced by a copy from before the first start. No node can tell that from the first start.
 
+The reverse mistake remained: after a bootstrap, `bursa up` or nodes without `--state-dir` started on the unused states from `init`, and a test on real nodes read the initial
+balance of an account that had been paid. The manual asked the operator to delete those states. The bootstrap now does, before it uses the permit. It removes only a state with
+the marker `unused`, which no node has opened.
+
 The first version deleted every file of the volume. With `--state-dir bursa-data`, that included `ca.key`. It now deletes only the files that it writes, and history counts as state.

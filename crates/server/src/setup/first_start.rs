@@ -7,8 +7,11 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::Context;
+use bursa_protocol::NodeId;
 
-use super::{PUBLIC_MODE, create_file, replace_file, sync_directory};
+use super::{
+    PUBLIC_MODE, create_file, get_node_directory, get_state_directory, replace_file, sync_directory,
+};
 
 /// Beside the CA key, from `init` until a bootstrap renames it to [`BOOTSTRAP_RECORD_FILE`].
 const BOOTSTRAP_PERMIT_FILE: &str = "bootstrap-permit";
@@ -32,11 +35,40 @@ pub fn has_bootstrap_record(data_directory: &Path) -> bool {
     data_directory.join(BOOTSTRAP_RECORD_FILE).exists()
 }
 
-pub fn use_bootstrap_permit(data_directory: &Path) -> anyhow::Result<()> {
+pub fn use_bootstrap_permit(data_directory: &Path, nodes: &[NodeId]) -> anyhow::Result<()> {
+    remove_unused_states(data_directory, nodes)?;
     let path = data_directory.join(BOOTSTRAP_PERMIT_FILE);
     fs::rename(&path, data_directory.join(BOOTSTRAP_RECORD_FILE))
         .with_context(|| format!("cannot rename {}", path.display()))?;
     sync_directory(data_directory)
+}
+
+/// Removes the states from `init` that no node has used. After a bootstrap, nodes that were started
+/// on them by mistake would serve a second, empty ledger.
+fn remove_unused_states(data_directory: &Path, nodes: &[NodeId]) -> anyhow::Result<()> {
+    for &node in nodes {
+        let node_directory = get_node_directory(data_directory, node);
+        let state = get_state_directory(&node_directory);
+        // The rename keeps an interrupted removal from leaving a part of the state.
+        let removed = state.with_extension("removed");
+        let remove_state = || {
+            if state.join(UNUSED_STATE_FILE).exists() {
+                fs::rename(&state, &removed)?;
+                sync_directory(&node_directory)?;
+            }
+            if removed.exists() {
+                fs::remove_dir_all(&removed)?;
+            }
+            anyhow::Ok(())
+        };
+        remove_state().with_context(|| {
+            format!(
+                "cannot remove the unused {}; delete it, and repeat the command",
+                state.display()
+            )
+        })?;
+    }
+    Ok(())
 }
 
 pub(super) fn mark_state_unused(state_directory: &Path) -> anyhow::Result<()> {

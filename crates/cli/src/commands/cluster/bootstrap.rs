@@ -50,7 +50,7 @@ pub async fn bootstrap_cluster(options: &ClientOptions, directory: &Path) -> any
         }
         stages = advance_nodes(&nodes, BootstrapStage::Prepared).await?;
         require_no_state(&stages)?;
-        use_bootstrap_permit(directory)?;
+        use_bootstrap_permit(directory, &nodes)?;
     }
     let prepared = (0..).zip(stages).filter(|&(_, stage)| stage == BootstrapStage::Prepared);
     let prepared_nodes = Vec::from_iter(prepared.map(|(node, _)| node));

@@ -93,6 +93,25 @@ fn nodes_that_have_run_with_copied_states_refuse_the_bootstrap_of_their_empty_vo
 }
 
 #[test]
+fn nodes_that_start_without_their_volumes_after_a_bootstrap_serve_no_second_ledger() {
+    let directory = TestDirectory::init_cluster(3, &create_init_flags());
+    let mut nodes = start_nodes(&directory);
+    directory.run_command(BOOTSTRAP).assert_code(0);
+    directory.run_command("transfer --from 1 --to 2 --amount 1 --timeout 60s").assert_code(0);
+    (0..3).for_each(|node| nodes.kill_node(node).unwrap());
+    drop(nodes);
+    for node in 0..3 {
+        let configuration = get_node_directory(&directory.get_data_directory(), node);
+        assert_eq!(fs::read_dir(configuration).unwrap().count(), 5, "files of node {node}");
+    }
+
+    let _nodes = LocalCluster::start(EXECUTABLE.as_ref(), &directory.get_data_directory()).unwrap();
+    directory.run_command(BOOTSTRAP).assert_code(1).assert_contains("has had its first state");
+    let output = directory.run_command("balance 2 --timeout 3s");
+    assert_ne!(output.code, 0, "{}", output.stdout);
+}
+
+#[test]
 fn one_node_with_state_refuses_the_bootstrap() {
     let mut cluster = TestCluster::start(&create_init_flags());
     start_load(&cluster).assert_no_failure(&cluster);
@@ -147,7 +166,7 @@ fn an_interrupted_bootstrap_is_finished_by_a_repeat() {
         for node in 0..3 {
             advance_stage(&directory, node, BootstrapStage::Prepared);
         }
-        bursa_server::use_bootstrap_permit(&directory.get_data_directory()).unwrap();
+        bursa_server::use_bootstrap_permit(&directory.get_data_directory(), &[0, 1, 2]).unwrap();
         for node in 0..started_count {
             advance_stage(&directory, node, BootstrapStage::Started);
         }
