@@ -3,6 +3,7 @@ mod closure;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use bursa_client::ClientError;
 use bursa_payroll::spreadsheet::{create_csv_writer, format_csv_cell};
 use bursa_payroll::{check_new_accounts, read_account_rows};
 use bursa_protocol::{
@@ -179,8 +180,14 @@ async fn create_accounts(
     };
     let mut accounts = Vec::with_capacity(external_ids.len());
     for external_ids in external_ids.chunks(CALL_ACCOUNT_COUNT) {
-        let created =
-            context.client.open_accounts(external_ids.iter().map(create_account).collect()).await?;
+        let result =
+            context.client.open_accounts(external_ids.iter().map(create_account).collect());
+        let created = result.await.map_err(|error| match error {
+            ClientError::AssetConflict { index, .. } => {
+                anyhow::Error::from(error).context(format!("external_id {:?}", external_ids[index]))
+            }
+            error => error.into(),
+        })?;
         for (external_id, CreatedAccount { id, replayed, status }) in
             external_ids.iter().zip(created)
         {

@@ -136,6 +136,8 @@ fn a_refused_bulk_creation_creates_no_account() {
             api.fetch_json("POST /v1/accounts/lookup", json!({"external_ids": external_ids}));
         assert_eq!(found["accounts"], json!(vec![Value::Null; 20]));
     }
+    let output = cluster.run_command("account create customer-0 yen customer-1");
+    output.assert_code(1).assert_contains(r#"external_id "yen": the key has account"#);
 }
 
 #[test]
