@@ -363,3 +363,19 @@ A model that wrote none of them read these.
 | `6731f75a`: the refusal of a finalization is `Unavailable` instead of `Invalid` | As strict, and justified: the same exact message, and the version must still stay at 7. The command refuses an old binary with exit code 1 before it asks, and the rolling test requires that. No test sends the finalization within a second of the restart. |
 | `1518d706`: `test_overload.py` repeats one batch from 18 senders, with one entry per block | Slightly weaker. No assertion changed, but the gateways' shedding now satisfies each, and the metric's pattern matches theirs too. No test on real nodes still requires a leader's own shedding in the status and the metrics. Unit tests cover its count and the sum. |
 | `6da232dc`: five replicas exclude two images from before the change to five | No check changed: `two_images_from_before_the_higher_count_lose_nothing` stands, and the seeds still draw such images. The promise is weaker, and the commit gives no reason or failing case. By the code it is justified for images that include memory: two of those are a verified majority of the former three voters. |
+
+### Sparse ids, seizures, retained transactions, the state version and the overload fault
+
+A model that wrote none of them read these. It judged them from the code, and ran only what a verdict names.
+
+| Check | Verdict |
+|---|---|
+| `6214a2f5`: the promise check's overload stalls all replicas instead of the leader | As strict, and justified. No assertion or required case changed, and a replaced leader no longer overloads its shard. The scenario has lost a combination that it never intended: a stalled leader that is replaced under the large burst. It still kills leaders under the smaller one. |
+| `403320da`: the simulator's checker exempts seizures from freezes and limits, and one asset has monthly limits | Stricter. The exemption trusts an event's `is_seizure`, but `check_event_origin` requires that a client sent that flag. A seizure that a freeze or a limit rejects is now a violation. Daily limits keep one of their two assets, and no counter requires a rejection by a daily limit alone. |
+| `aae6d2b2`: a retained posting is matched under its first payer, and payments and captures count as attempts | Stricter for postings of other payers, whose keys had no writes, so `missing` always passed. A payment that was sent with different legs may now be `missing` although one attempt was paid, as a transfer already could. `dedup` leaves one element exactly if the former set had one. |
+| `c27755f5`: the storage test's refused state version is 8 instead of 7 | As strict: it is still the first unknown number, and the files must stay unchanged. On real nodes under load, the binary of `.ci/rolling-base` started on directories that the new one had opened, rebuilt, copied, recovered and added, and was refused after the finalization. |
+| `9fb553f3`: `long_ids.rs` accepts files of a later asset whose ids end with 0 | Stricter for the first asset, where one such id now refuses the file. For later assets the check has moved: a rounded id names no account, which the protocol, ledger and command tests require. On real nodes with 1, 7, 10 and 30 shards, every payment to an unassigned id within 12 of an account was rejected, also after restores and a recovery. |
+| `b8104d1a`: the retention test restarts the node 25 times with write errors | Stricter. Each start that opens must read its segments, and the final comparison is unchanged. The loop's first successful start now does the relinking that the last start did. No test covers the branch for a full disk. |
+
+`transfers_that_only_the_leader_sheds_appear_in_the_status_and_the_metrics` closes the gap that `1518d706` left. Its binary requests have a timeout of 0, which a leader always sheds,
+and it requires the exact counts, with 0 for the gateway.

@@ -3,6 +3,7 @@
 mod assets;
 mod holds;
 mod payrolls;
+mod shedding;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
