@@ -32,6 +32,11 @@ The rule also protects transfers and payrolls over HTTP, which no check of a fil
 The first asset keeps consecutive ids. A recovery now ignores a clock past 2053, so its ids have 15 digits. Payroll refuses each first-asset id of 16 digits that ends with 0,
 since 0.3.0 can have stored such ids.
 
+The stride has a second cost, which a test on real nodes found. Two restores of one backup know nothing of each other, so only the clock separates their ids. It advances
+a later asset by 400 accounts per second, against 4,000 before and a million for the first asset. A one-shard cluster that created 48,000 accounts after a restore, and was
+restored again seconds later, issued some of their ids again. This remains open. The whole id space over the clock's 28 years would give only 2,000 per second, and issuing
+no id ahead of the clock would slow every import after a recovery to that rate.
+
 ## How a source knows that a payee exists
 
 For the first asset it compares the payee's index with the destination's account count. One index space for all assets would keep that,

@@ -343,6 +343,8 @@ fn choose_first_account_index(ledger: &Ledger, known_end: u64, now: Time, nonce:
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use bursa_protocol::LedgerConfig;
 
     use super::*;
@@ -375,6 +377,26 @@ mod tests {
             let now = Time { unix_ms: day * 86_400_000, ..Time::default() };
             let account = 2 * choose_first_account_index(&ledger, 100, now, day);
             assert!(account < 10_u64.pow(15), "account {account} on day {day}");
+        }
+    }
+
+    /// Neither restore of one backup knows of the other, so only the clock separates their ids.
+    #[test]
+    #[should_panic(expected = "reissued account ids, by account_count 25000")]
+    fn known_issue_a_second_restore_reissues_ids_of_a_later_asset_after_a_bulk_creation() {
+        let create_accounts = |unix_ms, account_count| {
+            let mut ledger = Ledger::new(LedgerConfig::new(1, 100), 0);
+            let now = Time { unix_ms, ..Time::default() };
+            let index = choose_first_account_index(&ledger, 100, now, unix_ms);
+            let create_account = |_| ledger.accounts.later.create_account(1, index);
+            BTreeSet::from_iter((0..account_count).map(create_account))
+        };
+        let first_unix_ms = 1_800_000_000_000;
+        for account_count in [24_000, 25_000] {
+            let [lost_ids, new_ids] = [first_unix_ms, first_unix_ms + 60_000]
+                .map(|unix_ms| create_accounts(unix_ms, account_count));
+            let reissued_count = lost_ids.intersection(&new_ids).count();
+            assert_eq!(reissued_count, 0, "reissued account ids, by account_count {account_count}");
         }
     }
 
