@@ -1,6 +1,8 @@
 //! Runs with several assets and with spending limits.
 
-use bursa_simulator::{Counters, SeedOverrides, SeedReport, run_seed_with};
+use bursa_simulator::{
+    Counters, DataLossScenario, Focus, SeedOverrides, SeedReport, run_seed_with,
+};
 use rayon::prelude::*;
 
 const EXPECTED_COUNTERS: &[&str] = &[
@@ -17,13 +19,16 @@ const EXPECTED_COUNTERS: &[&str] = &[
     "results/seizure paid",
 ];
 
-fn run_seed_with_assets(seed: u64) -> SeedReport {
-    run_seed_with(seed, SeedOverrides { has_assets: true, ..Default::default() })
+fn run_seed_with_assets(seed: u64, focus: Option<Focus>) -> SeedReport {
+    run_seed_with(seed, SeedOverrides { has_assets: true, focus, ..Default::default() })
 }
 
 #[test]
 fn each_asset_is_conserved_and_each_limit_is_exact_through_faults() {
-    let reports: Vec<_> = (0..240).into_par_iter().map(run_seed_with_assets).collect();
+    // About one seed in 300 has a shortfall, and one in 15 with this scenario.
+    let focus = Some(Focus::DataLoss(DataLossScenario::LoseRecoveredHistory));
+    let run_seed = |seed| run_seed_with_assets(seed, focus.filter(|_| seed >= 240));
+    let reports: Vec<_> = (0..400).into_par_iter().map(run_seed).collect();
     let (mut counters, mut failures) = (Counters::default(), Vec::new());
     for report in reports {
         counters.merge(&report.counters);

@@ -457,7 +457,7 @@ fn a_backup_refills_a_lost_archive_and_an_incomplete_one_only_if_told_to() {
             fs::remove_dir_all(archive.0.path().join(directory)).unwrap();
         }
     };
-    let repair = get_shell_block("## After the loss of the store");
+    let repair = get_shell_block("### Archive failures");
 
     lose_archive();
     run_script(
