@@ -376,6 +376,7 @@ A model that wrote none of them read these. It judged them from the code, and ra
 | `c27755f5`: the storage test's refused state version is 8 instead of 7 | As strict: it is still the first unknown number, and the files must stay unchanged. On real nodes under load, the binary of `.ci/rolling-base` started on directories that the new one had opened, rebuilt, copied, recovered and added, and was refused after the finalization. |
 | `9fb553f3`: `long_ids.rs` accepts files of a later asset whose ids end with 0 | Stricter for the first asset, where one such id now refuses the file. For later assets the check has moved: a rounded id names no account, which the protocol, ledger and command tests require. On real nodes with 1, 7, 10 and 30 shards, every payment to an unassigned id within 12 of an account was rejected, also after restores and a recovery. |
 | `b8104d1a`: the retention test restarts the node 25 times with write errors | Stricter. Each start that opens must read its segments, and the final comparison is unchanged. The loop's first successful start now does the relinking that the last start did. No test covers the branch for a full disk. |
+| `c0039041`: the simulator's test of assets adds 160 seeds with `LoseRecoveredHistory` | As strict or stricter. Seeds 0..240 run as before, every seed must keep every promise, and the required counters are unchanged. A counter may now be reached by the added seeds alone, which is the purpose for `paths/shortfalls`. |
 
 `transfers_that_only_the_leader_sheds_appear_in_the_status_and_the_metrics` closes the gap that `1518d706` left. Its binary requests have a timeout of 0, which a leader always sheds,
 and it requires the exact counts, with 0 for the gateway.
