@@ -11,3 +11,80 @@ One machine of 32 cores has left two questions that it cannot answer.
 2. **Does the code still hold on 1,000 machines?** Nothing since `af38788` has run there, and starts, failure detection, placement and the pair state have been redesigned. One machine holds
    about 100 node processes, so it cannot show a cost that grows with the node count, such as that of dialing a shard without a majority. This gets one run of `scale.toml`, and only after
    100 local processes and the simulator's 1,000 nodes have passed.
+
+## The interactive payday on 8 machines
+
+**The rate per machine does not hold.** No rate was sustained three times in a row. 100,000 transfers/s held in 2 of 6 runs and 80,000/s in 2 of 4, which is 10,000 to 12,500 per machine
+against the 31,250 that the goal needs. So 32 machines were not tried: they could not have come near 1,000,000/s. No run had a violation.
+
+The machines are virtual, with 8 AMD EPYC cores and 32 GiB, in zones of 3, 3 and 2. Their traffic runs through tunnels that take 0.4 to 1 core. The ledger has a quarter of the goal's
+size. Each machine runs a node, and a generator that sends to that node with HTTP/2. A script on the machine that leads shard 29 kills its node at 40 s, and starts it at 55 s.
+
+```sh
+bursa init --hosts a/z0,b/z1,c/z2,d/z0,e/z1,f/z2,g/z0,h/z1 --accounts 10000000 --initial-balance 100000000000 --receipt-quota 125000
+W="workloads/interactive-payday.toml --overlay quota.toml --account-count 10000000 --prefill-transfers 150000000 --config client.toml --part $I/8"
+bursa bench $W --prefill-only --start-at $PREFILL_MS     # then restart all nodes
+bursa bench $W --prefilled-at $PREFILL_MS --scale 1 --seed $SEED --external-faults --drain-seconds 3 --start-at $START_MS
+```
+
+`quota.toml` has only `receipt_quota = 125_000`. The prefill took 35 to 44 s, and its indexing as long again. The runs of one set of machines share a ledger, and are in order.
+Each column has the worst stream or machine, and cores are means over the 60 judged seconds.
+
+| Set | Commit | Transfers/s | Sustained | Customers on time; p99, ms | Reads on time; p99, ms | Busy cores | Core thread | Stolen cores: mean; worst | Failover, ms | Restart, s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | `6731f75a` | 120,000 | No | 98.36%; 276 | 97.32%; 135 | 3.9 to 5.3 | 0.53 | 0.9; 2.2 | 269 | 9.0 |
+| 1 | | 100,000 | No | 99.66%; 208 | 98.87%; 105 | 4.1 to 4.7 | 0.55 | 0.6; 1.2 | 159 | 10.7 |
+| 1 | | 200,000 | No | 44.11%; 5,472 | 61.99%; 2,032 | 4.5 to 6.5 | 0.51 | 0.7; 2.6 | 891 | 25.2 |
+| 1 | | 90,000 | No | 98.59%; 403 | 97.14%; 354 | 3.6 to 4.4 | 0.54 | 0.9; 1.5 | 136 | 18.2 |
+| 1 | | 90,000 | No | 99.29%; 219 | 98.40%; 132 | 3.6 to 4.6 | 0.58 | 0.6; 1.3 | 182 | 29.6 |
+| 2 | `6731f75a` | 100,000 | **Yes** | 99.98%; 156 | 99.25%; 84 | 4.4 to 5.6 | 0.54 | 0.1; 0.4 | 184 | 8.4 |
+| 2 | `dff8edd4` with the change of `5b054887` | 100,000 | **Yes** | 99.84%; 196 | 99.32%; 90 | 4.4 to 5.4 | 0.54 | 0.3; 1.4 | 153 | 4.0 |
+| 2 | | 100,000 | No | 97.34%; 319 | 97.17%; 181 | 4.2 to 5.7 | 0.56 | 0.4; 2.2 | 190 | 4.9 |
+| 2 | | 100,000 | No | 99.30%; 236 | 98.41%; 136 | 4.3 to 5.4 | 0.55 | 0.2; 0.7 | 202 | 9.4 |
+| 2 | | 80,000 | **Yes** | 99.99%; 144 | 99.15%; 91 | 4.0 to 5.2 | 0.58 | 0.2; 0.3 | 142 | 6.8 |
+| 3 | `6214a2f5` with the change of `f92fe139` | 100,000 | No | 98.87%; 266 | 98.72%; 108 | 3.5 to 4.4 | 0.49 | 0.6; 2.7 | 464 | 1.4 |
+| 3 | | 80,000 | **Yes** | 99.84%; 152 | 99.21%; 90 | 3.1 to 4.2 | 0.53 | 0.5; 2.2 | 343 | 2.1 |
+| 3 | | 80,000 | No | 99.82%; 159 | 98.62%; 113 | 3.2 to 4.0 | 0.50 | 0.9; 1.9 | 104 | 2.7 |
+| 3 | | 80,000 | No | 99.81%; 172 | 98.99%; 100 | 3.0 to 4.2 | 0.51 | 0.7; 3.3 | 142 | 3.1 |
+
+Two more runs of set 2 at 80,000/s have no verdict. One part's check was slow, and the next run began on a fixed schedule while it was still reading.
+
+### What limits it
+
+- **Not the total CPU, and not one leader.** Up to 120,000/s the machines are about half idle, and no core thread is more than 0.58 busy. At 200,000/s every transfer was still credited,
+  though late, and a request cost the nodes 51 µs against 73 to 95 at 100,000/s.
+- **The tail, of which stolen time explains a part.** Every machine serves an eighth of the requests, so one slow machine is enough to miss 99%. The table below has the seconds of the ten
+  runs at 80,000 and 100,000/s, without the 3 s after the kill. Even the quietest seconds use a quarter of the allowance, and the third run of set 2 at 100,000/s missed with little stolen time.
+  That remainder was not profiled.
+- Even without a tail, the CPU would end at about 250,000/s here, extrapolated from the run at 200,000/s. That is the goal's rate per machine, with no core to spare.
+
+| Stolen cores on the worst machine | Seconds | Late statement reads of `merchant_large` |
+|---|---|---|
+| Under 0.5 | 91 | 0.28% |
+| 0.5 to 1 | 98 | 0.44% |
+| 1 to 2 | 141 | 0.51% |
+| 2 to 3 | 125 | 0.61% |
+| Over 3 | 105 | 2.54% |
+
+### The replay of the WAL was quadratic
+
+In set 1 the killed node took longer to return with every run, up to 30 s, with its core thread saturated and its peer handshakes timing out. One machine had never shown it, since each local
+run starts with a nearly empty WAL. A replica without a leader reports the end of its log for a recovery, and decoded every unapplied entry to predict it. A restarted replica has no leader
+and its whole WAL unapplied, and it is summarized at each tick and before each job of the replay. The long polls then passed for a slow CPU, which kept the node unready for 5 s more.
+
+The prediction now keeps the effect of each suffix of the log, so each entry is decoded once. A replay of small entries also counts as a large step, and runs on the workers. The two were
+measured only together. On a busy machine, a node with 24 shards and 423 MB of WAL files was ready after 17 and 16 s before, and after 4 and 3 s now, in alternation. Leaving the end out of the
+status during a replay would have been shorter, but a survey takes a replica without one for a replica without state.
+
+### A zone outage and a power loss
+
+Both ran at 50,000/s, with the generators on three further machines in the first zone. The fault began up to 0.9 s after its scheduled time, so the report's `resume_ms` is meaningless here.
+
+| Fault | Set | Result |
+|---|---|---|
+| A zone of three nodes is cut off for 15 s | 2 | On time from the third second of the outage. After it, **one generator got no answer for 14 s**, and 0.6% of the transfers ended unknown |
+| The same | 3 | All credited, the slowest after 1.3 s. Customers were 99.66% on time, and **reads 98.37%**, with 1.5 cores stolen on the worst machine |
+| All eight lose power, their unsynced writes and their runtime directories, and start 1.4 s later | 2 | Every node was ready 3.9 to 4.7 s after its start, with no operator. All 3,500,000 transfers were credited once, the slowest after 9.4 s, and the backlog was gone 12 s after the loss. Up to 9% of a kind of read got no answer |
+
+The runs of set 2 had 50 million prefilled transfers. The first miss was the generator's. Its HTTP/2 connections survived the outage with a retransmission timer that had backed off, and it used
+them again as soon as `/readyz`, on a new connection, succeeded. It now sets `TCP_USER_TIMEOUT` to 3 s, as the nodes do on their own sockets. Any client that keeps connections needs that or a ping.
