@@ -62,3 +62,14 @@ after the burst of all connections and a sleep, so the period was over 20 ms, an
 The cost is latency under load: a credit waits for two or three longer rounds, and an HTTP/2 response for its connection's next poll.
 
 Not tried: link-time and profile-guided optimization, which would double the build time, and one write for several statements, since `h2` flushes after each body over 256 bytes.
+
+## The rate
+
+With the switches of the fourth row, 25 s of load and the kill. The host withheld nothing during these two runs. The first has the first pacing, and the second has four client threads per node.
+
+| HTTP | Scale | Sustained | Credits: p50/p99, ms | Reads: p50/p99, ms | Reads on time | Node, generator µs per request | Idle cores |
+|---|---|---|---|---|---|---|---|
+| 2 | 1.15 | No | 116/177 | 68/105 | 97.9% | 52.8, 29.3 | 8.4 |
+| 1.1 | 0.9 | Yes | 72/133 | 22/69 | 99.6% | 77.8, 30.0 | 8.3 |
+
+Six runs of `4adfd180` at scales from 0.95 to 1.3, two of them at full size, had no violation and say nothing else: the host withheld 11 to 16 cores in each, and under 1% of the reads were on time.
