@@ -70,6 +70,7 @@ pub fn check_record(record: &Record) -> Report {
         }
     }
     report.operation_count = record.operations.len();
+    report.event_count = history::list_run_events(record).count();
     report.coverage = coverage::count_cases(record);
     report
 }
@@ -117,6 +118,8 @@ pub struct Report {
     pub coverage: BTreeMap<&'static str, usize>,
     pub faults: BTreeMap<String, usize>,
     pub operation_count: usize,
+    /// Of the accounts that the record's own clients have created.
+    pub event_count: usize,
 }
 
 #[derive(Debug, Default)]
@@ -145,6 +148,7 @@ impl Report {
             *self.faults.entry(name).or_default() += count;
         }
         self.operation_count += other.operation_count;
+        self.event_count += other.event_count;
     }
 
     fn add_violation(&mut self, promise: Promise, evidence: fmt::Arguments) {
@@ -166,7 +170,11 @@ impl fmt::Display for Report {
             writeln!(formatter, "{count:>10}  fault: {name}")?;
         }
         let fault_count: usize = self.faults.values().sum();
-        writeln!(formatter, "{:>10}  operations, {fault_count} faults", self.operation_count)?;
+        let Self { operation_count, event_count, .. } = self;
+        writeln!(
+            formatter,
+            "{operation_count:>10}  operations, {event_count} events, {fault_count} faults"
+        )?;
         for (promise, violations) in &self.violations {
             writeln!(formatter, "{promise:?}: {} violations", violations.count)?;
             for example in &violations.examples {
