@@ -8,7 +8,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use crate::checksum::{Checksummed, compute_checksum, correct_bit};
-use crate::disk::AlignedBuffer;
+use crate::disk::{AlignedBuffer, WRITE_PART_BYTES};
 use crate::{BLOCK_BYTES, Disk, DiskFile, FORMAT_VERSION, OpenMode, StorageError};
 
 const MAGIC: [u8; 4] = *b"BRSF";
@@ -112,7 +112,10 @@ impl PayloadBuffer {
         let blocks = &mut self.bytes[start..start + padded_length];
         blocks[..PAYLOAD_OFFSET].copy_from_slice(header.as_bytes());
         blocks[length..].fill(0);
-        let result = replace_file_with(disk, name, |_, file| file.write_at(0, blocks));
+        let result = replace_file_with(disk, name, |_, file| {
+            let mut parts = (0..).step_by(WRITE_PART_BYTES).zip(blocks.chunks(WRITE_PART_BYTES));
+            parts.try_for_each(|(offset, part)| file.write_at(offset, part))
+        });
         self.bytes.truncate(start + length);
         Ok(result?)
     }

@@ -96,14 +96,24 @@ impl LocalReplica {
             || self.start_export(context)
         {
             // The job is running.
-        } else if (self.files.has_checkpoint_failed
-            || !self.files.is_checkpoint_requested && self.is_segment_write_due(context))
+        } else if self.should_write_segment(context)
             && let Some(writer) =
                 self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
         {
             self.run_history_file_job(HistoryFileJob::Seal(writer), context);
         } else if self.files.is_checkpoint_requested {
             self.start_checkpoint(context);
+        }
+    }
+
+    /// A segment that waits only for its turn precedes a checkpoint, which would otherwise contain it
+    /// too. One that is due follows it, since a busy shard may always have such a segment.
+    fn should_write_segment(&mut self, context: &NodeContext) -> bool {
+        let is_due = self.is_segment_write_due(context);
+        match self.files.is_checkpoint_requested {
+            _ if self.files.has_checkpoint_failed => true,
+            true => !is_due && !context.is_disk_full(),
+            false => is_due,
         }
     }
 

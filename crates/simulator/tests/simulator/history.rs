@@ -397,6 +397,23 @@ fn every_replica_has_the_newest_lines_of_evicted_history_also_after_a_power_loss
     scenario.assert_convergence();
 }
 
+/// Node 2 would otherwise keep a full segment of shard 0 in memory for 667 ms.
+#[test]
+fn a_full_segment_is_written_before_a_snapshot_that_would_contain_it() {
+    let mut options = create_options(1, 3);
+    options.node.snapshot_interval = Duration::from_millis(100);
+    let segment_length = options.node.history.segment_length;
+    let mut scenario = Scenario::with_options(options);
+    scenario.settle_new_transfers(0, 1, segment_length);
+    let get_history = |harness: &Harness| harness.cluster.get_history(2, 0).unwrap();
+    scenario.step_until(|harness| get_history(harness).get_event_count() > 0);
+    let (start, start_count) = (scenario.get_time(), get_counters(&scenario, 2).snapshots_written);
+    // The first may have started before the segment was full.
+    scenario.step_until(|harness| get_counters(harness, 2).snapshots_written >= start_count + 2);
+    assert!(scenario.get_time() < start + Duration::from_millis(600));
+    assert_eq!(get_history(&scenario).get_segment_count(), 1);
+}
+
 #[test]
 fn the_statement_index_waits_out_a_flood_unless_statements_are_read() {
     let (mut scenario, _) = create_scenario(|_| {});

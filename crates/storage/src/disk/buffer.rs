@@ -3,19 +3,34 @@ use std::io;
 use super::{BLOCK_BYTES, DiskFile};
 use crate::StorageError;
 
-/// The largest single write. Bounds the memory that staging a large payload takes.
-const WRITE_BYTES_MAX: usize = 4 << 20;
+/// A file is written in parts of this size, one at a time. A WAL append waits for all writes that the
+/// device has queued before it. See journal/disk-contention.md.
+pub const WRITE_PART_BYTES: usize = 512 << 10;
+
+/// The largest single write of an append. Bounds the memory that staging it takes.
+const APPEND_PART_BYTES: usize = 4 << 20;
 
 /// A failed read can take seconds, so the rest of a file counts as unreadable after this many.
 const FAILED_READS_MAX: usize = 64;
 
 /// A reusable staging buffer for direct I/O.
-#[derive(Default)]
 pub struct AlignedBuffer {
     bytes: Vec<u8>,
+    write_bytes_max: usize,
+}
+
+impl Default for AlignedBuffer {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), write_bytes_max: WRITE_PART_BYTES }
+    }
 }
 
 impl AlignedBuffer {
+    /// Returns a buffer for writes that commits wait for.
+    pub fn for_appends() -> Self {
+        Self { bytes: Vec::new(), write_bytes_max: APPEND_PART_BYTES }
+    }
+
     /// Reads `length` bytes of the file `name`, rounded down to whole blocks.
     pub fn read_range(
         &mut self,
@@ -61,7 +76,7 @@ impl AlignedBuffer {
         mut offset: u64,
         parts: &[&[u8]],
     ) -> io::Result<()> {
-        let blocks = self.get_blocks(Self::get_padded_length(parts).min(WRITE_BYTES_MAX));
+        let blocks = self.get_blocks(Self::get_padded_length(parts).min(self.write_bytes_max));
         let mut filled = 0;
         for mut part in parts.iter().copied() {
             while !part.is_empty() {

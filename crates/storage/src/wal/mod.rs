@@ -188,7 +188,7 @@ impl Wal {
             current_file,
             position: log.end,
             gap_end: log.gap_end,
-            buffer: AlignedBuffer::default(),
+            buffer: AlignedBuffer::for_appends(),
         };
         Ok((wal, log.recovery))
     }

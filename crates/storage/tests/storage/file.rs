@@ -1,7 +1,9 @@
+use std::sync::Arc;
+
 use bursa_memory_storage::MemoryDisk;
 use bursa_storage::{
-    Disk, StorageError, read_file, read_file_with_correction, remove_temporary_files, write_file,
-    write_file_with_digest,
+    Disk, StorageError, Wal, WalOptions, WalRecord, read_file, read_file_with_correction,
+    remove_temporary_files, write_file, write_file_with_digest,
 };
 
 #[test]
@@ -12,6 +14,24 @@ fn payloads_round_trip_at_block_and_buffer_boundaries() {
         write_file(&disk, "file", &payload).unwrap();
         assert!(read_file(&disk, "file").unwrap() == payload, "length {length}");
     }
+}
+
+#[test]
+fn a_file_is_written_in_parts_of_512_kib_and_an_append_at_once() {
+    let count_extra_writes = |write: &dyn Fn(Arc<MemoryDisk>, Vec<u8>)| {
+        let [small, large] = [100 << 10, 2000 << 10].map(|length| {
+            let disk = Arc::new(MemoryDisk::new());
+            write(disk.clone(), vec![7; length]);
+            disk.get_write_count()
+        });
+        large - small
+    };
+    assert_eq!(count_extra_writes(&|disk, bytes| write_file(&*disk, "file", &bytes).unwrap()), 3);
+    let append = |disk, bytes: Vec<u8>| {
+        let record = WalRecord { group: 0, header: Vec::new(), body: bytes.into() };
+        Wal::create(disk, WalOptions::default()).unwrap().append(&[record]).unwrap()
+    };
+    assert_eq!(count_extra_writes(&|disk, bytes| append(disk, bytes)), 0);
 }
 
 #[test]
