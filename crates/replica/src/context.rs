@@ -74,6 +74,8 @@ pub struct NodeContext {
     pub is_avoided: bool,
     /// It writes so much that derived files must wait.
     pub is_flooded: bool,
+    /// The most events that wait for a segment in any replica that can write, as of the last tick.
+    pub unwritten_count_max: u64,
     /// The outboxes of all replicas whose shards do not commit, as of the last tick.
     pub stalled_outbox_count: u32,
     pub limits: SharedLimits,

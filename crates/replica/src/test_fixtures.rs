@@ -59,6 +59,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         has_fault: false,
         is_avoided: false,
         is_flooded: false,
+        unwritten_count_max: 0,
         stalled_outbox_count: 0,
         limits: Default::default(),
         options,

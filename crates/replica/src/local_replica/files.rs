@@ -16,6 +16,10 @@ use crate::shard_outcome::{FileOutcome, ShardOutcome};
 use crate::snapshot::{SnapshotHeader, write_snapshot};
 use crate::snapshot_name::get_snapshot_name;
 
+/// A replica writes no segment while another has over this many times its unwritten events. See
+/// journal/disk-contention.md.
+const BACKLOG_RATIO_MAX: u64 = 3;
+
 pub struct Files {
     /// The last entry in the snapshot file.
     pub snapshot_position: LogPosition,
@@ -112,19 +116,21 @@ impl LocalReplica {
         let is_due = self.is_segment_write_due(context);
         match self.files.is_checkpoint_requested {
             _ if self.files.has_checkpoint_failed => true,
-            true => !is_due && !context.is_disk_full(),
+            true => !is_due && !context.is_disk_full() && !self.file_scheduler.is_failing(),
             false => is_due,
         }
     }
 
+    /// While the disk is behind, the longest backlog goes first, since its replica would pause first.
     fn is_segment_write_due(&mut self, context: &NodeContext) -> bool {
         self.machine.as_ref().is_some_and(|machine| {
+            let unwritten_count = machine.history.get_unwritten_count();
             self.files.stagger.is_write_due(
                 (self.shard, context.node),
-                machine.history.get_unwritten_count(),
+                unwritten_count,
                 context.options.history.segment_length as u64,
                 context.get_time(),
-            )
+            ) && unwritten_count * BACKLOG_RATIO_MAX >= context.unwritten_count_max
         })
     }
 

@@ -58,6 +58,9 @@ impl Node {
             summaries.iter().any(|summary| summary.is_receiving_snapshot),
             context.get_time(),
         );
+        let writers = summaries.iter().filter(|summary| !summary.are_writes_failing);
+        context.unwritten_count_max =
+            writers.map(|summary| summary.history.unwritten_event_count).max().unwrap_or(0);
         context.stalled_outbox_count = summaries.iter().map(|it| it.stalled_outbox_count).sum();
         self.send_health(summaries);
         self.store_map();

@@ -165,6 +165,7 @@ impl Node {
             has_fault: false,
             is_avoided: false,
             is_flooded: false,
+            unwritten_count_max: 0,
             stalled_outbox_count: 0,
             limits: SharedLimits::default(),
             options,

@@ -414,6 +414,26 @@ fn a_full_segment_is_written_before_a_snapshot_that_would_contain_it() {
     assert_eq!(get_history(&scenario).get_segment_count(), 1);
 }
 
+/// Without the other shard's backlog, node 0 would write that segment after 1.24 s.
+#[test]
+fn a_slow_disk_writes_the_longest_backlog_of_segments_first() {
+    let options = create_options(2, 3);
+    let segment_length = options.node.history.segment_length;
+    let mut scenario = Scenario::with_options(options);
+    scenario.cluster.set_disk_delay(0, Duration::from_millis(300));
+    for (payer, segment_count) in [(0, 30), (1, 1)] {
+        let transfers = scenario.create_transfers(payer, payer + 2, segment_count * segment_length);
+        scenario.send_transfers(&transfers, Wait::Credited);
+    }
+    let count_segments = |harness: &Harness, shard| {
+        harness.cluster.get_history(0, shard).map_or(0, |history| history.get_segment_count())
+    };
+    scenario.step_until(|harness| count_segments(harness, 1) == 1);
+    let written_count = count_segments(&scenario, 0);
+    assert!(written_count >= 27, "shard 0 has written only {written_count} of 30 segments");
+    scenario.wait_until(|harness| count_segments(harness, 0) == 30);
+}
+
 #[test]
 fn the_statement_index_waits_out_a_flood_unless_statements_are_read() {
     let (mut scenario, _) = create_scenario(|_| {});

@@ -5,7 +5,7 @@ use crate::StorageError;
 
 /// A file is written in parts of this size, one at a time. A WAL append waits for all writes that the
 /// device has queued before it. See journal/disk-contention.md.
-pub const WRITE_PART_BYTES: usize = 512 << 10;
+pub const WRITE_PART_BYTES: usize = 128 << 10;
 
 /// The largest single write of an append. Bounds the memory that staging it takes.
 const APPEND_PART_BYTES: usize = 4 << 20;

@@ -17,7 +17,7 @@ fn payloads_round_trip_at_block_and_buffer_boundaries() {
 }
 
 #[test]
-fn a_file_is_written_in_parts_of_512_kib_and_an_append_at_once() {
+fn a_file_is_written_in_parts_of_128_kib_and_an_append_at_once() {
     let count_extra_writes = |write: &dyn Fn(Arc<MemoryDisk>, Vec<u8>)| {
         let [small, large] = [100 << 10, 2000 << 10].map(|length| {
             let disk = Arc::new(MemoryDisk::new());
@@ -26,7 +26,7 @@ fn a_file_is_written_in_parts_of_512_kib_and_an_append_at_once() {
         });
         large - small
     };
-    assert_eq!(count_extra_writes(&|disk, bytes| write_file(&*disk, "file", &bytes).unwrap()), 3);
+    assert_eq!(count_extra_writes(&|disk, bytes| write_file(&*disk, "file", &bytes).unwrap()), 15);
     let append = |disk, bytes: Vec<u8>| {
         let record = WalRecord { group: 0, header: Vec::new(), body: bytes.into() };
         Wal::create(disk, WalOptions::default()).unwrap().append(&[record]).unwrap()
