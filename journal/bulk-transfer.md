@@ -87,3 +87,10 @@ A replica that is behind must not slow down the commits of the others. Each lane
   its shard's commits wait for is not paced at all.
 - **A leadership returns** once the node has had no replica catching up for 3 s, its own commits are not slow, and that replica has applied
   all but 8 MiB of the log.
+
+## Queued requests
+
+A node handles its peers before its clients. So a catch-up that took a simulated leader's CPU left its commits fast, and the rate rose to its maximum while requests waited for 5 s. Builds of the
+statement index had hidden that by using up the budget. The driver now reports how long requests have waited for the core, and over 150 ms lowers the node's own rate. It does not mark the node as
+congested, which would move leaders. `near_peak_load_transfers_are_on_time_beside_a_long_catch_up` then passed for 13 of 13 lengths of history with no index build during the catch-up,
+where 3 of 12 had passed without the index. The effect on real nodes was not measured.

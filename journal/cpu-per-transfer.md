@@ -82,3 +82,18 @@ and a jump, which a mix of debits and credits mispredicts. Only `perf annotate` 
 One starved run of payday at 1.2 million/s gave 382,000 per CPU-second; the target is 700,000. In 10 s of its profile, the statement index took about 12% of the nodes'
 CPU time (`RowTable::add_changes` 6.0%, `find_next_account` 3.5%), the kernel 16%, copies about 6%, `Ledger::apply` 4.9% and `deduplicate_with` 3.7%. No other
 function reached 2.5%. The release profile has since changed: see [build-time.md](build-time.md).
+
+## A last round
+
+Single runs on an idle machine with AVX2: payday for 10 s at 2.4 million/s on tmpfs, and the normal day for 8 s. Differences under 5% are within the noise.
+
+| Change | Payday per CPU-second; p50 | Normal day | Verdict |
+|---|---|---|---|
+| None (`6731f75a`) | 420,000; 100 ms | 36,000; 12.0 ms | |
+| Prefetch the balance tables of the entries in flight and of a local payee; inline the lookup of a balance, `get_postings` and `is_payroll_id` | 449,000; 99 ms | 37,000; 11.8 ms | Kept. They were not measured apart; the misses had been 3% of the profile and the calls 3% |
+| Also jemalloc instead of mimalloc | 416,000; 102 ms | 38,300; 11.5 ms | Dropped |
+| Also no worker threads | 451,000; 96 ms | | Dropped: a hot shard needs them at higher rates |
+| Also rounds of 60 ms | 479,000; 165 ms | | Dropped |
+
+One full payday on the disk gave 438,000 with the second row and 459,000 without, so even that gain is not established. **Both goals are missed.** On the normal day the core's thread is 65% of the
+CPU time, the client threads 19% and the WAL thread 16%. Thread switches and the kernel's locks around wake-ups are about a fifth, and no function of the project exceeds 3.1%.

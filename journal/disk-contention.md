@@ -18,7 +18,7 @@ All runs are of six nodes on one idle machine with 32 cores and one virtual disk
 The device has two behaviors, which alternate between runs: it slows from about 16 s on, or only from about 35 s on, and less. Three runs therefore say little.
 
 **Wrong guesses:** no node fell silent, reported a fault or stepped down in a run whose logs were kept, and on tmpfs the rounds and admission caused no tail. The statement index was 7% of a
-profile on a busy machine, since a hot shard's backlog becomes urgent during the run. Its share of the device's time was not measured.
+profile on a busy machine, which I blamed on an urgent backlog. The cause was the detection of floods, as described below.
 
 **The extra elections were the balancer's.** The shared disk slowed one node after another, so each looked like the only congested one, and its cold leaders moved.
 
@@ -35,6 +35,48 @@ The kill causes 11 elections and the return another 11, if it completes within t
 
 Both write schedulers looked better while the device was in its mild state, and no better in the other. Deferring then raised the p50 from 140 to over 300 ms, and
 the device stayed slow at 440 MB/s. It is commit `2353f083`. What would help is fewer bytes: see [write-once.md](write-once.md).
+
+## Bytes by kind of file
+
+A preloaded library logged every write of the nodes. One run each on the idle machine, in bytes per transfer:
+
+| | Segments | WAL | Snapshots | WAL ends | Statement index |
+|---|---|---|---|---|---|
+| `6731f75a` | 120 | 94 | 12.3 | 0.8 | Under 0.2 |
+| The same at `--scale 6`, on a busy machine | 118 | 98 | 4.7 | 0.9 | **32** |
+
+**Wrong guess: that 0.4.0 writes much more than 0.3.0.** Segments and the WAL are still the 217 bytes of [write-once.md](write-once.md); 0.3.0 itself was not logged again. Two additions were found and removed:
+
+- **The statement index** was built during a flood, since the detector counted written segments. Equally loaded shards fill theirs together, so at `--scale 6` a node wrote none for
+  seconds. The detector now follows the rate of events, and a node that receives a snapshot counts as flooded. At `--scale 16` the pauses had been too short to matter.
+- **Snapshots** contained each segment that waited for its [turn](segment-stagger.md). Writing that segment first took them from 13.1 and 13.5% of the WAL's bytes to 10.0 and 10.9%.
+
+## Giving the WAL the device
+
+The real device changes its behavior between runs, so the library also modeled one: a single queue with a fixed rate, which all nodes share. With 470 MB/s at `--scale 16`, **segments
+kept up and the WAL did not.** Each of an append's four operations waited behind up to 24 segments. Commits then took over the 500 ms at which admission sheds, so the load fell to what
+the device could write, while the memory for unwritten segments stayed unused.
+
+| Modeled device | Writes of a segment | Order | Worst stream on time | p99, ms |
+|---|---|---|---|---|
+| 470 MB/s, `--scale 16`, 60 s with the kill | Whole | First come | 62.2% | 2,884 |
+| | 512 KiB at a time | First come | 65.6% | 2,621 |
+| | 512 KiB | Longest backlog | 66.9% | 2,490 |
+| 176 MB/s, `--scale 6`, 25 s | Whole | First come | 50.5% | 5,112 |
+| | 192 KiB, which scales to 512 | First come | 51.6%; 57.3% | 3,310; 3,129 |
+| | 48 KiB, which scales to 128 | First come | 100%; 100% | 1,180; 1,360 |
+| 165 MB/s, `--scale 6`, 50 s | 48 KiB | First come | 69.2%; 67.6% | 9,896; 9,765 |
+| | **48 KiB** | **Longest backlog** | 100%; 98.1% | 918; 1,909 |
+
+The first three rows are from a host that withheld a fifth of the CPU time, and the others from a machine with a load average of 20 to 200. The last two used the dev profile.
+Two runs on the real disk of that host, with 512 KiB and the longest backlog first, were 87% and 83% on time.
+
+Both parts are needed, which is why each of the two earlier schedulers failed alone. Small parts move the deficit from the WAL to the segments. But a replica has one write at a time, so the hot
+shards then fall behind first, and pause at 32 segments: after 30 s in the table's seventh row. So a replica writes nothing while another has three times its backlog, and the cold shards' memory
+takes the deficit too. Neither rule measures the device.
+
+**This absorbs a deficit, and does not raise the rate that a device sustains.** Snapshots wait for their replicas' segments meanwhile, so the WAL exceeds its limit and a restart takes longer.
+A segment takes 23 writes instead of one, which costs operations on a volume that is limited by those. That was not measured.
 
 ## CPU time
 

@@ -60,6 +60,10 @@ would remove that trade-off, and was not tried. The leader spends about 0.5 micr
 
 The commit took 2.5 to 3.6 s: it derives, looks up and uploads a million ids. With a leader kill after a quarter of the rows, paying took 1.7 s at a load of 56 with 32,768 rows, and 3.5 s at a load of 152 with 16,384.
 
+On an idle machine with a release build and that kill, the commit took 1.95 and 1.97 s, and paying 1.46 and 1.48 s. So the goal of 3 s is met from the commit's answer, and missed by 0.4 s from its
+request. The other payer waited for at most 166 ms. Of the commit, 1.05 s is the lookup of the ids, 0.25 s that of the payees, 0.18 s the upload of the payments, and 0.13 s reading the draft.
+The lookup takes exactly the 1 µs per id at which a node paces heavy reads while any write arrives. I left that, since it protects writes from ids that are dearer to look up.
+
 At a load of 160, `payroll run` took 8.9, 8.5 and 11.4 s, alternating with 6.4, 8.0 and 7.2 s for a release build of the client that sent its rows itself. The profiles differ, so
 that only bounds the cost of storing the payments first. Ten million rows took 74 s, and fill almost all of a payer's 256 MiB; the old client needed about a sixth of that.
 

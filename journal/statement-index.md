@@ -51,7 +51,7 @@ and a measurement that ends with its flood does not see it.
 
 Single segments cost over twice as much per event, so a shard that nobody reads could wait for 8 segments or for a pause. I built that and left it out.
 It failed `near_peak_load_transfers_are_on_time_beside_a_long_catch_up`, which passes only because builds charge the bulk budget and so slow the
-catch-up. Of 12 lengths of history, 12 pass with eager builds, 4 if those charge nothing, 3 with the waiting, and 3 without any index. The catch-up's pacing has to be fixed first.
+catch-up. Of 12 lengths of history, 12 pass with eager builds, 4 if those charge nothing, 3 with the waiting, and 3 without any index. The catch-up's pacing has [since been fixed](bulk-transfer.md#queued-requests), and the waiting was not tried again.
 
 The first build took 500 to 700 ns per event, against my estimate of 45. I had counted instructions, but each row was three dependent cache misses: the
 hash table, the account's list, and the row itself when it is gathered. Separate loops with prefetches took the insertion to about 400 ns, and prefetching the lists
