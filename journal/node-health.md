@@ -99,6 +99,20 @@ and large batches that keep a blocked connection for 10 s.
 - **A kill was noticed up to a tick late.** The dying process closes its connections before its listener, so most peers' first redial is reset and not refused. The link then waited for its next
   packet: in one log, the refusals came 1 to 165 ms after the resets, and the shard whose followers were late waited for them. The control lane now redials without a packet at first.
 
+One run per row, of 30 s on the idle machine. "After" is `5b054887` with the later floor for storms. The last column is the time for which the host withheld the 32 CPUs.
+
+| Fault | Transfers/s | Code | Resumed, ms | Unfinished reads | Credits, reads on time | Withheld, s |
+|---|---|---|---|---|---|---|
+| Cut off | 37,500 | `6731f75a` | 302 | 9 | 99.93%, 99.98% | 18 |
+| Cut off | 75,000 | `6731f75a` | 324 | 41 | 99.88%, 99.97% | 3 |
+| Cut off | 75,000 | After | 358 | 0 | 99.5%, **98.8%** | 16 |
+| Paused | 75,000 | `6731f75a` | 306 | 0 | 99.88%, 99.98% | 1 |
+| Killed | 75,000 | After | 99 | | **62%, 64%** | 150 |
+| Two killed, five replicas | 37,500 | After | 102 | 0 | 100%, 100% | 3 |
+
+In both bold runs, the lateness came from 7 s or more after the fault, and the generator itself lagged by 268 and 465 ms. They were not repeated, so the host is only the likely cause.
+The redial's gain was not measured by itself. With 200 ms more per sync on every node, a run at 10,000 transfers/s and a load average of 200 had no election.
+
 ## Details as of `6731f75a`
 
 ### Faults
