@@ -11,6 +11,8 @@ One machine of 32 cores has left two questions that it cannot answer.
 2. **Does the code still hold on 1,000 machines?** Nothing since `af38788` has run there, and starts, failure detection, placement and the pair state have been redesigned. One machine holds
    about 100 node processes, so it cannot show a cost that grows with the node count, such as that of dialing a shard without a majority. This gets one run of `scale.toml`, and only after
    100 local processes and the simulator's 1,000 nodes have passed.
+   No more than 500 machines were available when they had. So the run has 500, with 512 shards and the same rates per machine. That shows a cost that grows between 100 and 500 nodes,
+   and **leaves 1,000 unmeasured**.
 
 ## The interactive payday on 8 machines
 
