@@ -56,6 +56,20 @@ So the repeated messages cost the throughput, and the missing limit caused the e
 **Wrong guess:** that the latency of 4 to 6 s which remains is the nodes'. With all changes and a kill, no commit took over 0.9 s and no pair message over 0.6 s, while 1.5 million transfers
 were in flight. They waited before the cores, probably in the generator's single thread. One other run with a kill sagged to 8,000 credits/s for 6 s. It had no counters, and its cause is unknown.
 
+## Light users under the node's limit
+
+The node's limit first applied at once. A shard above its equal share then had no free capacity while the node had none, so it shed every connection and payer. The limit now lowers a shard's
+capacity as its own estimate does, by three quarters of what the shard completes. In the model of `node_queue/tests.rs`, with floods of three times the node's rate for 30 s, a second connection
+sent one transfer every 10 ms to a flooded shard:
+
+| Flooded shards | Shed of 3,000, limit at once | Limit gradual | Last delay, both |
+|---|---|---|---|
+| 1 | 150, in a row | 0 | 0.4 s |
+| 10 | 149 | 0 | 0.49 s |
+| 100 | 2,527 | 0 | 0.5 s |
+
+A reserve per connection was rejected by reasoning, since it would not protect a light payer in a heavy connection.
+
 ## A shard that returns
 
 A leader whose process has restarted holds requests until all other shards have answered its probes. At 16 probes per entry that took 64 rounds with 1,024 shards, or 6.4 s at rounds of 100 ms,

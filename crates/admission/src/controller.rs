@@ -31,7 +31,8 @@ const RETRY_DELAY_MIN: Duration = Duration::from_millis(10);
 pub struct AdmissionController<Flow> {
     estimator: CapacityEstimator,
     node_queue: Arc<NodeQueue>,
-    capacity: u32,
+    /// The capacity at the last admission, less most of the transfers that were completed since.
+    recent_capacity: u32,
     queued_count: u32,
     flow_counts: BTreeMap<Flow, u32>,
     /// Allocated at the first contention, which most shards never have.
@@ -56,10 +57,9 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
 
     /// For a shard whose core thread serves the other shards of `node_queue` too.
     pub fn with_node_queue(seed: u64, node_queue: Arc<NodeQueue>) -> Self {
-        let estimator = CapacityEstimator::default();
         Self {
-            capacity: estimator.get_capacity(),
-            estimator,
+            estimator: CapacityEstimator::default(),
+            recent_capacity: 0,
             node_queue,
             queued_count: 0,
             flow_counts: BTreeMap::new(),
@@ -104,7 +104,8 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         };
         let (mut indexes, mut shed_indexes) = (Vec::new(), Vec::new());
         let queued_count = self.queued_count + transfers.len() as u32;
-        if queued_count > self.get_capacity() / CONTENTION_DIVISOR {
+        self.recent_capacity = self.get_capacity();
+        if queued_count > self.recent_capacity / CONTENTION_DIVISOR {
             let mut room = self.get_flow_room(flow);
             let counts = self.payer_counts.get_or_insert_with(|| PayerCounts::new(self.seed));
             ticket.payers.reserve(transfers.len());
@@ -145,13 +146,11 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
     pub fn complete_request(&mut self, ticket: Ticket<Flow>, now: Duration) {
         let delay = now.saturating_sub(ticket.admitted_at);
         self.statistics.record_delay(delay, now);
+        self.recent_capacity =
+            self.get_capacity().saturating_sub((ticket.transfer_count * 3).div_ceil(4));
         self.estimator.record_sample(ticket.queued_count, delay, now);
         self.node_queue.record_sample(ticket.node_queued_count, delay, now);
-        // The capacity falls more slowly than the queue drains, which keeps room for light users.
-        let lowered_capacity = self.capacity.saturating_sub(ticket.transfer_count * 3 / 4);
         self.release_request(ticket);
-        let capacity_min = lowered_capacity.min(self.queued_count * 4 / 3);
-        self.capacity = self.estimator.get_capacity().max(capacity_min);
     }
 
     /// Releases a request that has failed, so its delay says nothing about the queue.
@@ -179,8 +178,12 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         self.statistics.get_status(now)
     }
 
+    /// Whether the shard's estimate or the node's limit lowers it, the capacity falls more slowly than the
+    /// queue drains. That keeps room for light users.
     fn get_capacity(&self) -> u32 {
-        self.capacity.min(self.node_queue.get_shard_capacity(self.queued_count))
+        let node_limit = self.node_queue.get_shard_capacity(self.queued_count);
+        let capacity_min = self.recent_capacity.min(self.queued_count * 4 / 3);
+        self.estimator.get_capacity().min(node_limit).max(capacity_min)
     }
 
     /// Returns how far `flow` is below its limit, in units of which a transfer takes

@@ -132,7 +132,7 @@ fn a_slow_shard_still_takes_one_batch_and_a_quiet_one_a_burst() {
         shard.now += Duration::from_secs(8);
         shard.run_step();
     }
-    assert_eq!(shard.controller.capacity, CAPACITY_MIN);
+    assert_eq!(shard.controller.get_capacity(), CAPACITY_MIN);
     assert_eq!(shard.submit(0, [HEAVY_PAYER; BATCH_LENGTH_MAX]).len(), BATCH_LENGTH_MAX);
     assert_eq!(shard.submit(0, [HEAVY_PAYER; 100]), []);
 
