@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::capacity::{CAPACITY_MIN, CapacityEstimator};
+use crate::capacity::CapacityEstimator;
 
 const SATURATED_PERMILLE_MIN: u32 = 900;
 
@@ -17,16 +17,28 @@ const SATURATED_PERMILLE_MIN: u32 = 900;
 const LIMITED_SAMPLE_COUNT: u32 = 20;
 
 /// The counters are read without a common lock, so a limit may be off by the concurrent requests.
-#[derive(Default)]
 pub struct NodeQueue {
     estimator: Mutex<CapacityEstimator>,
-    /// The latest result of `estimator`, or zero before its first sample.
+    /// The latest result of `estimator`.
     capacity: AtomicU32,
     queued_count: AtomicU32,
     /// The shards whose queue is not empty.
     busy_shard_count: AtomicU32,
     /// The limit applies unless this is zero.
     remaining_sample_count: AtomicU32,
+}
+
+impl Default for NodeQueue {
+    fn default() -> Self {
+        let estimator = CapacityEstimator::default();
+        Self {
+            capacity: estimator.get_capacity().into(),
+            estimator: estimator.into(),
+            queued_count: 0.into(),
+            busy_shard_count: 0.into(),
+            remaining_sample_count: 0.into(),
+        }
+    }
 }
 
 impl NodeQueue {
@@ -45,7 +57,7 @@ impl NodeQueue {
         if self.remaining_sample_count.load(Relaxed) == 0 {
             return u32::MAX;
         }
-        let capacity = self.capacity.load(Relaxed).max(CAPACITY_MIN);
+        let capacity = self.capacity.load(Relaxed);
         let free_count = capacity.saturating_sub(self.queued_count.load(Relaxed));
         let shard_count = self.busy_shard_count.load(Relaxed) + u32::from(shard_queued_count == 0);
         (shard_queued_count + free_count).max(capacity / shard_count)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use bursa_protocol::{Transfer, TransferId};
 
 use super::*;
-use crate::capacity::TARGET_DELAY;
+use crate::capacity::{CAPACITY_MIN, TARGET_DELAY};
 use crate::{AdmissionController, Ticket};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -115,6 +115,7 @@ fn a_saturated_node_keeps_room_for_a_light_connection_on_a_flooded_shard() {
 #[test]
 fn stalled_shards_leave_an_equal_share_until_the_saturation_ends() {
     let mut node = Node::new();
+    node.node_queue.capacity.store(CAPACITY_MIN, Relaxed);
     let tickets =
         Vec::from_iter((1..10).map(|shard| node.admit_transfers(shard, HEAVY_FLOW, 16_000)));
     node.node_queue.record_load(1000);
@@ -133,4 +134,12 @@ fn stalled_shards_leave_an_equal_share_until_the_saturation_ends() {
     }
     let NodeQueue { queued_count, busy_shard_count, .. } = &*node.node_queue;
     assert_eq!([queued_count, busy_shard_count].map(|count| count.load(Relaxed)), [0, 0]);
+}
+
+#[test]
+fn a_saturated_node_that_has_answered_nothing_yet_takes_a_burst() {
+    let mut node = Node::new();
+    node.node_queue.record_load(1000);
+    (0..SHARD_COUNT).for_each(|shard| assert!(node.submit_transfers(shard, HEAVY_FLOW, 1000)));
+    assert_eq!(node.node_queue.queued_count.load(Relaxed), 1000 * SHARD_COUNT as u32);
 }
