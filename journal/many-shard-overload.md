@@ -86,6 +86,9 @@ even on a node with three replicas. The limit exists for the memory of nodes wit
 The probes of all leaders collect at whichever node is slowest, and the allocator keeps that peak. Without transparent huge pages the figure for 64 is 0.83 GB.
 With 4,096 shards, a start took 66 s and 4.4 GB with 64 probes, and 160 s and 4.0 GB with 32, side by side on a busy machine: each round then builds 680 entries for few probes.
 
+On a machine of their own, two of six nodes with 1,024 shards were killed for 30 s at 45,000 transfers/s. Their shards resumed 2.5 and 2.7 s after the restart, in one run. On a machine
+with a load average of 55 that took 4 s, and at 200 it took 7 s.
+
 Not built:
 
 - **A surviving follower vouches for the new leader.** That would remove the wait after a majority's return. But the survivor may have lagged while the other two committed what their images lack.

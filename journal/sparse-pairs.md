@@ -54,7 +54,7 @@ At a load average of 150, one run collapsed for good. Every replica took its lat
 The first repair made a replica wait 25 µs per outbox and per replica of its node. The next such run completed, with a p50 of 8 s and with receipts that missed the delay bound by a block.
 That also delayed the survivor of a single shard on an idle node: by a computed 13 s with 1,024 outboxes and as many shards on six nodes. With 384 simulated shards, its last credit
 took 1.65 s against a bound of 1.1 s. A replica now waits 25 µs for each outbox of its node's stalled replicas, which is as long when all are stalled. The same test takes 0.45 s.
-A leader still probes each unanswered link in every block, which multiplies the messages once a round trip takes several blocks.
+A leader still probed each unanswered link in every block, which multiplied the messages once a round trip took several blocks.
 
 Six nodes and the generator were then confined to 4 cores of a busy machine, with 1,024 shards and 80,000 transfers/s for 30 s. Every violation that was listed is of P4, as computed
 from event times. No shard reported more than 1 block from arrival to credit, so the receipts waited before their arrival. Neither spacing prevents that.
@@ -64,6 +64,36 @@ from event times. No shard reported more than 1 block from arrival to credit, so
 | `c5710b13`, release profile, so less overloaded | 0 | 11 |
 | Spacing by replicas, dev profile | 89 | 878, 1,465 |
 | Spacing by stalled outboxes, dev profile | 2,633 | 0, and one run in which a shard did not answer the generator |
+
+many-shard-overload.md has the causes and their repair.
+
+## A second attempt at the goals
+
+At 150,000 transfers/s, 1,024 shards already used 5.2 cores, in rounds of 24 ms. So the guess was that entries and heartbeats took whatever CPU was free. These were changed together:
+
+- An entry beyond 64 delays the next round by 0.9 ms instead of 0.45 ms, which makes rounds of 95 ms with 170 leaders.
+- A healthy replica that has applied an entry since the last tick skips two of three ticks. Heartbeats and the empty appends that they cause had been twice as many as the entries.
+- A transfer request causes no poll of its replica, links are boxed, and an entry's pair messages are one action.
+
+`6731f75a` and `fb68371f` ran alternately on a machine of their own, whose host withheld 14 to 61 CPU-seconds per run. The idle clusters ran side by side.
+
+| 1,024 shards | Before | After |
+|---|---|---|
+| Idle cores | 0.47, 0.45, 0.42 | 0.45, 0.46, 0.42 |
+| Idle GB | 1.54, 1.68, 1.68 | 1.02, 1.04, 1.04 |
+| First transfers after a start, s | 4.0, 2.5, 2.6 | 4.3, 2.9, 2.9 |
+| Cores at 450,000 transfers/s | 7.1, 7.0, 7.0 | 6.7, 6.9, 6.4 |
+| Credited per CPU-second | 63,700, 64,600, 63,900 | 62,700, 63,100, 67,300 |
+| Shed, of 9,000,000 | 0 | 574,000, 327,000, 400,000 |
+
+**No gain in CPU time was shown.** The memory is that of the smaller window of probes. Confined to 4 cores, the same build credited 101,000 per CPU-second, at 375,000/s of 600,000 offered and without a violation.
+So a node with CPU to spare still spends it, probably on small batches: each packet and each request wakes a poll that visits all 512 slots. That was not tested.
+
+The shed transfers match the second for which the first requests wait for the probes, less a node limit that started at its minimum. It now starts at the capacity of a quiet shard. The run was not repeated.
+
+With 4,096 shards, side by side at a load average of 120, the start took 128 s before and 132 s after, with 5.9 and 5.0 GB. The later commit did not finish its measurement within 90 s on the other machine, beside two other clusters.
+
+Tried and removed, since idle clusters used the same CPU time side by side: no poll after a heartbeat response (0.51 cores either way), and every ninth tick for a follower that hears its leader (0.45 against 0.46).
 
 ## Limits
 
