@@ -89,7 +89,8 @@ At 150,000 transfers/s, 1,024 shards already used 5.2 cores, in rounds of 24 ms.
 **No gain in CPU time was shown.** The memory is that of the smaller window of probes. Confined to 4 cores, the same build credited 101,000 per CPU-second, at 375,000/s of 600,000 offered and without a violation.
 So a node with CPU to spare still spends it, probably on small batches: each packet and each request wakes a poll that visits all 512 slots. That was not tested.
 
-The shed transfers match the second for which the first requests wait for the probes, less a node limit that started at its minimum. It now starts at the capacity of a quiet shard. The run was not repeated.
+The shed transfers match the second for which the first requests wait for the probes, less a node limit that started at its minimum. It now starts at the capacity of a quiet shard. Side by side on a busy machine,
+the first 6 s at 225,000 transfers/s then shed none instead of 560,000. The full run was not repeated.
 
 With 4,096 shards, side by side at a load average of 120, the start took 128 s before and 132 s after, with 5.9 and 5.0 GB. The later commit did not finish its measurement within 90 s on the other machine, beside two other clusters.
 
