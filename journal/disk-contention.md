@@ -75,6 +75,16 @@ Both parts are needed, which is why each of the two earlier schedulers failed al
 shards then fall behind first, and pause at 32 segments: after 30 s in the table's seventh row. So a replica writes nothing while another has three times its backlog, and the cold shards' memory
 takes the deficit too. Neither rule measures the device.
 
+With 128 KiB and the longest backlog first, on the real disk of an idle machine (`31f227f8` before its last rebase, with the writes logged, and not alternated with another version):
+
+| Worst stream on time | p50, p99 in ms | Refused | Elections | Per CPU-second | Bytes per transfer |
+|---|---|---|---|---|---|
+| 99.75% | 208, 885 | 0.07% | 23 | 445,000 | 228 |
+| 100% | 120, 889 | None | 12 | 447,000 | 222 |
+| 100% | 140, 1,073 | None | 12 | 437,000 | 219 |
+
+The device slowed in each, to a mean of 8 to 10 ms per write of the WAL. The first run stayed slow from 15 s to 45 s, like a run of `6731f75a` that was 96.4% on time with a p99 of 2,146 ms.
+
 **This absorbs a deficit, and does not raise the rate that a device sustains.** Snapshots wait for their replicas' segments meanwhile, so the WAL exceeds its limit and a restart takes longer.
 A segment takes 23 writes instead of one, which costs operations on a volume that is limited by those. That was not measured.
 
