@@ -70,6 +70,21 @@ sent one transfer every 10 ms to a flooded shard:
 
 A reserve per connection was rejected by reasoning, since it would not protect a light payer in a heavy connection.
 
+## Failovers on starved nodes
+
+The delay bound still fails when starvation and failovers coincide. The load was `scale.toml --shards 1024 --scale 0.2` for 55 s, with 2 million accounts, a kill, a pause and then two kills at once.
+Each row is one run on a busy machine, and no run lost or repeated a transfer:
+
+| Build | CPU time of all six nodes | Violations of P4 |
+|---|---|---|
+| `6731f75a` | 139 s | 0 |
+| With these changes, beside it | 124 s | 0 |
+| `6731f75a`, at a load average of about 200 | 97 s | 11 |
+| With these changes in the dev profile, beside it | 91 s | 25 |
+| With these changes, on two shared cores | 71 s | 50, one of them 27 blocks |
+
+The cause was not isolated. These runs had 1,500 to 2,400 elections each.
+
 ## A shard that returns
 
 A leader whose process has restarted holds requests until all other shards have answered its probes. At 16 probes per entry that took 64 rounds with 1,024 shards, or 6.4 s at rounds of 100 ms,
@@ -88,6 +103,9 @@ With 4,096 shards, a start took 66 s and 4.4 GB with 64 probes, and 160 s and 4.
 
 On a machine of their own, two of six nodes with 1,024 shards were killed for 30 s at 45,000 transfers/s. Their shards resumed 2.5 and 2.7 s after the restart, in one run. On a machine
 with a load average of 55 that took 4 s, and at 200 it took 7 s.
+
+A peer that is down holds its part of the window for two blocks. When only four of six nodes restarted, a fifth of 1,024 shards had no majority, and the first transfers took 17 to 19 s.
+`6731f75a` took 10 to 14 s beside it, in one run on a busy machine.
 
 Not built:
 
