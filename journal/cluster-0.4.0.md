@@ -19,7 +19,7 @@ One machine of 32 cores has left two questions that it cannot answer.
 **The rate per machine does not hold.** No rate was sustained three times in a row. 100,000 transfers/s held in 2 of 6 runs and 80,000/s in 2 of 4, which is 10,000 to 12,500 per machine
 against the 31,250 that the goal needs. So 32 machines were not tried: they could not have come near 1,000,000/s. No run had a violation.
 
-The machines are virtual, with 8 AMD EPYC cores and 32 GiB, in zones of 3, 3 and 2. Their traffic runs through tunnels that take 0.4 to 1 core. The ledger has a quarter of the goal's
+The machines are virtual, with 8 AMD EPYC cores and 32 GiB, in zones of 3, 3 and 2. Their traffic runs through tunnels, and 0.4 to 1 core goes to neither the node nor the generator. The ledger has a quarter of the goal's
 size. Each machine runs a node, and a generator that sends to that node with HTTP/2. A script on the machine that leads shard 29 kills its node at 40 s, and starts it at 55 s.
 
 ```sh
@@ -86,7 +86,72 @@ Both ran at 50,000/s, with the generators on three further machines in the first
 |---|---|---|
 | A zone of three nodes is cut off for 15 s | 2 | On time from the third second of the outage. After it, **one generator got no answer for 14 s**, and 0.6% of the transfers ended unknown |
 | The same | 3 | All credited, the slowest after 1.3 s. Customers were 99.66% on time, and **reads 98.37%**, with 1.5 cores stolen on the worst machine |
-| All eight lose power, their unsynced writes and their runtime directories, and start 1.4 s later | 2 | Every node was ready 3.9 to 4.7 s after its start, with no operator. All 3,500,000 transfers were credited once, the slowest after 9.4 s, and the backlog was gone 12 s after the loss. Up to 9% of a kind of read got no answer |
+| All eight lose power, their unsynced writes and their runtime directories, and start 1.4 s later | 2 | Every node was ready 3.9 to 4.7 s after its start, with no operator. All 3,500,000 transfers were credited once, the slowest after 9.4 s, and the backlog was gone 12 s after the loss. Statements took 14 s to be on time again, and up to 9% of them got no answer |
 
 The runs of set 2 had 50 million prefilled transfers. The first miss was the generator's. Its HTTP/2 connections survived the outage with a retransmission timer that had backed off, and it used
 them again as soon as `/readyz`, on a new connection, succeeded. It now sets `TCP_USER_TIMEOUT` to 3 s, as the nodes do on their own sockets. Any client that keeps connections needs that or a ping.
+
+## The normal mix on 500 machines
+
+### Before the run
+
+| Check | Build | Result |
+|---|---|---|
+| 100 processes and 100 generators on one busy machine, 104 shards, 150,000/s, with both faults below | `5b054887` | No violation, 99.32% on time. The shard answered 1.7 s after its return |
+| The same at 225,000/s without a fault, at a load average of over 400 | `5b054887` | No violation, 91.2% on time |
+| The simulator, 1,000 nodes and 1,024 shards, 30,000/s for 15 s, 10 kills and a majority away for 7 s | `6214a2f5` | No violation. The shard resumed at once. It took 5 minutes and 20 GB |
+| The same for 40 and 50 s | `5b054887`, `6731f75a` | No verdict. The simulator ran out of its 45 and 40 GB of address space, presumably as the WAL files in memory grew to 16 MiB each |
+
+### The run
+
+The commit is `78275375`. The machines are virtual, with one AMD EPYC core and 4 GiB, and each runs a node and a generator. The median node was ready 7 s after its first start, and the last after 21 s.
+
+```sh
+bursa init --hosts @hosts --shards 512 --accounts 40000000 --initial-balance 100000000000
+bursa bench workloads/scale.toml --shards 512 --scale 500 --seed $SEED --send-interval-ms 50 --drain-seconds 10 --compact \
+    --config client.toml --part $I/500 --start-at $START_MS
+```
+
+In the first run, at `--scale 333.3334`, the leader and one follower of a shard were paused at 8 s, and killed and started at 38 s. Ten nodes that share no shard were killed at 40 s, and started
+at 55 s. No transfer is left out of the fraction that is on time, and percentiles are rounded up by at most 12.5%. All 7.5 billion transfers were checked, with no violation and no unknown outcome.
+
+| Transfers/s | On time | Refused | p50; p99; maximum, ms | Per node CPU-second | Busy: median; worst | Stolen: median; worst | New terms |
+|---|---|---|---|---|---|---|---|
+| 50,000,000, with the faults | 99.845% | 0.13% | 197; 655; 38,027 | 377,000 | 58%; 77% | 4%; 52% | 316 |
+| 75,000,000 | 99.999% | 0.001% | 180; 721; 2,611 | 493,000 | 64%; 76% | 4%; 42% | 389 |
+
+- 150,000/s per machine is above the 100,000 that 0.2.0 showed on 1,000 machines and the 131,000 of `e3e78b5` on 256. The sizes and the hosts differ, so that is no comparison of versions. No higher rate was tried.
+- The shard without a majority answered a read 2.8 s after its two nodes were started, against a goal of 3 s. It took 5.3 s on 256 machines, and about 20 s on 1,000, at lower rates. Its outbox was empty
+  1.4 s later. The probe reads every 0.1 s from the surviving replica's node.
+- At 75,000,000/s, `bursa status` took 1.3 s and `bursa audit` 2.3 s, from a loaded machine.
+
+Two things were worse than on one machine. Neither was changed, since no time was left to test a change of the fault detector at this size.
+
+- **A killed node was ready only 10.5 to 16 s after its start.** The two whose logs were read started in 3 to 5 s, reported `slow_cpu` 2 s later, and kept it for 8 to 9 s. Their machines have one core,
+  which the replay's workers, the catch-up and the prefault share with the core thread, so the node probably takes its own threads for a neighbor. Its shards had other leaders meanwhile.
+- **`slow_cpu` moves leaders often on such hosts.** 225 of the 500 nodes reported it, 447 times in about six minutes, which probably accounts for most of the new terms. Four nodes had it before
+  any load, and `bursa status` called the idle cluster `degraded`. The hosts did withhold up to half of a core, and the moves cost little: the second run was 99.999% on time.
+
+## Small clusters
+
+Three nodes at `78275375` ran the interactive payday with 1 million accounts and 15 million prefilled transfers, each pinned by `taskset` to cores of its own. **Other work used those cores too,** at
+a load average of 87 to 190 on 32 cores. So a pass is a safe figure, and a miss says little. No run had a violation, and a node's peak memory averaged 1.3 to 1.9 GB.
+
+| Transfers/s | Cores per node | Sustained | Worst reads on time | Cores that all nodes used |
+|---|---|---|---|---|
+| 1,000 | 1 | 3 of 3 | 99.37%, 99.66%, 100% | 1.7 to 1.8 |
+| 10,000 | 2 | 0 of 3 | 95.7%, 95.7%, 92.8% | 2.8 |
+| 10,000 | 4 | 0 of 3 | 94.6%, 98.4%, 98.1% | 3.5 to 3.7 |
+
+No cluster has sustained 150,000 or 1,000,000 interactive transfers/s, so the manual gives no machines for them.
+
+## Machine time
+
+| Machines | Held for, minutes | Core-hours |
+|---|---|---|
+| 8 of 8 cores, set 1 | 12 | 13 |
+| Set 2, and three generators at its end | 22 | 26 |
+| Set 3, likewise | 12 | 14 |
+| 500 of one core, of which 6 minutes were their start | 14 | 116 |
+
+That is 168 core-hours before rounding.
