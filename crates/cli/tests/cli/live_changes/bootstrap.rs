@@ -97,6 +97,7 @@ fn nodes_that_start_without_their_volumes_after_a_bootstrap_serve_no_second_ledg
     let directory = TestDirectory::init_cluster(3, &create_init_flags());
     let mut nodes = start_nodes(&directory);
     directory.run_command(BOOTSTRAP).assert_code(0);
+    directory.run_command("status --wait 60s").assert_code(0);
     directory.run_command("transfer --from 1 --to 2 --amount 1 --timeout 60s").assert_code(0);
     (0..3).for_each(|node| nodes.kill_node(node).unwrap());
     drop(nodes);
