@@ -380,3 +380,11 @@ A model that wrote none of them read these. It judged them from the code, and ra
 
 `transfers_that_only_the_leader_sheds_appear_in_the_status_and_the_metrics` closes the gap that `1518d706` left. Its binary requests have a timeout of 0, which a leader always sheds,
 and it requires the exact counts, with 0 for the gateway.
+
+### The wait after a bootstrap
+
+A model that did not write it read this, and did not run it.
+
+| Check | Verdict |
+|---|---|
+| `da7daea5`: `nodes_that_start_without_their_volumes_after_a_bootstrap_serve_no_second_ledger` runs `status --wait 60s` before its first transfer | As strict, and justified. The command prints that step, the transfer only sets the test up, and the assertions about a second ledger are unchanged. The test now also requires a healthy cluster. It no longer sends a transfer while the nodes restart, which can fail despite `--timeout` and was never promised. |
