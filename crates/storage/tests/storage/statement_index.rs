@@ -1,5 +1,6 @@
 //! The statement index, compared with a plain scan of a list of events.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -23,13 +24,15 @@ struct IndexedModel {
     model: HistoryModel,
     /// No segment that it has on the local disk was evicted since.
     snapshot: Vec<u8>,
+    /// The file of some run, finished or not, was lost.
+    has_lost_run: bool,
 }
 
 impl IndexedModel {
     fn new(seed: u64, segment_length: usize, cache_bytes: usize) -> Self {
         let model = HistoryModel::new(seed, segment_length, cache_bytes);
         Archive::new(Arc::new(model.store.clone()), 7).write_marker().unwrap();
-        Self { snapshot: model.encode_snapshot(), model }
+        Self { snapshot: model.encode_snapshot(), has_lost_run: false, model }
     }
 
     /// Has segments of 100 events, each of which was indexed by itself.
@@ -68,8 +71,15 @@ impl IndexedModel {
     /// Only the damage of a run may fail a job, and the index must overcome it.
     fn run_all_jobs(&mut self) {
         let mut failure_count = 0;
+        // Unlike Linux, the in-memory disk fails the writes to an open file that was lost.
+        let may_lack_file = self.has_lost_run && self.model.history.is_building_statement_index();
         while let Err(error) = self.run_jobs(usize::MAX) {
             failure_count += 1;
+            let is_missing =
+                matches!(&error, StorageError::Io(it) if it.kind() == ErrorKind::NotFound);
+            if may_lack_file && is_missing && failure_count == 1 {
+                continue;
+            }
             let is_run = |file| parse_statement_index_name(file).is_some();
             assert!(
                 matches!(&error, StorageError::Damaged { file, .. } if is_run(file)),
@@ -124,7 +134,10 @@ impl IndexedModel {
         let Some(name) = self.list_runs().choose(&mut self.model.random).cloned() else { return };
         let HistoryModel { disk, random, .. } = &mut self.model;
         match random.random_range(0..4) {
-            0 => disk.lose_file(&name),
+            0 => {
+                disk.lose_file(&name);
+                self.has_lost_run = true;
+            }
             1 => disk.truncate_file(&name, random.random_range(0..5000)).unwrap(),
             _ => disk.flip_bit(&name, random.random()).unwrap(),
         }
