@@ -388,3 +388,11 @@ A model that did not write it read this, and did not run it.
 | Check | Verdict |
 |---|---|
 | `da7daea5`: `nodes_that_start_without_their_volumes_after_a_bootstrap_serve_no_second_ledger` runs `status --wait 60s` before its first transfer | As strict, and justified. The command prints that step, the transfer only sets the test up, and the assertions about a second ledger are unchanged. The test now also requires a healthy cluster. It no longer sends a transfer while the nodes restart, which can fail despite `--timeout` and was never promised. |
+
+### The deleted file of an unfinished statement-index build
+
+A model that did not write it read this, and did not run it.
+
+| Check | Verdict |
+|---|---|
+| `c9e868b7`: `run_all_jobs` in `statement_index.rs` accepts one `NotFound` error if a run's file was deleted and a build is unfinished | The test was wrong, and the new one is as strict in effect. On Linux the writes to the unlinked file succeed and the build finishes. The first read opens the run by name and marks it as damaged, queries read the segments or the archive, and the index is rebuilt. The in-memory disk fails the write instead, and the build is retried, as after any I/O error. Only the first failure is exempt, the backlog must still become empty, the pages must still match the scan, and the failing seed is saved. The exemption is slightly wider than needed: `has_lost_run` is set by any deleted run and never cleared. A missing input that was reported as `NotFound` would fail again, and so fail the test. The Linux sequence is covered only by its equivalent, the deletion of a finished run. |
