@@ -63,7 +63,7 @@ The cost is latency under load: a credit waits for two or three longer rounds, a
 
 Not tried: link-time and profile-guided optimization, which would double the build time, and one write for several statements, since `h2` flushes after each body over 256 bytes.
 
-## The rate
+## The rate in shortened runs
 
 With the switches of the fourth row, 25 s of load and the kill. The host withheld nothing during these two runs. The first has the first pacing, and the second has four client threads per node.
 
@@ -73,3 +73,37 @@ With the switches of the fourth row, 25 s of load and the kill. The host withhel
 | 1.1 | 0.9 | Yes | 72/133 | 22/69 | 99.6% | 77.8, 30.0 | 8.3 |
 
 Six runs of `4adfd180` at scales from 0.95 to 1.3, two of them at full size, had no violation and say nothing else: the host withheld 11 to 16 cores in each, and under 1% of the reads were on time.
+
+## The rate at full size
+
+`7adcc3c4` and 0.3.0 (`546154a`) in alternation on the same kind of machine, with the unchanged workload and the generator of `7adcc3c4`:
+
+```sh
+bursa bench workloads/interactive-payday.toml --scale SCALE --seed SEED --json
+# For HTTP/1.1, add: --http-version 1.1 --connection-count 16384
+# For 0.3.0, also add: --node-executable FILE
+```
+
+The rule was fixed beforehand: start at 1.0 for HTTP/2 and 0.9 for HTTP/1.1, and after a miss repeat 0.1 lower and stay there. A sustained run also counts for a lower scale.
+These are all the runs, in order. None had a violation. Each figure is the worst stream's, and credits are the customers'. Payroll was always on time, and so was every stream by its limit for 99.9%.
+"Stolen" is the steal time of `/proc/stat` over the whole run of 132 to 166 s, including the prefill and the check. The host's own count agrees with it.
+
+| Nodes | HTTP | Scale | Seed | Sustained | Credits, reads on time | Credits: p50/p99, ms | Reads: p50/p99, ms | `resume_ms` | Node, generator µs per request | Generator lag, ms | Stolen CPU-seconds |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.3.0 | 1.1 | 0.1 | 2080 | Yes | 100.00%, 99.98% | 26/44 | 13/24 | 222 | 683.3, 35.3 | 1,065 | 100 |
+| `7adcc3c4` | 2 | 1.0 | 17238 | Yes | 100.00%, 99.31% | 80/155 | 29/92 | 124 | 76.4, 32.8 | 109 | 4 |
+| `7adcc3c4` | 1.1 | 0.9 | 17407 | Yes | 99.65%, 99.22% | 63/182 | 19/82 | 154 | 80.7, 30.2 | 129 | 6 |
+| 0.3.0 | 1.1 | 0.1 | 12634 | Yes | 100.00%, 99.97% | 21/33 | 11/19 | 199 | 632.2, 29.0 | 26 | 5 |
+| `7adcc3c4` | 2 | 1.0 | 27363 | **No** | 99.82%, 96.67% | 93/190 | 38/153 | 120 | 74.8, 31.8 | 253 | 68 |
+| `7adcc3c4` | 2 | 0.9 | 1655 | Yes | 100.00%, 99.81% | 68/138 | 23/69 | 108 | 80.8, 34.6 | 187 | 31 |
+| `7adcc3c4` | 1.1 | 0.9 | 1238 | **No** | 98.88%, 93.80% | 69/256 | 22/204 | 146 | 80.4, 29.9 | 261 | 32 |
+| `7adcc3c4` | 1.1 | 0.8 | 26991 | Yes | 99.99%, 99.56% | 53/106 | 16/37 | 125 | 85.5, 30.5 | 137 | 4 |
+| 0.3.0 | 1.1 | 0.1 | 15386 | Yes | 100.00%, 100.00% | 21/35 | 11/20 | 83 | 631.8, 28.9 | 35 | 3 |
+| `7adcc3c4` | 2 | 0.9 | 21012 | Yes | 100.00%, 99.97% | 63/114 | 21/38 | 111 | 80.6, 34.3 | 33 | 1 |
+| `7adcc3c4` | 1.1 | 0.8 | 6762 | Yes | 99.99%, 99.72% | 52/106 | 16/34 | 128 | 86.0, 31.0 | 170 | 9 |
+
+So the rates are 90,000 transfers/s with HTTP/2 and 80,000 with HTTP/1.1, where 75,000 was published for both at `997cb648`. Both misses came with stolen time, but the one sustained run at each of those scales had
+little slack without it. 0.3.0 was not tried above 0.1 here.
+
+**These runs do not show what the pacing gains by itself,** since none has the code before it. They show no saving of CPU time: HTTP/2 at `--scale 1` took 75 to 76 µs per request in the nodes and 32 to 33
+in the generator, against 75 and 34 in [an earlier measurement](#problem), which was not alternated with these. The prototype's 53 to 65 µs came from shortened runs with a tenth of the accounts and another pacing. The cause of the difference was not investigated.
