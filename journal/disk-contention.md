@@ -88,6 +88,18 @@ The device slowed in each, to a mean of 8 to 10 ms per write of the WAL. The fir
 **This absorbs a deficit, and does not raise the rate that a device sustains.** Snapshots wait for their replicas' segments meanwhile, so the WAL exceeds its limit and a restart takes longer.
 A segment takes 23 writes instead of one, which costs operations on a volume that is limited by those. That was not measured.
 
+## Against 0.3.0 on a slower host
+
+`7adcc3c4` then alternated with `546154a` on another host, with the seeds 8201 to 8203. Neither version sustained a run, no run had a violation, and **0.4.0 was far worse in each pair.**
+
+| Version | Worst stream on time | Its p99, ms | Credited per second | Resumed after the kill, ms | Elections | CPU-seconds that the host withheld |
+|---|---|---|---|---|---|---|
+| 0.3.0 | 95.3%, 90.9%, 95.2% | 1,557, 2,040, 1,745 | 2.37, 2.33, 2.37 million | 346, 1,415, 110 | 125, 183, 62 | 54, 40, 41 |
+| 0.4.0 | 50.1%, 59.1%, 78.0% | 4,260, 3,867, 9,962 | 1.94, 2.08, 2.03 million | 2,120, 4,042, 6,084 | 12, 13, 11 | 400, 180, 159 |
+
+The host withheld more during every run of 0.4.0, so that may be an effect as well as a cause. The first suspect is the parts of 128 KiB (`6bd16d09`, `31f227f8`): a replica has one write in flight,
+so its bandwidth falls as the device's latency rises. That is a guess. The three good runs above were not alternated, and do not show that the change helps on every host.
+
 ## CPU time
 
 The runs credited 431,000 to 502,000 transfers per CPU-second, against a goal of 700,000. The profile is as flat as in [cpu-per-transfer.md](cpu-per-transfer.md): copies are 10%, and

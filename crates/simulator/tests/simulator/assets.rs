@@ -1,7 +1,7 @@
 //! Runs with several assets and with spending limits.
 
 use bursa_simulator::{
-    Counters, DataLossScenario, Focus, SeedOverrides, SeedReport, run_seed_with,
+    Counters, DataLossScenario, Focus, SeedOverrides, SeedReport, run_seed, run_seed_with,
 };
 use rayon::prelude::*;
 
@@ -27,8 +27,8 @@ fn run_seed_with_assets(seed: u64, focus: Option<Focus>) -> SeedReport {
 fn each_asset_is_conserved_and_each_limit_is_exact_through_faults() {
     // About one seed in 300 has a shortfall, and one in 15 with this scenario.
     let focus = Some(Focus::DataLoss(DataLossScenario::LoseRecoveredHistory));
-    let run_seed = |seed| run_seed_with_assets(seed, focus.filter(|_| seed >= 240));
-    let reports: Vec<_> = (0..400).into_par_iter().map(run_seed).collect();
+    let run_one_seed = |seed| run_seed_with_assets(seed, focus.filter(|_| seed >= 240));
+    let reports: Vec<_> = (0..400).into_par_iter().map(run_one_seed).collect();
     let (mut counters, mut failures) = (Counters::default(), Vec::new());
     for report in reports {
         counters.merge(&report.counters);
@@ -37,4 +37,13 @@ fn each_asset_is_conserved_and_each_limit_is_exact_through_faults() {
     assert_eq!(failures, []);
     let unreached = Vec::from_iter(EXPECTED_COUNTERS.iter().filter(|it| counters.get(it) == 0));
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+/// A change of timing can hide it, so find the cause before removing this test.
+#[test]
+#[should_panic(expected = "explains the fee")]
+fn known_issue_a_fee_in_a_later_asset_is_not_explained_by_any_bid() {
+    if let Some(violation) = run_seed(72_073_130).violation {
+        panic!("{violation}");
+    }
 }
