@@ -16,7 +16,7 @@ impl ClusterVersion {
     pub const FIRST: Self = Self(7);
 
     /// The highest version that this binary can write.
-    pub const LATEST: Self = Self(8);
+    pub const LATEST: Self = Self(9);
 
     /// Fails unless a request that needs `self` may run on a shard at version `active`.
     pub fn require_active(self, active: Self) -> Result<(), RequestError> {
@@ -116,11 +116,10 @@ impl ClusterMap {
                 previous.cluster_version
             ));
         }
-        // A binary supports two versions, so an upgrade cannot skip one.
-        let target_max = ClusterVersion(active.0.saturating_add(1));
-        if !(previous_target..=target_max).contains(&target) {
+        // Shard 0 checks that the binary of every member has the target.
+        if target < previous_target {
             return Err(format!(
-                "target_cluster_version is {target}, but must be from {previous_target} to {target_max}"
+                "target_cluster_version is {target}, but must be at least {previous_target}"
             ));
         }
         if active == ClusterVersion::FIRST && !self.extensions.is_empty() {
@@ -182,7 +181,7 @@ mod tests {
             ((7, 7), (7, 8), true),
             ((7, 8), (8, 8), true),
             ((7, 7), (8, 8), false),
-            ((7, 7), (7, 9), false),
+            ((7, 7), (7, 9), true),
             ((7, 8), (7, 7), false),
             ((8, 8), (7, 8), false),
         ] {

@@ -1,4 +1,4 @@
-//! Requires that no type which cluster version 7 stores or sends has changed. New types, variants at
+//! Requires that no type which cluster version 8 stores or sends has changed. New types, variants at
 //! the end of an enum and new operations pass. See docs/architecture.md.
 
 use std::collections::BTreeSet;
@@ -119,14 +119,14 @@ fn describe_path(path: &Path) -> BTreeSet<String> {
 }
 
 #[test]
-fn the_types_of_version_7_are_unchanged() {
+fn the_types_of_version_8_are_unchanged() {
     let lines = BTreeSet::from_iter(CRATES.iter().flat_map(|name| {
         let lines = describe_path(&get_crate_path(&format!("../{name}/src")));
         lines.into_iter().map(move |line| format!("{name}: {line}\n"))
     }));
-    let path = get_crate_path("tests/version-7-types.txt");
+    let path = get_crate_path("tests/version-8-types.txt");
     if std::env::var_os("BURSA_RECORD_FORMATS").is_some() {
-        assert!(!get_crate_path("../../.ci/rolling-base").exists(), "version 7 is final");
+        assert!(!path.exists(), "the record of a released version is final");
         fs::write(&path, String::from_iter(lines.clone())).unwrap();
     }
     let recorded = fs::read_to_string(path).unwrap();
@@ -135,7 +135,7 @@ fn the_types_of_version_7_are_unchanged() {
     assert!(
         missing.is_empty(),
         "These have changed, which older binaries cannot decode. Add a type or a last variant \
-         instead (docs/architecture.md). After a mere rename, edit tests/version-7-types.txt.\n{missing}"
+         instead (docs/architecture.md). After a mere rename, edit tests/version-8-types.txt.\n{missing}"
     );
 }
 

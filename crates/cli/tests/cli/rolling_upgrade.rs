@@ -144,16 +144,12 @@ impl Upgrade {
                 self.kill_and_restart(self.cluster.get_leader(0));
                 self.finish_step("kill");
                 self.assert_payroll_is_checked();
-                self.assert_wallet_requests_are_refused();
+                self.assert_wallet_requests_are_served();
             }
-        }
-        for command in ["set-receipt-quota 9", "set-fee-ceiling 9", "rotate-ca"] {
-            let output = self.cluster.run_command(&format!("cluster {command}")).assert_code(1);
-            output.assert_contains("finalize-upgrade");
         }
         self.assert_versions(OLD_VERSION);
         if binary == Binary::New {
-            self.assert_wallet_requests_are_refused();
+            self.assert_wallet_requests_are_served();
         }
     }
 
@@ -166,19 +162,19 @@ impl Upgrade {
         }
     }
 
-    fn assert_wallet_requests_are_refused(&self) {
-        for command in [
-            "transaction --posting 0=0,1 2 1",
-            "transfer --from 0 --to 1 --amount 1 --code 1",
-            "hold create --from 0 --to 1 --amount 1 --reference order",
-            "hold list 0",
-            "asset create USD --decimals 2",
-            "account create cash --group ann",
-            "limits set 0 --day 1",
-            "seize --from 0 --to 1 --amount 1",
-        ] {
-            let output = self.cluster.run_command(command).assert_code(1);
-            output.assert_contains(&format!("needs cluster version {NEW_VERSION}"));
+    /// The load's check of the balances covers these, since they leave every balance unchanged.
+    fn assert_wallet_requests_are_served(&self) {
+        for payer in 0..self.binaries.len() {
+            let (id, other) = (create_transfer_id(), payer + 1);
+            for command in [
+                format!("transaction --posting {payer} {other} 0.01 --code 1"),
+                format!("transfer --from {other} --to {payer} --amount 0.01 --reference order"),
+                format!("hold create --from {payer} --to {other} --amount 0.01 --id {id}"),
+                format!("hold void {payer} {id}"),
+                format!("account create cash --group group-{id}"),
+            ] {
+                self.cluster.run_command(&command).assert_code(0);
+            }
         }
     }
 
@@ -236,7 +232,7 @@ fn assert_old_binary_exits(directory: &TestDirectory, node_directory: &Path) {
     let arguments = format!("node --data-dir {}", node_directory.display());
     let output = Binary::Old.run_command(directory, &arguments).assert_code(2);
     output.assert_contains(&format!(
-        "cluster version {NEW_VERSION} is required, but this binary supports cluster version {OLD_VERSION}"
+        "cluster version {NEW_VERSION} is required, but this binary supports cluster version 7 to {OLD_VERSION}"
     ));
     assert!(read_files(node_directory) == files, "the old binary has changed {node_directory:?}");
 }
@@ -252,13 +248,8 @@ fn run_rolling_upgrade(node_count: usize) {
     upgrade.start_node(1, Binary::Old);
     upgrade.finish_step("restart");
     upgrade.replace_binaries(Binary::New);
-    upgrade.cluster.directory.write_file("pay.csv", "reference,account,amount\na,1,1\n");
-    let payroll = "payroll run pay.csv --from 0 --batch jan";
-    for command in ["cluster set-replica-count 5", "cluster set-leader-zone east", payroll] {
-        let output = upgrade.cluster.run_command(command).assert_code(1);
-        output.assert_contains(&format!("cluster version {NEW_VERSION}"));
-    }
     upgrade.finalize_with_kill();
+    upgrade.assert_wallet_requests_are_served();
     Binary::Old.run_command(&upgrade.cluster.directory, "status --wait 60s").assert_code(0);
     Binary::Old
         .run_command(&upgrade.cluster.directory, "token create old --scope read")

@@ -5,10 +5,9 @@ use bursa_protocol::{ClusterVersion, NodeId, NodeVersions, UnsupportedVersion, V
 use super::{Cluster, Event, Step, Stop};
 
 pub const OLD_BINARY: VersionRange =
-    VersionRange { min: ClusterVersion::FIRST, max: ClusterVersion::FIRST };
+    VersionRange { min: ClusterVersion::FIRST, max: ClusterVersion(ClusterVersion::LATEST.0 - 1) };
 
-pub const NEW_BINARY: VersionRange =
-    VersionRange { min: ClusterVersion::FIRST, max: ClusterVersion(ClusterVersion::FIRST.0 + 1) };
+pub const NEW_BINARY: VersionRange = VersionRange::SUPPORTED;
 
 impl Cluster {
     /// Returns the range of the node's next process.

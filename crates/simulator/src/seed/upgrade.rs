@@ -7,11 +7,12 @@ use super::{CONVERGENCE_TIMEOUT, SeedRun};
 use crate::cluster::{ClusterOptions, NEW_BINARY, OLD_BINARY};
 use crate::violation::Verdict;
 
-/// Makes one seed in four start at the old binary's version, and returns whether `seed` does.
+/// Makes one seed in four start at one of the old binary's versions, and returns whether `seed` does.
 pub fn draw_upgrade(seed: u64, options: &mut ClusterOptions) -> bool {
     let has_upgrade = seed % 4 == 3;
     if has_upgrade {
-        (options.cluster_version, options.node.versions) = (OLD_BINARY.max, NEW_BINARY);
+        let version = if seed % 8 == 3 { OLD_BINARY.min } else { OLD_BINARY.max };
+        (options.cluster_version, options.node.versions) = (version, NEW_BINARY);
     }
     has_upgrade
 }

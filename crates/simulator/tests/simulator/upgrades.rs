@@ -75,7 +75,7 @@ fn finalization_is_refused_while_a_member_is_old_or_silent() {
     let node = find_gateway_node(&scenario);
     scenario.cluster.replace_binary(node, OLD_BINARY);
     scenario.advance(Duration::from_secs(2));
-    let message = format!("the binary of node {node} supports cluster version 7, not 8");
+    let message = format!("the binary of node {node} supports cluster version 7 to 8, not 9");
     assert_eq!(
         request_finalization(&mut scenario),
         Response::Failed(RequestError::Unavailable(message))

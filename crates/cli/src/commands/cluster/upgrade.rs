@@ -46,7 +46,7 @@ pub async fn finalize_upgrade(context: &Context) -> anyhow::Result<Exit> {
     Ok(Exit::Done)
 }
 
-/// Returns the next version if any node's binary has it, and otherwise the active one.
+/// Returns the highest version of any node's binary, which every other node's must have too.
 fn choose_target(overview: &Overview) -> anyhow::Result<ClusterVersion> {
     let mut ranges = Vec::new();
     for node in &overview.nodes {
@@ -55,12 +55,8 @@ fn choose_target(overview: &Overview) -> anyhow::Result<ClusterVersion> {
         })?;
         ranges.push((node.id, status.versions.supported));
     }
-    let active = overview.map.cluster_version;
-    let old_nodes = Vec::from_iter(ranges.iter().filter(|it| it.1.max <= active).map(|it| it.0));
-    if old_nodes.len() == ranges.len() {
-        return Ok(active);
-    }
-    let target = ClusterVersion(active.0 + 1);
+    let target = ranges.iter().map(|it| it.1.max).fold(overview.map.cluster_version, Ord::max);
+    let old_nodes = Vec::from_iter(ranges.iter().filter(|it| it.1.max < target).map(|it| it.0));
     ensure!(
         old_nodes.is_empty(),
         Refusal(format!("the binaries of nodes {old_nodes:?} lack cluster version {target}"))
