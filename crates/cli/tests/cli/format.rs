@@ -1,5 +1,7 @@
 //! Runs nodes on the data directories that each format's first version wrote. See docs/storage.md.
 
+mod assets;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::Duration;
@@ -199,7 +201,8 @@ fn assert_rerun_pays_nobody(cluster: &TestCluster) {
     let get_balances = || [2, 4].map(|account| cluster.get_balance(account));
     let (rerun, expected) = ("payroll run pay.csv --from 2 --batch january", get_balances());
     cluster.run_command(rerun).assert_code(1).assert_contains("finalize-upgrade");
-    cluster.run_command("cluster finalize-upgrade --timeout 60s").assert_code(0);
+    let result = cluster.run_json("cluster finalize-upgrade --timeout 60s", 0);
+    assert_eq!(result["cluster_version"], bursa_protocol::ClusterVersion::LATEST.0);
     // Its exit code depends on the fixture's age.
     cluster.run_command(rerun).assert_contains("0 paid now, 1 already paid");
     assert_eq!(get_balances(), expected);
@@ -270,6 +273,25 @@ fn a_format_6_directory_opens_whole_after_kills_throughout_its_first_start() {
 #[test]
 fn a_format_6_cluster_opens_whole_after_kills_throughout_its_first_start() {
     assert_upgrade_survives_kills("format-6-three-nodes", 3);
+}
+
+#[test]
+fn a_format_7_cluster_opens_whole_before_and_after_the_finalization() {
+    for is_finalized in [false, true] {
+        let cluster = launch_copy(unpack_fixture("format-7-three-nodes", 3, "."));
+        cluster.run_command("status --wait 60s").assert_code(0);
+        assert_eq!(cluster.run_json("status", 0)["cluster_version"], 8);
+        if is_finalized {
+            cluster.run_command("cluster finalize-upgrade --timeout 60s").assert_code(0);
+        }
+        let batch = cluster.run_json("payroll show --from 2 --batch january", 0);
+        assert_eq!([&batch["status"], &batch["paid"]["amount"]], ["complete", "7"]);
+        // Its exit code depends on the fixture's age.
+        cluster.directory.write_file("pay.csv", PAYROLL_FILE);
+        let rerun = "payroll run pay.csv --from 2 --batch january --expected-total 0.07";
+        cluster.run_command(rerun).assert_contains("0 paid now, 1 already paid");
+        assert_fixture_with_payroll(&cluster);
+    }
 }
 
 /// Returns the highest format number in node 0's `wal-bounds`. Version 0.3.0 refuses any above 6.
@@ -364,8 +386,11 @@ fn assert_wallet_operations(cluster: &TestCluster, number: u64) {
 
 #[test]
 fn a_format_6_directory_keeps_its_holds_references_refunds_splits_and_closures() {
-    let cluster = launch_copy(unpack_fixture("format-6-wallet", 1, "."));
-    (0..3).for_each(|number| assert_wallet_operations(&cluster, number));
+    assert_wallet_fixture(&launch_copy(unpack_fixture("format-6-wallet", 1, ".")));
+}
+
+fn assert_wallet_fixture(cluster: &TestCluster) {
+    (0..3).for_each(|number| assert_wallet_operations(cluster, number));
     let changes: [i64; 5] = [264_000 - 3 * 36, 3 * 25 - 132_000, -132_000, 3 * 2, 3 * 9];
     for (id, change) in (0..).zip(changes) {
         let account = cluster.block_on(cluster.client.get_account(id)).unwrap().unwrap();

@@ -1,4 +1,4 @@
-//! The backups and archives that versions 0.2.0 and 0.3.0 wrote, with ../fixtures/create_backup_fixture.py.
+//! The backups and archives that versions 0.2.0 to 0.4.0 wrote, with ../fixtures/create_backup_fixture.py.
 
 use std::process::Command;
 
@@ -14,6 +14,10 @@ const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backu
 /// Its archive was moved after the backup. Never regenerate it either.
 const MOVED_FIXTURE: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-format-6.tar.gz");
+
+/// Never regenerate it either.
+const FORMAT_7_FIXTURE: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/backup-format-7.tar.gz");
 
 const BACKUP_TRANSFER_COUNT: u64 = 132_000;
 const ARCHIVED_TRANSFER_COUNT: u64 = 2 * 131_072;
@@ -37,7 +41,17 @@ fn unpack_store_of(fixture: &str, name: &str) -> Store {
 
 #[test]
 fn a_format_1_backup_verifies_and_restores_with_and_without_its_archive() {
-    let [store, archive] = ["backup", "archive"].map(unpack_store);
+    assert_backup_restores(FIXTURE, |url| format!("--archive {url}"));
+}
+
+#[test]
+fn a_format_7_backup_verifies_and_restores_with_and_without_its_archive() {
+    // Its manifest names the directory in which the fixture was made.
+    assert_backup_restores(FORMAT_7_FIXTURE, |url| format!("--old-archive {url} --archive {url}"));
+}
+
+fn assert_backup_restores(fixture: &str, create_archive_flags: fn(&str) -> String) {
+    let [store, archive] = ["backup", "archive"].map(|name| unpack_store_of(fixture, name));
     let verify = format!("backup verify {}", store.get_url());
     TestDirectory::create().run_command(&verify).assert_code(0);
     let transfers = Vec::from_iter((0..BACKUP_TRANSFER_COUNT).map(create_transfer));
@@ -56,7 +70,8 @@ fn a_format_1_backup_verifies_and_restores_with_and_without_its_archive() {
     };
     assert_eq!(restore("--keep-tokens shop").1["valid_tokens"], Value::from(["shop"]));
 
-    let (cluster, report) = restore(&format!("--archive {} --export later.csv", archive.get_url()));
+    let (cluster, report) =
+        restore(&(create_archive_flags(&archive.get_url()) + " --export later.csv"));
     let later_count = ARCHIVED_TRANSFER_COUNT - BACKUP_TRANSFER_COUNT;
     assert_eq!(report["old_archive"]["later_event_count"], later_count);
     assert_eq!(cluster.run_json("resend later.csv", 0)["paid_count"], later_count);

@@ -1,7 +1,7 @@
 //! Unpacks the data directories that earlier versions wrote.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use bursa_server::{Authority, LocalCluster};
@@ -11,6 +11,12 @@ use super::{EXECUTABLE, TestCluster, TestDirectory, wait_until};
 
 /// Never regenerate a fixture: a failure here means that existing data no longer opens.
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+
+pub fn extract_files(name: &str, destination: &Path) {
+    let mut command = Command::new("tar");
+    command.args(["-xzf", &format!("{FIXTURES}/{name}.tar.gz"), "-C"]).arg(destination);
+    assert!(command.status().unwrap().success());
+}
 
 /// A fixture has no credentials, so it gets a new CA, and the token and ports of a new cluster. `destination` is
 /// relative to the data directory.
@@ -24,11 +30,7 @@ pub fn unpack_fixture(name: &str, node_count: usize, destination: &str) -> TestD
     for node in 0..node_count {
         fs::remove_dir_all(get_node_path(&directory, node, "state")).unwrap();
     }
-    let status = Command::new("tar")
-        .args(["-xzf", &format!("{FIXTURES}/{name}.tar.gz"), "-C"])
-        .arg(directory.get_data_directory().join(destination))
-        .status();
-    assert!(status.unwrap().success());
+    extract_files(name, &directory.get_data_directory().join(destination));
     let cluster_id = read_map(0)["map"]["cluster_id"].as_str().unwrap().parse().unwrap();
     let authority = Authority::generate(cluster_id, Default::default()).unwrap();
     directory.write_file("bursa-data/ca.key", authority.get_key_pem());
