@@ -13,7 +13,11 @@ def test_a_later_asset_is_minted_limited_and_seized(client: Client) -> None:
     payer = client.create_account("yen", group="ann", asset="JPY").id
     house = client.create_account("yen", shard=2, asset="JPY")
     assert (house.asset, house.group, house.house) == ("JPY", None, True)
-    assert client.list_accounts(group="ann") == [client.find_account("yen", group="ann")]
+    # Two reads differ in their height if a block ends between them.
+    for account in [*client.list_accounts(group="ann"), client.find_account("yen", group="ann")]:
+        assert account is not None
+        assert (account.id, account.asset, account.group) == (payer, "JPY", "ann")
+    assert len(client.list_accounts(group="ann")) == 1
     assert client.find_account("yen", shard=1) is None
     mint_id = create_transfer_id()
     client.mint_money(mint_id, payer, 500, wait="credited")
