@@ -44,6 +44,7 @@ mod past;
 mod payroll;
 mod pool;
 mod replica_reader;
+mod resend;
 mod router;
 mod session;
 mod spending_limits;

@@ -214,6 +214,7 @@ fn get_link_index(request: &Request) -> u32 {
             LedgerOperation::Transfer { transfers, .. }
             | LedgerOperation::DetailedTransfer { transfers, .. }
             | LedgerOperation::Movements { transfers, .. }
+            | LedgerOperation::Resend { transfers, .. }
             | LedgerOperation::Hold { rows: transfers, .. },
         ) if transfers.len() >= LARGE_BATCH_LENGTH_MIN => 1 + shard % LARGE_BATCH_LINK_COUNT,
         _ => 0,

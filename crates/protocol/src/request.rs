@@ -226,6 +226,7 @@ impl LedgerOperation {
         match *self {
             Self::Hold { action, .. } => Some(action),
             Self::Movements { action, .. } => action,
+            Self::Resend { ref kind, .. } => kind.get_hold_action(),
             _ => None,
         }
     }
@@ -233,7 +234,9 @@ impl LedgerOperation {
     /// Returns the details of [`Self::get_transfers`], or none if the operation has no such list.
     pub fn get_details(&self) -> &[TransferDetails] {
         match self {
-            Self::DetailedTransfer { details, .. } | Self::Movements { details, .. } => details,
+            Self::DetailedTransfer { details, .. }
+            | Self::Movements { details, .. }
+            | Self::Resend { details, .. } => details,
             _ => &[],
         }
     }
@@ -243,7 +246,8 @@ impl LedgerOperation {
         match self {
             Self::Transfer { transfers, .. }
             | Self::DetailedTransfer { transfers, .. }
-            | Self::Movements { transfers, .. } => Some(transfers),
+            | Self::Movements { transfers, .. }
+            | Self::Resend { transfers, .. } => Some(transfers),
             Self::Hold { rows, .. } => Some(rows),
             Self::Payroll(request) => match &request.action {
                 PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. } => {
@@ -257,19 +261,28 @@ impl LedgerOperation {
 
     /// Keeps the details at the ascending `indexes`, after the other transfers were removed.
     pub fn retain_details(&mut self, indexes: &[u32]) {
-        let (Self::DetailedTransfer { details, .. } | Self::Movements { details, .. }) = self
-        else {
-            return;
-        };
-        let take_details = |&index: &u32| details.get_mut(index as usize).map(std::mem::take);
-        *details = indexes.iter().filter_map(take_details).collect();
+        fn retain_items<T: Default>(items: &mut Vec<T>, indexes: &[u32]) {
+            let take_item = |&index: &u32| items.get_mut(index as usize).map(std::mem::take);
+            *items = indexes.iter().filter_map(take_item).collect();
+        }
+        match self {
+            Self::DetailedTransfer { details, .. } | Self::Movements { details, .. } => {
+                retain_items(details, indexes)
+            }
+            Self::Resend { details, bounds, .. } => {
+                retain_items(details, indexes);
+                retain_items(bounds, indexes);
+            }
+            _ => {}
+        }
     }
 
     pub fn get_transfers_mut(&mut self) -> Option<&mut Vec<Transfer>> {
         match self {
             Self::Transfer { transfers, .. }
             | Self::DetailedTransfer { transfers, .. }
-            | Self::Movements { transfers, .. } => Some(transfers),
+            | Self::Movements { transfers, .. }
+            | Self::Resend { transfers, .. } => Some(transfers),
             Self::Hold { rows, .. } => Some(rows),
             Self::Payroll(request) => match &mut request.action {
                 PayrollAction::Pay { transfers, .. } | PayrollAction::Resend { transfers, .. } => {

@@ -98,7 +98,7 @@ impl<'a> BalanceRules<'a> {
     ) -> Result<Funds, RejectReason> {
         let transfer = &context.attempt.transfer;
         let mut balance_index = balances.load_balance(transfer.from);
-        let (captured, debt) = (context.get_captured_funds(), self.ledger.get_debt(transfer.from));
+        let (captured, debt) = (context.get_captured_funds(), balances.get_debt(transfer.from));
         let is_ignored = is_injected(InjectedBug::ReservationIgnored) && captured == 0;
         let unavailable =
             debt + if is_ignored { 0 } else { balances.reservations.get_sum(transfer.from) };

@@ -1,6 +1,8 @@
 //! The available balances at the current point of the entry that is being built.
 
-use bursa_protocol::{AccountId, Posting};
+use std::collections::BTreeMap;
+
+use bursa_protocol::{AccountId, Amount, Posting};
 
 use super::SpeculativeState;
 use super::balance_overlay::{BalanceIndex, BalanceOverlay};
@@ -13,6 +15,8 @@ pub struct EntryBalances<'a> {
     pub lacks_credits: bool,
     pub depends_on_credits: bool,
     pub reservations: EntryReservations<'a>,
+    /// The debts that the entry adds.
+    pub loans: BTreeMap<AccountId, Amount>,
     ledger: &'a Ledger,
     in_flight: &'a SpeculativeState,
 }
@@ -24,6 +28,7 @@ impl<'a> EntryBalances<'a> {
             lacks_credits: in_flight.get_credits().next().is_some(),
             depends_on_credits: false,
             reservations: EntryReservations::new(ledger),
+            loans: BTreeMap::new(),
             ledger,
             in_flight,
         };
@@ -47,6 +52,11 @@ impl<'a> EntryBalances<'a> {
             let applied_balance = self.ledger.accounts.get_balance(account).unwrap_or(0);
             self.in_flight.add_changes(account, applied_balance)
         })
+    }
+
+    #[inline(always)]
+    pub fn get_debt(&self, account: AccountId) -> Amount {
+        self.ledger.get_debt(account) + self.loans.get(&account).unwrap_or(&0)
     }
 
     #[cold]

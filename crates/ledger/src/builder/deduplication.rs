@@ -11,6 +11,7 @@ use crate::holds::decide::deduplicate_holds;
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::requests::Slot;
 use crate::transactions::replay::{ResendState, match_transaction};
+use crate::transfers::resend::decide_with_loans;
 
 /// Waiting attempts are copied this many at a time, which stays in the CPU cache.
 const CHUNK_LENGTH: usize = 1024;
@@ -51,7 +52,11 @@ impl EntryBuilder<'_> {
                 let prefetched = PrefetchedIds { first_event, found: found.collect() };
                 let get_slot = |index: usize| get_slot(&run[index]);
                 let mut decide = |builder: &mut Self, index: usize, context: &TransferContext| {
-                    decide(builder, &run[index], context)
+                    let item = &run[index];
+                    match builder.requests.is_resend(context.attempt.slot) {
+                        true => decide_with_loans(builder, context, |it| decide(it, item, context)),
+                        false => decide(builder, item, context),
+                    }
                 };
                 match action {
                     Some(action) => deduplicate_holds(

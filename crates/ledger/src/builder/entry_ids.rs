@@ -2,7 +2,9 @@
 
 use std::hash::BuildHasher;
 
-use bursa_protocol::{AccountId, Amount, DetailedRecord, Details, Record, RecordBatch, TransferId};
+use bursa_protocol::{
+    AccountId, Amount, DetailedRecord, Details, Record, RecordBatch, RecordKind, TransferId,
+};
 use foldhash::quality::RandomState;
 use prefetch_index::prefetch_index;
 
@@ -76,6 +78,7 @@ impl IndexedRecords {
             .filter(move |&slot| slot & !INDEX_MASK == fingerprint)
             .map(|slot| (slot & INDEX_MASK) as usize - 1)
             .filter(|&index| self.get_id(index) == (key.from, key.id))
+            .filter(|&index| self.records.kind[index] != RecordKind::Shortfall)
             .map(|index| self.records.get_detailed_record(index))
     }
 
@@ -169,7 +172,6 @@ fn create_slots(record_count: usize) -> Vec<u32> {
 
 #[cfg(test)]
 mod tests {
-    use bursa_protocol::RecordKind;
     use proptest::prelude::*;
 
     use super::*;

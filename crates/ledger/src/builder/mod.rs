@@ -10,6 +10,7 @@ mod context;
 mod deduplication;
 mod entry_ids;
 mod ids;
+mod loans;
 mod reservations;
 mod savepoint;
 mod speculative_state;
@@ -92,6 +93,7 @@ impl<'a> EntryBuilder<'a> {
         self.spending.count_prefix(&self.ledger.spending_limits, records, records.get_length());
         EntryEffects {
             spending: self.spending,
+            has_loans: !self.balances.loans.is_empty(),
             records: self.records,
             balances: self.balances.overlay,
             depends_on_credits: self.balances.depends_on_credits,
@@ -126,7 +128,7 @@ impl<'a> EntryBuilder<'a> {
     pub fn get_spendable_balance(&mut self, account: AccountId) -> Amount {
         let index = self.balances.load_balance(account);
         let reserved = self.balances.reservations.get_sum(account);
-        self.balances.overlay[index].saturating_sub(self.ledger.get_debt(account) + reserved)
+        self.balances.overlay[index].saturating_sub(self.balances.get_debt(account) + reserved)
     }
 
     /// Appends the record of a transfer that spends `funds`, and applies its postings. Where `kind`
@@ -200,6 +202,8 @@ impl<'a> EntryBuilder<'a> {
     pub fn reject(&mut self, context: &TransferContext, reason: RejectReason) {
         let attempt = &context.attempt;
         match context.role {
+            // It was confirmed once, so its id stays free until it can be paid.
+            _ if self.requests.is_resend(attempt.slot) => {}
             // A transaction that has moved money must not be rejected.
             Role::Transaction { paid_records: [_, ..], .. } => {
                 return self.report_unsaved(attempt, self.ledger.get_incomplete_result());

@@ -24,6 +24,20 @@ impl<'b> EntryBuilder<'b> {
         let length = self.records.get_records().get_length();
         Savepoint { first_record_index: length, first_payment_index: length, builder: self }
     }
+
+    /// Removes the records from `first_index` on, with their postings.
+    pub(super) fn revert_records(&mut self, first_index: usize) {
+        let Self { ledger, records, balances, spending, .. } = self;
+        let batch = records.get_records();
+        spending.count_prefix(&ledger.spending_limits, batch, first_index);
+        for record in batch.get_records(first_index..batch.get_length()) {
+            for posting in record.get_postings(ledger.shard) {
+                balances.revert_posting(posting);
+            }
+            balances.revert_posting(record.get_hold_posting());
+        }
+        records.truncate(first_index);
+    }
 }
 
 impl Savepoint<'_, '_> {
@@ -79,15 +93,6 @@ impl Savepoint<'_, '_> {
 
 impl Drop for Savepoint<'_, '_> {
     fn drop(&mut self) {
-        let EntryBuilder { ledger, records, balances, spending, .. } = &mut *self.builder;
-        let batch = records.get_records();
-        spending.count_prefix(&ledger.spending_limits, batch, self.first_record_index);
-        for record in batch.get_records(self.first_record_index..batch.get_length()) {
-            for posting in record.get_postings(ledger.shard) {
-                balances.revert_posting(posting);
-            }
-            balances.revert_posting(record.get_hold_posting());
-        }
-        records.truncate(self.first_record_index);
+        self.builder.revert_records(self.first_record_index);
     }
 }

@@ -32,6 +32,8 @@ pub struct EntryEffects {
     pub credits: Vec<Receipt>,
     pub created_holds: CreatedHolds,
     pub spending: EntrySpending,
+    /// The entry adds debts, which later decisions read from the applied ledger.
+    pub has_loans: bool,
 }
 
 impl SpeculativeState {

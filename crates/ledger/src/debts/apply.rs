@@ -9,6 +9,9 @@ use crate::ledger::apply::{Result, create_violation, ensure};
 /// replica that applied them before its upgrade.
 const FIRST_DEBT_ENTRY_VERSION: u8 = 7;
 
+/// That of the operation `Resend`.
+const FIRST_LOAN_VERSION: ClusterVersion = ClusterVersion(9);
+
 impl Ledger {
     /// Adds the shortfalls among the `records` of a recovery step.
     pub(crate) fn add_debts(&mut self, records: &RecordBatch, entry_version: u8) {
@@ -19,6 +22,17 @@ impl Ledger {
             let debt = self.debts.0.entry(record.to).or_default();
             *debt = debt.saturating_add(record.amount);
         }
+    }
+
+    /// Applies a shortfall that funds a resent row.
+    #[cold]
+    pub(crate) fn apply_loan(&mut self, record: &Record) -> Result {
+        let version = self.get_cluster_version();
+        ensure!(version >= FIRST_LOAN_VERSION, "{record:?} at cluster version {version}");
+        self.apply_postings(record)?;
+        self.add_recovery_adjustment(record);
+        *self.debts.0.entry(record.to).or_default() += record.amount;
+        Ok(())
     }
 
     /// Returns the record of the repayment.

@@ -26,8 +26,8 @@ pub struct EntryHolds {
     unix_ms: u64,
     /// The leader's clock is behind the log, whose time therefore stands still.
     is_time_stalled: bool,
-    /// The room for the records that no queue counts: expiries, and the first of each capture's two.
-    spare_record_count: usize,
+    /// The room for the records that no queue counts: expiries, loans, and the first of a capture's two.
+    pub spare_record_count: usize,
     pub created: CreatedHolds,
 }
 
@@ -168,6 +168,10 @@ pub fn deduplicate_holds<'a>(
             IdUse::OpenHold(hold) if has_legs => {
                 let ending = create_ending(&transfer, hold, id.memo, HoldState::Captured);
                 let role = Role::Transaction { paid_records: &[], hold_ending: Some(&ending) };
+                decide(builder, attempt.transfer, &details, role)
+            }
+            _ if has_legs && matches!(role, Role::Payment) => {
+                let role = Role::Transaction { paid_records: &[], hold_ending: None };
                 decide(builder, attempt.transfer, &details, role)
             }
             _ => decide(builder, transfer, &details, role),
@@ -392,6 +396,15 @@ fn check_row(
             }
             return None;
         }
+        // The capture was confirmed in a lost history, so the hold should not have expired.
+        (Capture, IdUse::EndedHold { hold, state: HoldState::Expired, payment: None })
+            if builder.requests.is_resend(attempt.slot) && builder.ledger.has_recovered() =>
+        {
+            if row.amount <= hold.amount {
+                return Some((Role::Payment, Transfer { to: hold.to, ..*row }));
+            }
+            create_rejection(RejectReason::AmountExceedsHold)
+        }
         (Capture | Void, IdUse::Transfer(payment))
             if may_be_restored_capture(builder, &payment.details, details) =>
         {
@@ -419,7 +432,9 @@ fn check_row(
         }
         // The rejection is final only if a delayed creation cannot follow it.
         (Capture | Void, IdUse::Unused) => {
-            builder.post_record(create_cancel_record(row.from, row.id), key);
+            if !builder.requests.is_resend(attempt.slot) {
+                builder.post_record(create_cancel_record(row.from, row.id), key);
+            }
             create_rejection(RejectReason::UnknownHold)
         }
     };

@@ -464,7 +464,9 @@ impl Leader {
 
         let mut credits = receipts.carried;
         credits.splice(carried_count.., receipts.dequeued);
-        let is_barrier = !has_only_payments(&header, ledger) || !self.reconciler.is_idle(ledger);
+        let is_barrier = !has_only_payments(&header, ledger)
+            || effects.has_loans
+            || !self.reconciler.is_idle(ledger);
         self.speculative_state.push_entry(EntryEffects { credits, ..effects });
         let updates = header.pair_updates.iter();
         let acknowledgements =
@@ -538,6 +540,7 @@ impl Leader {
                      prefetched,
                      tag,
                      hold_action,
+                     bounds,
                      ..
                  }| {
                     let serial = self.requests.open(
@@ -552,6 +555,9 @@ impl Leader {
                         self.requests.set_batch_tag(serial, tag);
                     }
                     self.requests.set_details(serial, std::mem::take(details));
+                    if let Some(bounds) = bounds.take() {
+                        self.requests.set_bounds(serial, bounds);
+                    }
                     if let Some(action) = *hold_action {
                         self.requests.set_hold_action(serial, action);
                     }

@@ -15,6 +15,7 @@ use crate::entry::Header;
 use crate::ledger::Ledger;
 use crate::payroll::{BatchKey, decide as payroll, runs};
 use crate::transfers::decide::cancel_transfer;
+use crate::transfers::resend::validate_resend;
 
 /// Bounds the step of one audit, so that no request can exhaust the epochs.
 const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
@@ -88,7 +89,12 @@ pub fn validate(
             transfers.iter().try_for_each(|transfer| check_account("from", &transfer.from))?;
             check_batch(transfers.len())
         }
-        DetailedTransfer { transfers, details, .. } | Movements { transfers, details, .. } => {
+        DetailedTransfer { transfers, details, .. }
+        | Movements { transfers, details, .. }
+        | Resend { transfers, details, .. } => {
+            if let Resend { kind, bounds, .. } = operation {
+                validate_resend(kind, transfers, details, bounds)?;
+            }
             let action = operation.get_hold_action();
             check_range("the length of details", details.len(), transfers.len()..=transfers.len())?;
             for (transfer, details) in transfers.iter().zip(details) {
@@ -200,6 +206,7 @@ impl Planner<'_, '_> {
             LedgerOperation::Transfer { .. }
             | LedgerOperation::DetailedTransfer { .. }
             | LedgerOperation::Movements { .. }
+            | LedgerOperation::Resend { .. }
             | LedgerOperation::Hold { .. } => {
                 unreachable!("transfers have their own request_queue")
             }

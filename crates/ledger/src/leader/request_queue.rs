@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bursa_protocol::{
-    HoldAction, LedgerOperation, PayrollAction, RequestError, Transfer, TransferDetails, Wait,
+    HoldAction, LedgerOperation, PayrollAction, PayrollRequest, RequestError, ResendKind,
+    RowBounds, Transfer, TransferDetails, Wait,
 };
 
 use super::RequestId;
@@ -33,6 +34,8 @@ pub struct TransferRequest {
     pub tag: Option<Arc<BatchTag>>,
     /// Present if `transfers` are the rows of holds.
     pub hold_action: Option<HoldAction>,
+    /// Present if `transfers` are the rows of a resend.
+    pub bounds: Option<Vec<RowBounds>>,
 }
 
 /// A request beyond its limit fails with `Overloaded`, unless it is the only one of its kind.
@@ -63,7 +66,7 @@ impl RequestQueue {
             Ok(())
         };
         let mut details = Vec::new();
-        let mut hold_action = None;
+        let (mut hold_action, mut bounds) = (None, None);
         let (transfers, wait, tag) = match operation {
             LedgerOperation::Hold { action, rows, wait } => {
                 hold_action = Some(action);
@@ -72,6 +75,26 @@ impl RequestQueue {
             LedgerOperation::Movements { action, transfers, details: own_details, wait } => {
                 (hold_action, details) = (action, own_details);
                 (transfers, wait, None)
+            }
+            LedgerOperation::Resend {
+                kind,
+                transfers,
+                details: own_details,
+                bounds: own_bounds,
+            } => {
+                (hold_action, details, bounds) =
+                    (kind.get_hold_action(), own_details, Some(own_bounds));
+                let wait = Wait::Credited;
+                match *kind {
+                    ResendKind::PayrollRows { payer, batch_name, expected_recovery } => {
+                        let action = PayrollAction::Resend { transfers, wait };
+                        let request =
+                            PayrollRequest { payer, batch_name, action, expected_recovery };
+                        let (transfers, wait, tag) = BatchTag::split_payment(request);
+                        (transfers, wait, Some(tag))
+                    }
+                    ResendKind::Transfers | ResendKind::Captures => (transfers, wait, None),
+                }
             }
             LedgerOperation::Transfer { transfers, wait } => (transfers, wait, None),
             LedgerOperation::DetailedTransfer { transfers, details: own_details, wait } => {
@@ -103,6 +126,7 @@ impl RequestQueue {
             prefetched,
             tag,
             hold_action,
+            bounds,
         });
         Ok(())
     }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use bursa_protocol::{
-    BATCH_LENGTH_MAX, HoldAction, Response, ShardId, TransferDetails, TransferResult,
-    TransferUpdates, UnknownReason, Wait,
+    AccountId, BATCH_LENGTH_MAX, FundsBound, HoldAction, Response, RowBounds, ShardId,
+    TransferDetails, TransferResult, TransferUpdates, UnknownReason, Wait,
 };
 
 use super::RequestId;
@@ -38,6 +38,8 @@ pub struct OpenRequests {
     batch_tags: BTreeMap<u64, Arc<BatchTag>>,
     /// Of the requests with details and with undecided transfers, by serial.
     details: BTreeMap<u64, Vec<TransferDetails>>,
+    /// Of the resends with undecided rows, by serial.
+    bounds: BTreeMap<u64, Vec<RowBounds>>,
     transaction_watchers: TransactionWatchers,
     /// The open requests whose rows are of holds, by serial.
     hold_actions: BTreeMap<u64, HoldAction>,
@@ -110,6 +112,7 @@ impl OpenRequests {
             batch_tags: BTreeMap::new(),
             hold_actions: BTreeMap::new(),
             details: BTreeMap::new(),
+            bounds: BTreeMap::new(),
             transaction_watchers: TransactionWatchers::default(),
         }
     }
@@ -176,6 +179,27 @@ impl OpenRequests {
 
     pub fn get_details(&self, slot: Slot) -> Option<&TransferDetails> {
         Some(&self.details.get(&slot.get_serial())?[slot.get_index() as usize])
+    }
+
+    /// Makes `serial` a resend. `bounds` has one element per row.
+    pub fn set_bounds(&mut self, serial: u64, bounds: Vec<RowBounds>) {
+        self.bounds.insert(serial, bounds);
+    }
+
+    #[inline]
+    pub fn is_resend(&self, slot: Slot) -> bool {
+        self.bounds.contains_key(&slot.get_serial())
+    }
+
+    /// `slot` must be an undecided row of a resend.
+    pub fn get_bounds(&self, slot: Slot) -> &[(AccountId, FundsBound)] {
+        &self.bounds[&slot.get_serial()][slot.get_index() as usize].0
+    }
+
+    /// Returns the results of the open request `serial` that no response has taken yet.
+    pub fn get_results(&self, serial: u64) -> &[(u32, TransferResult)] {
+        let request = self.requests[(serial - self.first_serial) as usize].as_ref();
+        &request.expect("the request is open").updates.results
     }
 
     pub fn set_batch_tag(&mut self, serial: u64, tag: Arc<BatchTag>) {
@@ -389,6 +413,7 @@ impl OpenRequests {
             let has_response = std::mem::replace(&mut request.has_response, true);
             if request.undecided_count == 0 {
                 self.details.remove(&serial);
+                self.bounds.remove(&serial);
             }
             if updates.is_last {
                 *element = None;

@@ -44,6 +44,7 @@ impl Ledger {
                 self.progress.debit_count += 1;
             }
             RecordKind::Hold(_) => self.apply_hold(record)?,
+            RecordKind::Shortfall => self.apply_loan(record)?,
             kind => {
                 ensure!(kind.settles_id(), "{record:?} is not a transfer");
                 self.progress.rejected_count += 1;

@@ -2,6 +2,7 @@
 
 use bursa_protocol::*;
 
+use super::resend::decide_resend;
 use crate::builder::{EntryBuilder, Funds, PrefetchedId, PrefetchedIds, Role, TransferContext};
 use crate::holds::decide::{cancel_hold, deduplicate_holds, release_captured_hold, reserve_funds};
 use crate::injected_bugs::{InjectedBug, is_injected};
@@ -18,9 +19,12 @@ pub fn decide_request(
     builder: &mut EntryBuilder,
     sender: &mut Sender,
     serial: u64,
-    TransferRequest { transfers, prefetched, hold_action, .. }: &TransferRequest,
+    request @ TransferRequest { transfers, prefetched, hold_action, .. }: &TransferRequest,
 ) {
     let get_slot = |index| Slot::new(serial, index);
+    if builder.requests.is_resend(get_slot(0)) {
+        return decide_resend(builder, sender, serial, request);
+    }
     if let Some(action) = *hold_action {
         let decide = &mut |builder: &mut EntryBuilder, _, context: &TransferContext| {
             decide_transfer(builder, sender, context)
@@ -37,7 +41,11 @@ pub fn decide_request(
 }
 
 #[inline(always)]
-fn decide_transfer(builder: &mut EntryBuilder, sender: &mut Sender, context: &TransferContext) {
+pub(super) fn decide_transfer(
+    builder: &mut EntryBuilder,
+    sender: &mut Sender,
+    context: &TransferContext,
+) {
     if builder.is_disk_full {
         builder.refuse(&context.attempt, RetryReason::DiskFull, 0);
     } else if matches!(context.role, Role::Transaction { .. }) {

@@ -2,3 +2,4 @@
 
 mod apply;
 pub mod decide;
+pub mod resend;

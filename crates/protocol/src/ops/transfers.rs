@@ -53,6 +53,29 @@ define_operations! {
             cost: estimate_details_cost(transfers, details),
         }
 
+        /// Like `Movements` with `Wait::Credited`, for transfers that were confirmed and then lost.
+        /// No rejection is recorded, so one that is not `replayed` holds only for this attempt.
+        Resend {
+            kind: Box<ResendKind>,
+            #[serde(with = "column_list")]
+            transfers: Vec<crate::Transfer>,
+            #[serde(with = "detailed_transfer::extended_encoding")]
+            details: Vec<TransferDetails>,
+            #[serde(deserialize_with = "decode_batch")]
+            bounds: Vec<RowBounds>,
+        } = 90 {
+            since: 9,
+            is_write: true,
+            response: TransferUpdates = Response::Transfers(updates) => updates,
+            authorize: |token| token.require_scope(Scope::Admin),
+            cost: {
+                let mut cost = estimate_details_cost(transfers, details);
+                let get_bytes = |it: &RowBounds| size_of_val(it) + size_of_val(&it.0[..]);
+                cost.request_bytes += bounds.iter().map(get_bytes).sum::<usize>();
+                cost
+            },
+        }
+
         /// Fails, and settles nothing, if the id is unused and either the payer does not exist or
         /// the disk is full.
         Cancel { from: AccountId, id: TransferId } = 2 {

@@ -33,6 +33,15 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
             let actions = Vec::from_iter(transfers.iter().copied().map(describe_transfer));
             Some(format!("seize with {}", actions.join(", ")))
         }
+        LedgerOperation::Resend { ref transfers, ref details, .. } => {
+            let rows = transfers.iter().zip(details);
+            let seizures = rows.clone().filter(|(_, details)| details.is_seizure);
+            let seizures = seizures.map(|(&it, _)| format!("seizure by {}", describe_transfer(it)));
+            let actions = std::iter::once(format!("resend {} transfers", transfers.len()));
+            let actions =
+                actions.chain(seizures).chain(describe_system_transfers(expand_legs(rows)));
+            Some(Vec::from_iter(actions).join(", "))
+        }
         LedgerOperation::ResumePair { peer } => Some(format!("resume the pair with shard {peer}")),
         LedgerOperation::Payroll(ref request) if request.action == PayrollAction::Release => {
             Some("release payroll".into())
