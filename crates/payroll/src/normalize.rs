@@ -93,6 +93,22 @@ mod tests {
     }
 
     #[test]
+    fn names_with_the_same_upper_case_are_similar() {
+        let pairs = [
+            ("Kasım 2027", "KASIM 2027"),
+            ("Aralık 2027-01", "ARALIK-20271"),
+            ("Nisan", "NİSAN"),
+            ("Straße 7", "STRASSE 07"),
+            ("STRAẞE", "strasse"),
+            ("μισθος 1", "ΜΙΣΘΟΣ1"),
+        ];
+        for (name, other) in pairs {
+            assert!(are_similar_names(name, other) && are_similar_names(other, name), "{name}");
+        }
+        assert!(!are_similar_names("Kasım 2027", "KASIM 2028"));
+    }
+
+    #[test]
     fn near_duplicate_names_are_equal_and_others_are_not() {
         let groups: [&[&str]; 7] = [
             &["2027-01", "2027-1", "2027-01 ", "2027/01", "20\u{200B}27\u{2013}01", "２０２７_１"],

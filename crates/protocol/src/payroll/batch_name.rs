@@ -1,5 +1,9 @@
 //! Which batch names are near-duplicates.
 
+use std::borrow::Cow;
+
+use caseless::Caseless;
+
 #[derive(Clone, Copy, Debug)]
 pub struct BatchName<'a> {
     pub name: &'a str,
@@ -11,7 +15,9 @@ impl BatchName<'_> {
     /// Whether the names differ only in case, spacing, punctuation, leading zeros or invisible
     /// characters. `2027-01-11` and `2027-11-01` differ, since their separators fix their numbers.
     pub fn is_similar(self, other: Self) -> bool {
-        let (normalized, other_normalized) = (self.normalized_name, other.normalized_name);
+        // Stored names are only in lowercase, so they are folded here and not by the client.
+        let folded = [self, other].map(|name| fold_lowercase_name(name.normalized_name));
+        let (normalized, other_normalized) = (&*folded[0], &*folded[1]);
         normalized == other_normalized
             || split_tokens(normalized).eq(split_tokens(other_normalized))
             || remove_punctuation(self.name).eq(remove_punctuation(other.name))
@@ -22,6 +28,14 @@ impl BatchName<'_> {
 
 fn remove_punctuation(name: &str) -> impl Iterator<Item = char> {
     name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
+}
+
+/// Case folding alone keeps the Turkish `ı` apart from `i`, although both have the upper case `I`.
+fn fold_lowercase_name(name: &str) -> Cow<'_, str> {
+    if name.is_ascii() {
+        return name.into();
+    }
+    name.chars().flat_map(char::to_uppercase).default_case_fold().collect()
 }
 
 /// Returns each number and each letter.
