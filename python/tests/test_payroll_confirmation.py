@@ -1,4 +1,4 @@
-"""`bursa payroll run` asks on a terminal before it pays a workbook that is not plain."""
+"""`bursa payroll run` asks on a terminal before it pays a file without a control total."""
 
 import os
 import pty
@@ -15,7 +15,12 @@ WORKBOOKS_PATH = Path(__file__).parents[2] / "crates/payroll/tests/files/workboo
 QUESTION = b"2 rows to pay, with a total of 1550.10. Type yes to confirm both: "
 
 
-def run_on_terminal(cluster: LocalCluster, arguments: str, answer: bytes | signal.Signals) -> int:
+def run_on_terminal(
+    cluster: LocalCluster,
+    arguments: str,
+    answer: bytes | signal.Signals,
+    cause: bytes = b"cell C4 is hidden by its color",
+) -> int:
     """Wait for the question, give `answer`, and return the exit code."""
     controller, terminal = pty.openpty()
     command = [get_binary(), *arguments.split(), "--config", str(cluster.config_path)]
@@ -27,13 +32,30 @@ def run_on_terminal(cluster: LocalCluster, arguments: str, answer: bytes | signa
         output = b""
         while not output.endswith(b": ") or b"Type yes" not in output:
             output += screen.read(4096)
-        assert b"cell C4 is hidden by its color" in output
+        assert cause in output
         assert output.endswith(QUESTION)
         if isinstance(answer, bytes):
             screen.write(answer)
         else:
             process.send_signal(answer)
         return process.wait(WAIT_TIMEOUT_SECONDS)
+
+
+def test_a_text_file_without_a_total_needs_a_confirmation(
+    cluster: LocalCluster, client: Client
+) -> None:
+    payees = [client.create_account(name).id for name in ("t1", "t2")]
+    path = Path(cluster.directory) / "april.csv"
+    path.write_text("reference,external_id,amount\nT-1,t1,50.10\nT-2,t2,1500.00\n")
+    command = f"payroll run {path} --from 0 --batch april --allow-same-content"
+
+    def get_balances() -> list[int | None]:
+        return [it.balance if it else None for it in map(client.get_account, payees)]
+
+    assert run_on_terminal(cluster, command, b"no\n", b"no control total") == 2
+    assert get_balances() == [0, 0]
+    assert run_on_terminal(cluster, command, b"yes\n", b"no control total") == 0
+    wait_until(lambda: get_balances() == [5010, 150_000])
 
 
 def test_a_workbook_that_is_not_plain_needs_a_total_or_a_confirmation(

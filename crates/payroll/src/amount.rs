@@ -36,11 +36,18 @@ pub struct AmountParser {
     currency: Currency,
     /// `None` decides for each amount from its own text.
     separator: Option<DecimalSeparator>,
+    is_point_implied: bool,
 }
 
 impl AmountParser {
     pub fn new(currency: Currency, separator: Option<DecimalSeparator>) -> Self {
-        Self { currency, separator }
+        Self { currency, separator, is_point_implied: false }
+    }
+
+    /// Returns a parser that reads `850.500` with a decimal point. It still refuses `850,500`,
+    /// which a locale with a decimal comma writes for the same amount.
+    pub fn with_implied_point(currency: Currency) -> Self {
+        Self { currency, separator: Some(DecimalSeparator::Point), is_point_implied: true }
     }
 
     /// Returns an amount in minor units, which may be zero, or the cause of the failure.
@@ -92,6 +99,9 @@ impl AmountParser {
         text: &str,
         separator: Option<DecimalSeparator>,
     ) -> Result<Amount, String> {
+        if self.is_point_implied && text.contains(',') {
+            infer_separator(text)?;
+        }
         let (decimal, group) = match separator.map_or_else(|| infer_separator(text), Ok)? {
             DecimalSeparator::Point => ('.', ','),
             DecimalSeparator::Comma => (',', '.'),
@@ -133,10 +143,19 @@ pub fn resembles_amount(cell: &str) -> bool {
     PATTERN.is_match(&normalize_appearance(&split_label(cell).0)) && !is_date(cell)
 }
 
-/// Whether `cell` resembles an amount and has two decimal places, unlike a count or a year.
-pub fn has_cents(cell: &str) -> bool {
+/// Returns the most decimal places that an author writes in an asset with `decimals`. Cents are
+/// common even if the asset has none.
+pub fn get_written_decimals(decimals: u8) -> usize {
+    decimals.max(2).into()
+}
+
+/// Whether `cell` resembles an amount and has two decimal places, or up to the `decimals` of its
+/// asset, unlike a count or a year.
+pub fn has_cents(cell: &str, decimals: u8) -> bool {
+    let digit_counts = 2..=get_written_decimals(decimals);
     let count_digits = |text: &str| text.bytes().filter(u8::is_ascii_digit).count();
-    cell.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| count_digits(fraction) == 2)
+    cell.rsplit_once(['.', ','])
+        .is_some_and(|(_, fraction)| digit_counts.contains(&count_digits(fraction)))
         && resembles_amount(cell)
 }
 

@@ -15,6 +15,8 @@ pub struct ControlTotals {
     last_total_line: Option<u64>,
     /// The total rows that can only be the sum of the whole file, with their lines.
     unmatched_totals: Vec<(u64, Amount)>,
+    /// The greatest amount among the total rows that claim to cover the whole file.
+    grand_total: Option<Amount>,
 }
 
 #[derive(Default)]
@@ -41,6 +43,16 @@ impl ControlTotals {
             self.unmatched_totals.push((line, amount));
         }
         self.last_total_line = Some(line);
+    }
+
+    pub fn add_grand_total(&mut self, amount: Amount) {
+        self.grand_total = self.grand_total.max(Some(amount));
+    }
+
+    /// Whether a row shows that no payment is missing. A subtotal does not, since the file may be
+    /// cut off after it.
+    pub fn has_grand_total(&self) -> bool {
+        self.grand_total.map(u128::from) == Some(self.sum)
     }
 
     pub fn find_problems(&self, currency: Currency) -> Vec<Problem> {

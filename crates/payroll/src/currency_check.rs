@@ -1,12 +1,15 @@
-//! Refuses a file whose amounts or columns name more than one currency. The ledger has only one.
+//! Refuses a file that names more than one currency, or another one than the payer's asset.
 
-use crate::Problem;
+use bursa_protocol::{Asset, DEFAULT_ASSET_CODE};
+
 use crate::currency_label::{CurrencyLabel, split_label};
 use crate::normalize::normalize_appearance;
-use crate::sheet::{Sheet, SheetRow, is_currency_column};
+use crate::sheet::{Sheet, SheetRow, is_currency_column, is_payee_name_column, is_text_column};
 use crate::spreadsheet::{ENCODING_CAUSE, has_digit};
+use crate::{FileOptions, Problem};
 
-pub struct CurrencyCheck {
+pub struct CurrencyCheck<'a> {
+    payer_asset: PayerAsset<'a>,
     amount_column: usize,
     /// As in `Amount (EUR)`.
     header_label: Option<CurrencyLabel>,
@@ -17,10 +20,19 @@ pub struct CurrencyCheck {
     columns: Vec<CurrencyColumn>,
 }
 
+#[derive(Clone, Copy)]
+struct PayerAsset<'a> {
+    code: &'a str,
+    /// All assets of the ledger.
+    assets: &'a [Asset],
+}
+
 struct CurrencyColumn {
     index: usize,
     /// Otherwise only the cells that hold a known label count.
     is_named: bool,
+    /// A name such as `RON` is no currency by itself.
+    is_free_text: bool,
     first: Option<FirstValue>,
 }
 
@@ -30,20 +42,30 @@ struct FirstValue {
     line: u64,
 }
 
-impl CurrencyCheck {
-    pub fn new(sheet: &Sheet, amount_column: usize, used_columns: &[usize]) -> Self {
+impl<'a> CurrencyCheck<'a> {
+    pub fn new(
+        sheet: &Sheet,
+        amount_column: usize,
+        used_columns: &[usize],
+        options: &FileOptions<'a>,
+    ) -> Self {
         let create_column = |(index, name): (usize, &String)| {
             let is_named = is_currency_column(name);
             let is_adjacent = index.abs_diff(amount_column) == 1 && !used_columns.contains(&index);
-            (is_named || is_adjacent).then_some(CurrencyColumn { index, is_named, first: None })
+            let is_free_text = !is_named && (is_text_column(name) || is_payee_name_column(name));
+            (is_named || is_adjacent).then_some(CurrencyColumn {
+                index,
+                is_named,
+                is_free_text,
+                first: None,
+            })
         };
         let names = sheet.get_column_names();
         let columns = names.iter().enumerate().filter_map(create_column);
         let columns = columns.filter(|column| column.index != amount_column).collect();
-        let words = names[amount_column].split(['_', '(', ')', '[', ']', ',']);
-        let mut labels =
-            words.filter(|word| !is_common_word(word)).filter_map(CurrencyLabel::parse);
+        let mut labels = split_words(&names[amount_column]).filter_map(CurrencyLabel::parse);
         Self {
+            payer_asset: PayerAsset { code: options.asset_code, assets: options.assets },
             amount_column,
             header_label: labels.next_back(),
             first_label: None,
@@ -52,19 +74,46 @@ impl CurrencyCheck {
         }
     }
 
+    pub fn is_own_code(&self, text: &str) -> bool {
+        text.eq_ignore_ascii_case(self.payer_asset.code)
+    }
+
+    pub fn check_header(&self, sheet: &Sheet) -> Option<Problem> {
+        let name = &sheet.get_column_names()[self.amount_column];
+        let cause = self.payer_asset.check_words(split_words(name))?;
+        Some(Problem::for_cell(sheet.get_header_line(), "the header", name, cause))
+    }
+
+    /// Finds a title such as `Amounts in JPY`. Only its capitals set a code apart from a word.
+    pub fn check_title(&self, row: &SheetRow) -> Option<Problem> {
+        let words = row.get_values().flat_map(|(_, value)| split_words(value));
+        let cause =
+            self.payer_asset.check_words(words.filter(|it| !it.contains(char::is_lowercase)))?;
+        let advice = format!("if the amounts are in that asset, pass --skip-line {}", row.line);
+        Some(Problem::for_line(row.line, format!("the title {cause}; {advice}")))
+    }
+
+    pub fn check_total(&self, row: &SheetRow) -> Option<Problem> {
+        let amount = row.get_shown_cell(self.amount_column);
+        let cause = self.payer_asset.check_text(split_label(amount).1?.text)?;
+        Some(Problem::for_cell(row.line, "the total", amount, cause))
+    }
+
     pub fn check_row(&mut self, row: &SheetRow) -> Option<Problem> {
         let create_problem = |name, value, cause| {
             Problem::for_cell(
                 row.line,
                 name,
                 value,
-                format!("{cause}, and the ledger has one currency"),
+                format!("{cause}, and a payroll has one currency"),
             )
         };
         let amount = row.get_shown_cell(self.amount_column);
         let label = split_label(amount).1;
         if let Some(cause) = label.and_then(|label| {
-            self.check_label(label, row.line).or_else(|| self.check_locale(label, row))
+            (self.payer_asset.check_label(label))
+                .or_else(|| self.check_label(label, row.line))
+                .or_else(|| self.check_locale(label, row))
         }) {
             return Some(create_problem("amount", amount, cause));
         }
@@ -74,7 +123,8 @@ impl CurrencyCheck {
             if value == "\u{FFFD}" {
                 return Some(Problem::for_cell(row.line, "currency", value, ENCODING_CAUSE));
             }
-            let cause = column.check_value(value, label.or(self.header_label), row.line)?;
+            let cause = (column.check_asset(value, self.payer_asset))
+                .or_else(|| column.check_value(value, label.or(self.header_label), row.line))?;
             Some(create_problem("currency", value, cause))
         })
     }
@@ -105,7 +155,51 @@ impl CurrencyCheck {
     }
 }
 
+impl PayerAsset<'_> {
+    /// A label must fit the code. Without a code, it must at least fit no other asset.
+    fn check_label(self, label: CurrencyLabel) -> Option<String> {
+        let is_foreign = match self.code {
+            DEFAULT_ASSET_CODE => self.assets.iter().any(|asset| label.may_stand_for(&asset.code)),
+            code => !label.may_stand_for(code),
+        };
+        is_foreign.then(|| self.describe_mismatch(label.text))
+    }
+
+    /// Accepts any text that is neither a label nor the code of an asset.
+    fn check_text(self, text: &str) -> Option<String> {
+        if text.eq_ignore_ascii_case(self.code) {
+            None
+        } else if self.assets.iter().any(|asset| asset.code.eq_ignore_ascii_case(text)) {
+            Some(self.describe_mismatch(text))
+        } else {
+            self.check_label(CurrencyLabel::parse(text)?)
+        }
+    }
+
+    fn check_words<'w>(self, mut words: impl Iterator<Item = &'w str>) -> Option<String> {
+        words.find_map(|word| self.check_text(word))
+    }
+
+    fn describe_mismatch(self, text: &str) -> String {
+        format!("names {text:.40}, but the payer's asset is {}", self.code)
+    }
+}
+
 impl CurrencyColumn {
+    fn check_asset(&self, value: &str, asset: PayerAsset) -> Option<String> {
+        let is_checked = self.first.as_ref().is_some_and(|first| first.text == value);
+        if is_checked || self.is_free_text || (!self.is_named && is_common_word(value)) {
+            return None;
+        }
+        // A name such as `Yen` does not show that the file is in the payer's asset.
+        let is_unknown_name = self.is_named
+            && asset.code != DEFAULT_ASSET_CODE
+            && value.contains(char::is_alphabetic)
+            && !value.eq_ignore_ascii_case(asset.code)
+            && CurrencyLabel::parse(value).is_none();
+        asset.check_text(value).or_else(|| is_unknown_name.then(|| asset.describe_mismatch(value)))
+    }
+
     fn check_value(
         &mut self,
         value: &str,
@@ -134,6 +228,11 @@ impl CurrencyColumn {
         (!label.is_compatible_with(amount_label))
             .then(|| format!("contradicts the amount, which is in {}", amount_label.text))
     }
+}
+
+/// Returns the words of a header or a title that could name a currency.
+fn split_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
+    text.split(['_', ' ', '(', ')', '[', ']', ',', ':', '/']).filter(|word| !is_common_word(word))
 }
 
 /// Whether a label is more likely a name, a country or a grade where no currency is expected.

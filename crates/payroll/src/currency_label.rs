@@ -17,7 +17,11 @@ const CODES: &str = "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD
 
 /// Each label that is not a code, with the codes that it may stand for.
 const SIGNS: [(&str, &str); 59] = [
-    ("$", "USD ARS AUD BRL CAD CLP COP DOP FJD HKD JMD MXN NAD NZD SGD TTD TWD UYU XCD"),
+    (
+        "$",
+        "USD ARS AUD BBD BMD BND BRL BSD BZD CAD CLP COP CUP DOP FJD GYD HKD JMD KYD LRD MXN NAD \
+         NZD SBD SGD SRD TTD TWD UYU XCD",
+    ),
     ("€", "EUR"),
     ("£", "GBP"),
     ("¥", "JPY CNY"),
@@ -103,6 +107,11 @@ impl CurrencyLabel {
     /// Whether both certainly name one currency, as `€` and `EUR` do, but not `$` and `CAD`.
     pub fn is_same_as(self, other: Self) -> bool {
         self.codes == other.codes
+    }
+
+    pub fn may_stand_for(self, code: &str) -> bool {
+        self.text.eq_ignore_ascii_case(code)
+            || self.codes.split(' ').any(|own_code| own_code.eq_ignore_ascii_case(code))
     }
 
     pub fn is_ambiguous(self) -> bool {

@@ -4,17 +4,20 @@ use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use bursa_client::Currency;
-use bursa_protocol::{AccountId, Amount, FIRST_ASSET_ID_END, SUPPLY_MAX};
+use bursa_protocol::{
+    AccountId, Amount, Asset, DEFAULT_ASSET_CODE, FIRST_ASSET_ID_END, SUPPLY_MAX,
+};
 use compact_str::CompactString;
 use rayon::prelude::*;
 
-use crate::columns::{ACCOUNT, REFERENCE, create_columns};
+use crate::columns::{ACCOUNT, EXTERNAL_ID, REFERENCE, create_columns};
 use crate::normalize::normalize_appearance;
 use crate::reference::normalize_reference;
 use crate::results::{RESULTS_HEADER, is_results_file};
 use crate::row_parser::RowParser;
 use crate::sheet::{Column, PROBLEM_COUNT_MAX, Sheet, is_workbook};
 use crate::split_amount::SplitDetector;
+use crate::spreadsheet::count_rounded_digits;
 use crate::{ColumnHeader, DecimalSeparator, Problem, SkippedRow};
 
 #[derive(Debug, Default)]
@@ -50,6 +53,10 @@ pub enum Payee {
 #[derive(Clone, Copy, Debug)]
 pub struct FileOptions<'a> {
     pub currency: Currency,
+    /// The code of the payer's asset.
+    pub asset_code: &'a str,
+    /// All assets of the ledger.
+    pub assets: &'a [Asset],
     /// The worksheet to read, if a workbook has several.
     pub sheet_name: Option<&'a str>,
     pub column_headers: &'a [ColumnHeader],
@@ -59,6 +66,8 @@ pub struct FileOptions<'a> {
     pub decimal_separator: Option<DecimalSeparator>,
     pub expected_row_count: Option<usize>,
     pub expected_total: Option<Amount>,
+    /// Whether the file needs `expected_total`, a total row or a confirmation.
+    pub requires_total: bool,
     /// The lines of rows to skip. A valid payment among them needs `expected_total`.
     pub skipped_lines: &'a [u64],
 }
@@ -68,14 +77,23 @@ impl FileOptions<'_> {
     pub const fn new(currency: Currency) -> Self {
         Self {
             currency,
+            asset_code: DEFAULT_ASSET_CODE,
+            assets: &[],
             sheet_name: None,
             column_headers: &[],
             trusts_columns: false,
             decimal_separator: None,
             expected_row_count: None,
             expected_total: None,
+            requires_total: false,
             skipped_lines: &[],
         }
+    }
+}
+
+impl PayrollFile {
+    pub fn compute_total(&self) -> u128 {
+        self.rows.iter().map(|row| u128::from(row.amount)).sum()
     }
 }
 
@@ -124,20 +142,21 @@ pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec
     }
 }
 
-/// As [`read_rows`], but returns a workbook that lacks only its expected total together with that
+/// As [`read_rows`], but returns a file that lacks only its expected total together with that
 /// problem. The caller must not pay it until a person has confirmed its row count and its total.
 pub fn read_unconfirmed_rows(
     bytes: &[u8],
     options: &FileOptions,
 ) -> Result<(PayrollFile, Option<Problem>), Vec<Problem>> {
     let sheet = open_sheet(bytes, options).map_err(|problem| vec![problem])?;
+    let sheet = sheet.with_decimals(options.currency.decimals);
     let mut parser = RowParser::new(&sheet, options);
     let skipped_lines = BTreeSet::from_iter(options.skipped_lines);
     let mut problems = sheet.visit_rows(
         |line| skipped_lines.contains(&line),
         |row, problems| parser.parse_row(row, problems),
     );
-    parser.parse_titles();
+    parser.parse_titles(&mut problems);
     if problems.is_empty() {
         problems.extend(parser.unmatched_lines.iter().map(|&line| {
             let message = "--skip-line names the header, or a line on which no row starts";
@@ -160,7 +179,7 @@ pub fn read_unconfirmed_rows(
         problems.extend(find_rounded_ids(rows));
     }
     if problems.is_empty() {
-        problems = check_totals(rows, options);
+        problems = check_totals(&parser.file, options);
     }
     // A matching control total shows that no amount was split or cut off, and no row absorbed.
     if !options.trusts_columns && (options.expected_total.is_none() || !problems.is_empty()) {
@@ -171,11 +190,30 @@ pub fn read_unconfirmed_rows(
     if !problems.is_empty() {
         return Err(problems);
     }
-    let mut problem = parser.confirmable_problem.filter(|_| options.expected_total.is_none());
-    if let Some(Problem { message, .. }) = &mut problem {
-        *message += "; the workbook is not plain, so pass --expected-total with the sum that you \
-                     mean to pay";
-    }
+    let describe_file = || {
+        let total = options.currency.format_amount(parser.file.compute_total());
+        format!("{} rows to pay, with a total of {total}", rows.len())
+    };
+    let problem = match parser.confirmable_problem {
+        _ if options.expected_total.is_some() => None,
+        Some(mut problem) => {
+            problem.message += &format!(
+                "; the workbook is not plain, so pass --expected-total with the sum that you mean \
+                 to pay; it stores {}",
+                describe_file()
+            );
+            Some(problem)
+        }
+        None if options.requires_total && !parser.control_totals.has_grand_total() => {
+            Some(Problem::for_file(format!(
+                "the file has {}, but no control total shows that it is complete; pass \
+                 --expected-total with the sum from the system that made it, end it with a row \
+                 labelled Total, or pass --without-total",
+                describe_file()
+            )))
+        }
+        None => None,
+    };
     Ok((parser.file, problem))
 }
 
@@ -185,13 +223,19 @@ pub(crate) const fn may_be_rounded(account: AccountId) -> bool {
 }
 
 /// A rounded id of a later asset names no account. One of the first asset can, but has 16 digits
-/// only after a recovery with a clock that was decades ahead.
+/// only after a recovery with a clock that was decades ahead. An external id of 16 digits is
+/// left to the lookup of its lookalikes, but a longer one has too many of those.
 fn find_rounded_ids(rows: &[Row]) -> impl Iterator<Item = Problem> {
     let problems = rows.iter().filter_map(|row| match row.payee {
         Payee::Account(id) if id < FIRST_ASSET_ID_END && may_be_rounded(id) => {
             let cause = "has 16 digits and ends with 0, so a spreadsheet may have rounded it; add \
                          its external_id, or if it is right, pass --trust-columns";
             Some(Problem::for_cell(row.line, ACCOUNT, &id.to_string(), cause))
+        }
+        Payee::ExternalId(ref id) if count_rounded_digits(id) > 1 => {
+            let cause = "has only zeros after its 15th digit, so a spreadsheet may have rounded \
+                         it; add its account, or if it is right, pass --trust-columns";
+            Some(Problem::for_cell(row.line, EXTERNAL_ID, id, cause))
         }
         _ => None,
     });
@@ -241,8 +285,8 @@ pub(crate) fn find_duplicates(rows: &[Row]) -> Vec<Problem> {
     duplicates.take(PROBLEM_COUNT_MAX).collect()
 }
 
-fn check_totals(rows: &[Row], options: &FileOptions) -> Vec<Problem> {
-    let total: u128 = rows.iter().map(|row| u128::from(row.amount)).sum();
+fn check_totals(file: &PayrollFile, options: &FileOptions) -> Vec<Problem> {
+    let (rows, total) = (&file.rows, file.compute_total());
     let total_text = options.currency.format_amount(total);
     let mut messages = Vec::new();
     if rows.is_empty() {

@@ -20,6 +20,7 @@ pub struct JoinedRowDetector {
     reference_column: usize,
     payee_columns: Vec<usize>,
     amount_column: usize,
+    decimals: u8,
     text_columns: Vec<bool>,
     /// Indexed by the column in which the second row would start.
     offsets: Vec<OffsetCandidates>,
@@ -75,6 +76,7 @@ impl JoinedRowDetector {
             reference_column,
             payee_columns,
             amount_column,
+            decimals: sheet.get_decimals(),
             text_columns: names.iter().map(|name| is_text_column(name)).collect(),
             offsets: vec![OffsetCandidates::default(); names.len()],
             nested_candidates: Vec::new(),
@@ -105,10 +107,11 @@ impl JoinedRowDetector {
                 // The cell is valid as it stands, so its end alone is no evidence.
                 let is_in_sequence = ends_with_next_identifier(row.get_cell(0), get_cell(0));
                 let is_row_start = match self.amount_column {
-                    0 => has_cents(values[2]),
+                    0 => has_cents(values[2], self.decimals),
                     _ => is_in_sequence,
                 };
-                let is_complete_amount = offset == self.amount_column && has_cents(get_cell(0));
+                let is_complete_amount =
+                    offset == self.amount_column && has_cents(get_cell(0), self.decimals);
                 evidence = match evidence {
                     Evidence::Strong if !is_row_start => Evidence::Weak,
                     Evidence::Strong => Evidence::Strong,
@@ -251,7 +254,7 @@ impl JoinedRowDetector {
                     |column| parts.get(offset + column).map_or("", |part: &String| trim_cell(part));
                 let (evidence, values) = self.match_cells(row, None, get_part)?;
                 let is_suspect = evidence == Evidence::Strong
-                    || (evidence == Evidence::Medium && has_cents(values[2]));
+                    || (evidence == Evidence::Medium && has_cents(values[2], self.decimals));
                 is_suspect.then(|| Candidate::new(row, evidence, values))?
             })
         })

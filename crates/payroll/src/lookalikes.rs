@@ -5,7 +5,9 @@ use bursa_protocol::{AccountId, EXTERNAL_ID_BYTES_MAX, IdPadding, count_padding_
 use unicode_normalization::UnicodeNormalization;
 
 use crate::payroll::LOOKUP_ROW_COUNT;
-use crate::spreadsheet::{normalize_external_id, strip_leading_escape, trim_cell};
+use crate::spreadsheet::{
+    count_rounded_digits, normalize_external_id, strip_leading_escape, trim_cell,
+};
 use crate::{AccountRow, Problem};
 
 /// Returns the index of each of `external_ids` that could be a rewritten form of another
@@ -163,8 +165,11 @@ fn list_originals(id: &str, paddings: &[IdPadding]) -> Vec<String> {
     if !id.is_ascii() {
         vec![id.nfc().collect(), id.nfd().collect()]
     } else if is_digits(id) && (id == "0" || !id.starts_with('0')) {
-        let padded_ids = paddings.iter().filter_map(|padding| padding.pad_number(id));
-        padded_ids.chain([format!("{id}.0"), format!("{id}.00")]).collect()
+        let numbers = list_unrounded_numbers(id);
+        let pad_number = |number| paddings.iter().filter_map(move |it| it.pad_number(number));
+        let padded_ids = numbers.iter().map(String::as_str).chain([id]).flat_map(pad_number);
+        let decimal_ids = [format!("{id}.0"), format!("{id}.00")];
+        padded_ids.chain(numbers.iter().cloned()).chain(decimal_ids).collect()
     } else if id
         .split_once('.')
         .is_some_and(|(integer, fraction)| is_digits(integer) && is_digits(fraction))
@@ -173,6 +178,14 @@ fn list_originals(id: &str, paddings: &[IdPadding]) -> Vec<String> {
     } else {
         Vec::new()
     }
+}
+
+/// Returns the other numbers of 16 digits that give `id` when truncated or rounded to 15.
+fn list_unrounded_numbers(id: &str) -> Vec<String> {
+    let Some(number) = id.parse::<u64>().ok().filter(|_| count_rounded_digits(id) == 1) else {
+        return Vec::new();
+    };
+    (number - 5..number + 10).filter(|&other| other != number).map(|it| it.to_string()).collect()
 }
 
 fn is_digits(text: &str) -> bool {

@@ -35,9 +35,9 @@ pub(crate) async fn find_skipped_payees(
     payer: AccountId,
     payees: &[(u64, Payee)],
 ) -> Result<Vec<Problem>, ClientError> {
-    let cause = "names an account, but its row would be skipped as a title, a heading or a total; \
-                 if it is a payment, put the row below the header with its own reference and \
-                 an amount; otherwise pass --skip-line with this line";
+    let cause = "names an account, but its row would be skipped as a title, a heading, a total \
+                 or a zero amount; if it is a payment, put the row below the header with its own \
+                 reference and an amount; otherwise pass --skip-line with this line";
     let mut problems = Vec::new();
     for payees in payees.chunks(LOOKUP_ROW_COUNT) {
         let cells = payees.iter().filter_map(|(line, it)| Some((*line, it.get_external_id()?)));

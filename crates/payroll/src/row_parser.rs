@@ -17,8 +17,8 @@ use crate::sheet::{Defect, Sheet, SheetRow};
 use crate::skipped_rows::{UsedCells, is_blank};
 use crate::split_amount::SplitDetector;
 use crate::spreadsheet::{
-    check_identifier, has_digit, has_nonzero_digit, is_error_value, is_total_label,
-    parse_external_id,
+    check_identifier, fits_grand_total, has_digit, has_nonzero_digit, is_error_value,
+    is_total_label, parse_external_id,
 };
 use crate::truncation::TruncationDetector;
 use crate::{
@@ -32,7 +32,7 @@ pub struct RowParser<'a> {
     external_id_column: Option<usize>,
     amount_column: usize,
     amounts: AmountParser,
-    currency_check: CurrencyCheck,
+    currency_check: CurrencyCheck<'a>,
     is_results_file: bool,
     /// The delimiter implies a decimal point, but the options give a decimal comma.
     has_separator_conflict: bool,
@@ -50,11 +50,14 @@ pub struct RowParser<'a> {
 }
 
 impl<'a> RowParser<'a> {
-    pub fn new(sheet: &'a Sheet, options: &FileOptions) -> Self {
+    pub fn new(sheet: &'a Sheet, options: &FileOptions<'a>) -> Self {
         // With three decimals, most amounts look ambiguous. Commas between cells imply a point.
         let is_point_implied = options.currency.decimals >= 3 && sheet.is_comma_separated();
-        let separator =
-            options.decimal_separator.or(is_point_implied.then_some(DecimalSeparator::Point));
+        let separator = options.decimal_separator;
+        let amounts = match separator {
+            None if is_point_implied => AmountParser::with_implied_point(options.currency),
+            _ => AmountParser::new(options.currency, separator),
+        };
         let columns = [REFERENCE, ACCOUNT, EXTERNAL_ID, AMOUNT].map(|name| sheet.find_column(name));
         let used_columns = Vec::from_iter(columns.into_iter().flatten());
         let [Some(reference_column), account_column, external_id_column, Some(amount_column)] =
@@ -74,8 +77,8 @@ impl<'a> RowParser<'a> {
             account_column,
             external_id_column,
             amount_column,
-            amounts: AmountParser::new(options.currency, separator),
-            currency_check: CurrencyCheck::new(sheet, amount_column, &used_columns),
+            amounts,
+            currency_check: CurrencyCheck::new(sheet, amount_column, &used_columns, options),
             split_detector: SplitDetector::new(sheet, amount_column, &used_columns, options),
             is_results_file: is_results_file(sheet),
             has_separator_conflict: is_point_implied && separator == Some(DecimalSeparator::Comma),
@@ -86,7 +89,8 @@ impl<'a> RowParser<'a> {
             control_totals: ControlTotals::default(),
             truncation_detectors: Vec::from_iter(
                 [AMOUNT, ACCOUNT, EXTERNAL_ID].into_iter().filter_map(|name| {
-                    Some(TruncationDetector::new(sheet.find_column(name)?, name, name == AMOUNT))
+                    let (column, decimals) = (sheet.find_column(name)?, options.currency.decimals);
+                    Some(TruncationDetector::new(column, name, name == AMOUNT, decimals))
                 }),
             ),
             joined_row_detector: JoinedRowDetector::new(
@@ -117,6 +121,7 @@ impl<'a> RowParser<'a> {
         // A row that is not paid need not be legible.
         let is_refused = |defect: Defect| match skip_reason {
             None => !defect.is_confirmable(),
+            Some(SkipReason::ControlTotal) if defect == Defect::MergedWithRowAbove => true,
             Some(_) => defect.prevents_skip(),
         };
         if let Some(problem) = row.find_defect(is_refused) {
@@ -134,40 +139,77 @@ impl<'a> RowParser<'a> {
         match (skip_reason, amount) {
             (None, amount) => self.parse_payment(row, amount, problems),
             (Some(SkipReason::ControlTotal), Ok(total)) => {
+                problems.extend(self.currency_check.check_total(row));
                 self.control_totals.add_total(row.line, total);
+                if self.is_grand_total(row) {
+                    self.control_totals.add_grand_total(total);
+                }
             }
             (Some(SkipReason::ZeroAmount), _) => self.detect_damage(row),
             (Some(_), _) => {}
         }
         if let Some(reason) = skip_reason {
-            if reason != SkipReason::ZeroAmount {
-                self.add_skipped_payee(row);
-            }
+            self.add_skipped_payee(row);
             self.file.skipped_rows.push(SkippedRow::new(row, reason));
         }
     }
 
     /// Lists the rows above the header. Needs all payments to be parsed.
-    pub fn parse_titles(&mut self) {
-        let total: u128 = self.file.rows.iter().map(|row| u128::from(row.amount)).sum();
+    pub fn parse_titles(&mut self, problems: &mut Vec<Problem>) {
+        // The sum is incomplete if a row has failed.
+        let (total, is_complete) = (self.file.compute_total(), problems.is_empty());
+        problems.extend(self.currency_check.check_header(self.sheet));
         let mut titles = Vec::new();
         self.sheet.visit_titles(|row| {
             // The total of the file may stand beside its row count, which resembles a payee.
             let is_summary = is_total_label(row.get_cell(self.reference_column))
                 && (self.account_column.into_iter().chain(self.external_id_column))
                     .any(|column| row.get_cell(column).parse() == Ok(self.file.rows.len()));
+            if self.unmatched_lines.remove(&row.line) {
+                return titles.push(SkippedRow::new(row, SkipReason::SkipLine));
+            }
+            problems.extend(self.currency_check.check_title(row));
+            let is_total = is_total_label(row.get_cell(self.reference_column))
+                && (is_summary || row.get_values().count() == 2);
             let reason = match self.parse_amount(row) {
-                _ if self.unmatched_lines.remove(&row.line) => SkipReason::SkipLine,
                 Ok(0) => SkipReason::ZeroAmount,
-                Ok(amount) if is_summary && total == amount.into() => SkipReason::ControlTotal,
-                _ => {
-                    self.add_skipped_payee(row);
+                Ok(amount) if is_total && total == amount.into() => {
+                    // Any total above the rows shows that none was cut off after it.
+                    self.control_totals.add_grand_total(amount);
+                    SkipReason::ControlTotal
+                }
+                Ok(amount) if is_total && !is_summary && self.is_grand_total(row) => {
+                    let message = format!(
+                        "the total is {}, but the payments sum to {}; if it is the total of \
+                         something else, pass --skip-line {}",
+                        self.file.currency.format_amount(amount),
+                        self.file.currency.format_amount(total),
+                        row.line
+                    );
+                    problems.extend(is_complete.then(|| Problem::for_line(row.line, message)));
                     SkipReason::Title
                 }
+                _ => SkipReason::Title,
             };
+            if !(is_summary && reason == SkipReason::ControlTotal) {
+                self.add_skipped_payee(row);
+            }
             titles.push(SkippedRow::new(row, reason));
         });
         self.file.skipped_rows.splice(..0, titles);
+    }
+
+    /// Whether the total row `row` claims to cover the whole file.
+    fn is_grand_total(&self, row: &SheetRow) -> bool {
+        // A payment that is cut off after its amount has no label either.
+        let is_whole_row =
+            !row.ends_before(self.reference_column) && !row.ends_file_inside(self.reference_column);
+        (is_whole_row || row.get_values().any(|(_, value)| is_total_label(value)))
+            && row.get_values().all(|(column, value)| {
+                column == self.amount_column
+                    || fits_grand_total(value)
+                    || self.currency_check.is_own_code(value)
+            })
     }
 
     fn add_skipped_payee(&mut self, row: &SheetRow) {
@@ -212,7 +254,6 @@ impl<'a> RowParser<'a> {
         let is_total = if payee.is_empty() {
             // Otherwise the row is a payment that lacks its payee.
             row.get_values().any(|(_, value)| is_total_label(value))
-                || row.get_values().count() == 1
                 || !((has_digit(reference) && !reference.contains(' '))
                     || self.control_totals.repeats_single_payment(amount))
         } else {

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use compact_str::CompactString;
 use regex::Regex;
 
-use crate::amount::resembles_amount;
+use crate::amount::{has_cents, resembles_amount};
 use crate::sheet::{Sheet, SheetRow};
 use crate::spreadsheet::{
     compile_pattern, has_digit, has_nonzero_digit, is_caption, is_date, is_error_value,
@@ -138,7 +138,8 @@ impl UsedCells<'_> {
         let is_shifted_amount =
             |(column, value): (usize, &str)| is_positive(value) && column >= self.amount_column;
         let is_suspect_word = |word: &str| {
-            PASTED_WORD.is_match(word) && !is_date(word.trim_matches(['(', ')', ',', '.']))
+            (PASTED_WORD.is_match(word) || has_cents(word, sheet.get_decimals()))
+                && !is_date(word.trim_matches(['(', ')', ',', '.']))
         };
         let numbers = || values().map(|(_, value)| value).filter(|value| has_nonzero_digit(value));
         (values().count() >= 3 && values().any(is_shifted_amount))

@@ -8,10 +8,10 @@ use std::sync::LazyLock;
 use bursa_client::Currency;
 use regex::Regex;
 
-use crate::amount::{AmountParser, has_cents};
+use crate::amount::{AmountParser, get_written_decimals, has_cents, resembles_amount};
 use crate::currency_label::CURRENCY_SYMBOLS;
 use crate::sheet::{Sheet, SheetRow, is_text_column};
-use crate::spreadsheet::{compile_pattern, has_nonzero_digit};
+use crate::spreadsheet::{compile_pattern, has_nonzero_digit, is_year};
 use crate::truncation::count_decimals;
 use crate::{DecimalSeparator, FileOptions, Problem};
 
@@ -32,7 +32,8 @@ pub struct SplitDetector {
     joiners: &'static [&'static str],
     /// Whether a spreadsheet may have saved the rest of an amount as a number, `000.00` as `0`.
     restores_zeros: bool,
-    currency: Currency,
+    /// Those of the payer's asset.
+    decimals: u8,
     separators: Vec<DecimalSeparator>,
     problems: Vec<Problem>,
     cents: CentsEvidence,
@@ -42,7 +43,7 @@ pub struct SplitDetector {
 /// the other rows set it apart.
 #[derive(Default)]
 struct CentsEvidence {
-    /// Whole amounts that two digits follow.
+    /// Whole amounts whose next cell could be their decimal places.
     suspects: Vec<Problem>,
     other_row_count: usize,
     /// The other rows whose amount has cents.
@@ -77,8 +78,7 @@ impl SplitDetector {
             last_used_column: used_columns.iter().copied().fold(amount_column, usize::max),
             can_shift: (0..amount_column).any(|column| !used_columns.contains(&column))
                 && is_text_next,
-            // An author may write cents even if the ledger has none.
-            currency: Currency { decimals: options.currency.decimals.max(2) },
+            decimals: options.currency.decimals,
             separators: options.decimal_separator.map_or(both_separators, |given| vec![given]),
             problems: Vec::new(),
             cents: CentsEvidence::default(),
@@ -96,10 +96,11 @@ impl SplitDetector {
         // A workbook stores neither the zero of `05` nor that of `12.50`.
         let digit_count_min = if row.is_numeric(self.amount_column) { 1 } else { 2 };
         let decimal_count = count_decimals(amount);
-        let is_whole = !(1..=2).contains(&decimal_count);
+        let decimal_count_max = get_written_decimals(self.decimals);
+        let is_whole = !(1..=decimal_count_max).contains(&decimal_count);
         let cents = &mut self.cents;
         if is_whole
-            && (digit_count_min..=2).contains(&next.len())
+            && (digit_count_min..=decimal_count_max).contains(&next.len())
             && next.bytes().all(|byte| byte.is_ascii_digit())
             && row.get_cell_count() > self.last_used_column + 1
             && row.is_adjacent_to_next(self.amount_column)
@@ -114,7 +115,7 @@ impl SplitDetector {
         } else {
             cents.other_row_count += 1;
             cents.cents_count += usize::from(!is_whole);
-            cents.has_trailing_zero |= decimal_count == 2
+            cents.has_trailing_zero |= (2..=decimal_count_max).contains(&decimal_count)
                 && amount.trim_end_matches(|last: char| !last.is_ascii_digit()).ends_with('0');
             cents.is_next_column_used |= !next.is_empty();
         }
@@ -141,7 +142,7 @@ impl SplitDetector {
         let join_cells = |joiner: &&str| self.join_cells(row, spare_cell_count, joiner);
         let cause = if let Some(joined) = self.joiners.iter().find_map(join_cells) {
             format!("and the next cell could be the one amount {joined}")
-        } else if self.can_shift && has_cents(next) {
+        } else if self.can_shift && self.could_be_shifted_amount(next) {
             format!(
                 "is followed by {next:?} in a text column, so a delimiter may have shifted the cells"
             )
@@ -151,13 +152,21 @@ impl SplitDetector {
         Some(Problem::for_cell(row.line, "amount", amount, format_args!("{cause}; {ADVICE}")))
     }
 
+    /// Without decimals, only its column sets an amount apart from another number.
+    fn could_be_shifted_amount(&self, cell: &str) -> bool {
+        has_cents(cell, self.decimals)
+            || (self.decimals == 0 && resembles_amount(cell) && !is_year(cell))
+    }
+
     /// Returns the other amount that the cell and the following ones could spell.
     fn join_cells(&self, row: &SheetRow, spare_cell_count: usize, joiner: &str) -> Option<String> {
         let amount = row.get_cell(self.amount_column);
         // `436.22 160` is valid with Indian groups, but `436.22` is a complete amount.
-        if joiner == " " && has_cents(amount) && !has_cents(row.get_cell(self.amount_column + 1)) {
+        let next = row.get_cell(self.amount_column + 1);
+        if joiner == " " && has_cents(amount, self.decimals) && !has_cents(next, self.decimals) {
             return None;
         }
+        let currency = Currency { decimals: get_written_decimals(self.decimals) as u8 };
         let mut joined = amount.to_owned();
         for offset in 1..=spare_cell_count.min(JOINED_CELL_COUNT_MAX - 1) {
             let digits = self.get_continuation(row.get_cell(self.amount_column + offset))?;
@@ -168,7 +177,7 @@ impl SplitDetector {
             }
             joined.push_str(digits);
             let is_other_amount = |&separator: &DecimalSeparator| {
-                let parser = AmountParser::new(self.currency, Some(separator));
+                let parser = AmountParser::new(currency, Some(separator));
                 // `100,00` is 100 either way, but it still shifts the later columns.
                 parser.parse_cell(&joined).is_ok_and(|value| {
                     self.last_used_column > self.amount_column
@@ -193,7 +202,7 @@ impl SplitDetector {
         });
         let digits = cell.split(|c: char| !matches!(c, '.' | ',' | '0'..='9')).next()?;
         let integer_length = digits.find(['.', ',']).unwrap_or(digits.len());
-        let length_max = usize::from(self.currency.decimals).max(3);
+        let length_max = usize::from(self.decimals).max(3);
         (integer_length <= length_max && PATTERN.is_match(cell))
             .then(|| digits.trim_end_matches(['.', ',']))
     }

@@ -8,6 +8,8 @@ use bursa_protocol::{EXTERNAL_ID_BYTES_MAX, is_padding};
 use compact_str::CompactString;
 use regex::Regex;
 
+use crate::currency_label::CurrencyLabel;
+
 /// The digits of a number that a spreadsheet keeps.
 pub(crate) const NUMBER_DIGITS_MAX: usize = 15;
 
@@ -30,6 +32,10 @@ const TOTAL_LABELS: [&str; 14] = [
 
 /// Those of the labels that are nobody's name, and so mark a total also beside other words.
 const TOTAL_WORDS: [&str; 5] = ["total", "totals", "subtotal", "summe", "gesamt"];
+
+/// Words that do not limit a total to a part of the file, as the name of a department does.
+const GRAND_TOTAL_WORDS: [&str; 7] =
+    ["grand", "net", "pay", "payroll", "amount", "rows", "employees"];
 
 /// Returns a writer that quotes nothing, so all text of users must pass [`format_csv_cell`].
 pub fn create_csv_writer<W: Write>(output: W) -> csv::Writer<W> {
@@ -126,6 +132,29 @@ pub(crate) fn is_total_label(text: &str) -> bool {
     let outer_words = [words.next(), words.next_back()];
     is_among(&TOTAL_LABELS, label)
         || outer_words.into_iter().flatten().any(|word| is_among(&TOTAL_WORDS, word))
+}
+
+/// Whether every word of `text` fits the total of a whole file, unlike those of `Total Sales`.
+pub(crate) fn fits_grand_total(text: &str) -> bool {
+    let labels =
+        TOTAL_LABELS.iter().filter(|&&label| label != "subtotal").chain(&GRAND_TOTAL_WORDS);
+    split_words(text).all(|word| {
+        labels.clone().any(|label| label.eq_ignore_ascii_case(word))
+            || CurrencyLabel::parse(word).is_some()
+    })
+}
+
+fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty())
+}
+
+/// Returns how many digits of the number `id` a spreadsheet may have replaced with zeros.
+pub(crate) fn count_rounded_digits(id: &str) -> usize {
+    let digits = id.trim_start_matches('0');
+    let excess = digits.get(NUMBER_DIGITS_MAX..).unwrap_or_default();
+    let is_rounded = excess.bytes().all(|digit| digit == b'0')
+        && digits.bytes().all(|digit| digit.is_ascii_digit());
+    if is_rounded { excess.len() } else { 0 }
 }
 
 /// Whether `cell` introduces a value, as `Date:` and `Approved by` do.

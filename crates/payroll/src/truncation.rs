@@ -4,6 +4,7 @@
 //! that of every other row.
 
 use crate::Problem;
+use crate::amount::get_written_decimals;
 use crate::sheet::SheetRow;
 use crate::spreadsheet::has_nonzero_digit;
 
@@ -14,6 +15,7 @@ pub struct TruncationDetector {
     column: usize,
     name: &'static str,
     is_amount: bool,
+    decimals: u8,
     row_count: usize,
     length_min: usize,
     length_max: usize,
@@ -23,11 +25,12 @@ pub struct TruncationDetector {
 }
 
 impl TruncationDetector {
-    pub fn new(column: usize, name: &'static str, is_amount: bool) -> Self {
+    pub fn new(column: usize, name: &'static str, is_amount: bool, decimals: u8) -> Self {
         Self {
             column,
             name,
             is_amount,
+            decimals,
             row_count: 0,
             length_min: usize::MAX,
             length_max: 0,
@@ -64,8 +67,8 @@ impl TruncationDetector {
 
     fn is_short(&self, row: &SheetRow, cell: &str, decimal_count: usize) -> bool {
         let has_enough_rows = self.row_count >= COMPARED_ROW_COUNT_MIN;
-        // Among values of several lengths, one digit less is ordinary.
-        let margin = usize::from(self.length_min < self.length_max);
+        // Among ids of several lengths, one digit less is ordinary.
+        let margin = usize::from(!self.is_amount && self.length_min < self.length_max);
         let is_shortest = has_enough_rows && cell.len() + margin < self.length_min;
         if !self.is_amount {
             // A part of a name is rarely another account, unlike a part of a number.
@@ -74,7 +77,8 @@ impl TruncationDetector {
         let has_fewest_cells = has_enough_rows && row.get_cell_count() < self.cell_count_min;
         cell.ends_with(['.', ','])
             || (self.row_count > 0 && decimal_count < self.decimal_count_min)
-            || (decimal_count < 2 && (is_shortest || has_fewest_cells))
+            || (decimal_count < get_written_decimals(self.decimals)
+                && (is_shortest || has_fewest_cells))
     }
 }
 

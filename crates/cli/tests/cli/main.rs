@@ -24,6 +24,7 @@ mod operations;
 mod outcomes;
 mod payroll;
 mod payroll_batches;
+mod payroll_files;
 mod promises;
 mod reboots;
 mod recovery;

@@ -388,7 +388,7 @@ fn a_dead_destination_delays_only_its_own_rows() {
 fn a_report_with_its_own_headers_is_paid_and_its_skipped_rows_are_listed() {
     let cluster = start_cluster("1000", "");
     let rows =
-        "Sales\nE-1,1,USD 50.100000000000364\nE-2,2,0\nE-3,3,USD 7\nTotal,,57.10\nApproved by: Ann";
+        "Sales\nE-1,1,USD 50.100000000000364\nE-2,,0\nE-3,3,USD 7\nTotal,,57.10\nApproved by: Ann";
     cluster.directory.write_file("pay.csv", format!("Employee,account,Net-Pay\n{rows}"));
     let report = cluster.run_json(&format!("payroll run {BATCH}"), 2);
     let message = report["problems"][0]["message"].as_str().unwrap();
@@ -397,7 +397,7 @@ fn a_report_with_its_own_headers_is_paid_and_its_skipped_rows_are_listed() {
     let arguments = format!("{BATCH} --column reference=Employee --column amount=Net-Pay");
     let expected = json!([
         {"line": 2, "reason": "no_amount", "text": "Sales"},
-        {"line": 4, "reason": "zero_amount", "text": "E-2 2 0"},
+        {"line": 4, "reason": "zero_amount", "text": "E-2 0"},
         {"line": 6, "reason": "control_total", "text": "Total 57.10"},
         {"line": 7, "reason": "no_amount", "text": "Approved by: Ann"},
     ]);

@@ -47,7 +47,7 @@ impl Binary {
     fn run_command(self, directory: &TestDirectory, arguments: &str) -> CommandOutput {
         let mut command = Command::new(self.get_path());
         command.args(arguments.split_whitespace()).current_dir(directory.get_path());
-        command.env_remove("BURSA_CONFIG").output().unwrap().into()
+        command.env("BURSA_WITHOUT_TOTAL", "1").env_remove("BURSA_CONFIG").output().unwrap().into()
     }
 
     fn install_link(self, directory: &TestDirectory) -> PathBuf {

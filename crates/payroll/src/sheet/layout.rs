@@ -45,6 +45,8 @@ pub struct Layout {
     /// Lowercase, with `_` between words, and without trailing empty names.
     pub names: Vec<String>,
     pub header_line: u64,
+    /// Those of the asset that the amounts are in.
+    pub decimals: u8,
     required_columns: Vec<(usize, ColumnKind)>,
     /// The name and the index of each [`Column`] that the header has.
     pub column_indexes: Vec<(&'static str, usize)>,
@@ -88,7 +90,8 @@ impl Layout {
                 _ => {}
             }
         }
-        let layout = Self { names, header_line: row.line, required_columns, column_indexes };
+        let layout =
+            Self { names, header_line: row.line, decimals: 0, required_columns, column_indexes };
         columns.iter().all(|column| layout.has_column(column.kind)).then_some(layout)
     }
 
@@ -192,7 +195,7 @@ impl Layout {
             let is_column_name = is_year(get_value(ColumnKind::Amount))
                 && !get_value(ColumnKind::Account).contains(|c: char| c.is_ascii_digit());
             (self.matches_columns(cells) && !is_column_name)
-                || cells.iter().any(|cell| has_cents(cell))
+                || cells.iter().any(|cell| has_cents(cell, self.decimals))
         };
         let last_column = self.required_columns.iter().map(|column| column.0).max().unwrap_or(0);
         // Without a delimiter, the first cell of the row follows the last name directly.
@@ -212,7 +215,7 @@ impl Layout {
             && (self.names.last().is_some_and(has_open_quote)
                 || suffixes.any(|suffix| is_payment(&suffix))
                 || cells.iter().any(is_nested_payment)
-                || cells[..last_column].iter().any(|cell| has_cents(cell)))
+                || cells[..last_column].iter().any(|cell| has_cents(cell, self.decimals)))
     }
 
     /// Detects a row that was pasted from a file with another delimiter.
@@ -286,7 +289,8 @@ impl Layout {
         let is_date = is_year && MONTH_NAMES.iter().any(|month| month.eq_ignore_ascii_case(payee));
         let is_phrase = is_sentence
             && (payee.contains(' ') || (is_year && !payee.contains(|c: char| c.is_ascii_digit())));
-        is_total_label(reference) || (has_words && !has_cents(amount) && (is_date || is_phrase))
+        is_total_label(reference)
+            || (has_words && !has_cents(amount, self.decimals) && (is_date || is_phrase))
     }
 
     /// Whether `cells` could be a payment whose columns are in another order.
@@ -294,7 +298,7 @@ impl Layout {
         let values = || cells.iter().map(|cell| trim_cell(cell)).filter(|cell| !cell.is_empty());
         self.has_column(ColumnKind::Amount)
             && values().count() >= 3
-            && values().any(has_cents)
+            && values().any(|value| has_cents(value, self.decimals))
             && !values().any(is_total_label)
     }
 

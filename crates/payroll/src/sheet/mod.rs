@@ -96,6 +96,20 @@ impl<'a> Sheet<'a> {
         Ok(Self { source, layout })
     }
 
+    /// Sets the decimals of the asset, by which the checks tell an amount from another number.
+    pub fn with_decimals(mut self, decimals: u8) -> Self {
+        self.layout.decimals = decimals;
+        self
+    }
+
+    pub fn get_decimals(&self) -> u8 {
+        self.layout.decimals
+    }
+
+    pub fn get_header_line(&self) -> u64 {
+        self.layout.header_line
+    }
+
     /// Returns the names in lowercase, with `_` between words.
     pub fn get_column_names(&self) -> &[String] {
         &self.layout.names
@@ -319,10 +333,14 @@ pub fn is_text_column(name: &str) -> bool {
     TEXT_COLUMN_WORDS.iter().any(|word| name.contains(word))
 }
 
-fn is_payee_name_column(name: &str) -> bool {
+pub fn is_payee_name_column(name: &str) -> bool {
     PAYEE_NAME_COLUMN_WORDS.iter().any(|word| name.contains(word))
 }
 
 pub fn is_currency_column(name: &str) -> bool {
-    name.split(|c: char| !c.is_alphabetic()).any(|word| CURRENCY_COLUMN_WORDS.contains(&word))
+    // `asset_tag` and the like are about equipment.
+    matches!(name, "asset" | "asset_code")
+        || name
+            .split(|c: char| !c.is_alphabetic())
+            .any(|word| CURRENCY_COLUMN_WORDS.contains(&word))
 }

@@ -12,6 +12,9 @@ use crate::Problem;
 
 pub const DELIMITERS: [u8; 4] = *b",;\t|";
 
+/// A disk sector holds this many UTF-16 code units. No word in another encoding is as long.
+const ERASED_CHARS_MIN: usize = 256;
+
 pub struct TextSheet<'a> {
     text: Cow<'a, str>,
     pub delimiter: u8,
@@ -34,6 +37,12 @@ impl<'a> TextSheet<'a> {
         let (delimiter, layout) = (DELIMITERS.into_iter().filter_map(find_layout))
             .min_by_key(|(_, layout)| layout.header_line)
             .ok_or_else(|| search.create_problem())?;
+        if let Some(offset) = find_binary_data(&text) {
+            let message = "the file has zero bytes or other binary data, so it is damaged and \
+                           rows may be missing; export or copy it again";
+            let line = count_line_ends(&text.as_bytes()[..offset]) + 1;
+            return Err(Problem::for_line(line, message.into()));
+        }
         Ok((Self { text, delimiter }, layout))
     }
 
@@ -125,6 +134,17 @@ pub fn has_unclosed_quote(source: &str, delimiter: u8) -> bool {
         let Some((_, next_cell)) = rest.split_once(separators[0]) else { return false };
         rest = next_cell;
     }
+}
+
+/// Returns the offset of a block that was zeroed, erased or overwritten. Within an ignored column,
+/// it would join the start of one row with the end of another.
+fn find_binary_data(text: &str) -> Option<usize> {
+    // Programs write the other control characters as line breaks, page breaks or separators.
+    let is_binary = |byte| matches!(byte, 0x00..=0x08 | 0x0E..=0x19);
+    let find_run = |character: &str| text.find(&character.repeat(ERASED_CHARS_MIN));
+    text.bytes()
+        .position(is_binary)
+        .or_else(|| ["\u{FFFD}", "\u{FFFF}"].into_iter().find_map(find_run))
 }
 
 /// Counts LF, CRLF and a lone CR as one line end each.

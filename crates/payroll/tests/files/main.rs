@@ -1,5 +1,7 @@
 //! Payroll files that people and spreadsheets have formatted or damaged.
 
+mod assets;
+mod control_totals;
 mod damage;
 mod limits;
 mod long_ids;

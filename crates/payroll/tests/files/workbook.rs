@@ -287,6 +287,45 @@ fn a_cell_under_a_merge_is_refused() {
 }
 
 #[test]
+fn an_amount_below_a_merged_payee_is_not_a_total() {
+    let bytes = edit_workbook(|sheet| sheet.write(5, 3, 1500.3));
+    assert_unchanged(&bytes);
+    let merges = r#"<mergeCells><mergeCell ref="B5:B6"/><mergeCell ref="C5:C6"/></mergeCells>"#;
+    let bytes = replace_xml(&bytes, "</sheetData>", &format!("</sheetData>{merges}"));
+    assert_refused(bytes, "line 6", "is merged with the row above");
+    assert_unchanged(&edit_workbook(|sheet| {
+        sheet.merge_range(5, 1, 5, 2, "Total", &Format::new())?.write(5, 3, 1500.3)
+    }));
+}
+
+#[test]
+fn alternate_content_neither_shifts_nor_hides_a_style() {
+    let wrap = |choice: &str, fallback: &str| {
+        format!(
+            "<mc:AlternateContent><mc:Choice Requires=\"hs\">{choice}</mc:Choice>\
+             <mc:Fallback>{fallback}</mc:Fallback></mc:AlternateContent>"
+        )
+    };
+    let format = Format::new().set_font_strikethrough();
+    let struck = edit_workbook(|sheet| sheet.write_with_format(4, 3, 1500, &format));
+    let (plain_font, struck_font) = ("<font/>", "<font><strike/></font>");
+    // The wrapped font takes the index of the struck one.
+    for (choice, fallback) in [(plain_font, struck_font), (struck_font, plain_font)] {
+        let fonts = format!("{}<font>", wrap(choice, fallback));
+        let bytes = replace_xml(&struck, "<font><strike/>", &fonts);
+        assert_refused(bytes, "line 5", "struck through");
+    }
+    let fonts = format!("{}<font>", wrap(plain_font, plain_font));
+    assert_unchanged(&replace_xml(&struck, "<font><strike/>", &format!("{fonts}<strike/>")));
+
+    let style = r#"<xf numFmtId="0" fontId="0" fillId="0" borderId="0" xfId="0"/>"#;
+    assert_refused(replace_xml(&struck, style, &wrap(style, style)), "line 5", "struck through");
+    assert_refused(replace_xml(&struck, style, &wrap(style, "")), "", "alternate content");
+    let text = "<t>00123</t>";
+    assert_refused(replace_xml(&struck, text, &wrap(text, text)), "", "two alternate texts");
+}
+
+#[test]
 fn struck_or_invisible_text_is_refused() {
     let struck = Format::new().set_font_strikethrough();
     let create_colored = |text, fill| Format::new().set_font_color(text).set_background_color(fill);

@@ -107,6 +107,8 @@ impl Payroll {
             let amount = format_amount(amount, self.currency_decimals);
             writeln!(text, "{reference_prefix}{index},{payee},{amount}")?;
         }
+        let total = self.list_payments(batch).map(|(_, amount)| amount).sum();
+        writeln!(text, "Total,,{}", format_amount(total, self.currency_decimals))?;
         let path = self.directory.path().join(format!("{reference_prefix}.csv"));
         fs::write(&path, text)?;
         Ok(path.display().to_string())

@@ -10,7 +10,7 @@ use tokio::sync::oneshot;
 use super::interrupts::Interrupts;
 use crate::context::Context;
 
-/// What an action does with a workbook that is not plain, and has no expected total.
+/// What an action does with a file that needs an expected total, and has none.
 #[derive(Clone, Copy)]
 pub enum Confirmation {
     NotRequired,
@@ -33,12 +33,11 @@ impl Confirmation {
             Self::Interactive | Self::Refused => return Ok(false),
         }
         let mut interrupts = Interrupts::install_handlers()?;
-        let total: u128 = file.rows.iter().map(|row| u128::from(row.amount)).sum();
         write!(
             io::stderr(),
             "{problem}\nThe file stores {} rows to pay, with a total of {}. Type yes to confirm both: ",
             file.rows.len(),
-            context.format_amount(total)
+            context.format_amount(file.compute_total())
         )?;
         // The runtime would wait for a blocking task at exit, and so for a line after Ctrl-C.
         let (sender, receiver) = oneshot::channel();

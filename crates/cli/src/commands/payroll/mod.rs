@@ -15,7 +15,10 @@ use bursa_payroll::{
     ColumnHeader, DecimalSeparator, FileOptions, Overrides, PaymentOptions, Payroll, Problem,
     RowState, read_unconfirmed_rows,
 };
-use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
+use bursa_protocol::get_asset;
+use clap::builder::{
+    BoolishValueParser, NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser,
+};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::runtime::{Builder, Runtime};
 
@@ -98,7 +101,8 @@ struct Source {
     /// Stop unless the file has this many rows to pay
     #[arg(long, value_name = "COUNT")]
     expected_rows: Option<usize>,
-    /// Stop unless the amounts sum to this, in major units. A workbook that is not plain needs it
+    /// Stop unless the amounts sum to this, in major units. Without it, a run needs a total row or
+    /// a confirmation on the terminal
     #[arg(long, value_name = "AMOUNT")]
     expected_total: Option<String>,
     /// Skip the row on this line, such as a title that names an account. May be repeated
@@ -110,8 +114,8 @@ struct Source {
     /// The worksheet to read, if a workbook has several
     #[arg(long, value_name = "NAME")]
     sheet: Option<String>,
-    /// Accept an amount that could be joined with the next cell, as in 100,40, and long account
-    /// ids that often end with 0
+    /// Accept an amount that could be joined with the next cell, as in 100,40, and long ids that
+    /// end with 0
     #[arg(long)]
     trust_columns: bool,
     /// Write the result of every row to this CSV file
@@ -121,6 +125,9 @@ struct Source {
 
 #[derive(clap::Args)]
 struct CheckOptions {
+    /// Accept a file without --expected-total or a total row, although it may be cut off
+    #[arg(long, env = "BURSA_WITHOUT_TOTAL", value_parser = BoolishValueParser::new())]
+    without_total: bool,
     /// Treat rejected rows as pending, under new ids. Implies --pay-pending
     #[arg(long)]
     retry_rejected: bool,
@@ -176,7 +183,7 @@ impl Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let client = &arguments.client;
-    let (source, confirmation) = match &arguments.action {
+    let (source, confirmation, requires_total) = match &arguments.action {
         Action::List { from } => {
             return batches::list_batches(&mut client.connect().await?, from).await;
         }
@@ -191,11 +198,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::Run { source, checks, options } => {
             return run_payroll(client, source, checks, options).await;
         }
-        Action::Check { source, .. } => (source, Confirmation::Refused),
-        Action::Status { source } => (source, Confirmation::NotRequired),
+        Action::Check { source, checks } => (source, Confirmation::Refused, !checks.without_total),
+        Action::Status { source } => (source, Confirmation::NotRequired, false),
     };
     let bytes = read_input_file(&source.file)?;
-    let (context, payroll) = source.load_payroll(client, bytes, confirmation).await?;
+    let (context, payroll) =
+        source.load_payroll(client, bytes, confirmation, requires_total).await?;
     match (payroll, &arguments.action) {
         (Err(problems), Action::Check { .. }) => refuse_run(&context, problems),
         (Err(problems), _) => Ok(print_problems(&context, &problems).map(|()| Exit::BadInput)?),
@@ -215,12 +223,18 @@ impl Source {
         client: &ClientOptions,
         bytes: Vec<u8>,
         confirmation: Confirmation,
+        requires_total: bool,
     ) -> anyhow::Result<(Context, Result<Payroll, Vec<Problem>>)> {
         let mut context = client.connect().await?;
         let from = context.select_account(&self.batch.from).await?;
         let parse_total = |text| context.parse_amount("--expected-total", text);
+        // `select_account` has loaded the payer's asset.
+        let assets = context.client.get_assets();
         let options = FileOptions {
             currency: context.currency,
+            asset_code: &assets[usize::from(get_asset(from))].code,
+            assets: &assets,
+            requires_total,
             sheet_name: self.sheet.as_deref(),
             column_headers: &self.column_headers,
             trusts_columns: self.trust_columns,
@@ -302,7 +316,8 @@ async fn run_payroll(
     let mut interrupts = Interrupts::install_handlers()?;
     let announce_stop =
         || print_notice("Stopping once the rows are looked up. Interrupt again to stop at once.");
-    let loading = source.load_payroll(client, bytes, Confirmation::Interactive);
+    let loading =
+        source.load_payroll(client, bytes, Confirmation::Interactive, !checks.without_total);
     let (context, mut payroll) =
         match interrupts.run_until_second_signal(loading, announce_stop).await {
             Some(Ok((context, Ok(payroll)))) => (context, payroll),

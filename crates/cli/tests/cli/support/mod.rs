@@ -199,6 +199,8 @@ impl TestDirectory {
         let mut command = Command::new(EXECUTABLE);
         command.args(arguments.split_whitespace());
         command.current_dir(self.get_path()).env_remove("BURSA_CONFIG");
+        // No total may hide a defect of the reader. `payroll_files` tests the default.
+        command.env("BURSA_WITHOUT_TOTAL", "1");
         command
     }
 

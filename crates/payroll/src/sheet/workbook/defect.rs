@@ -20,6 +20,9 @@ pub enum Defect {
     HiddenColumn,
     #[error("is covered by a merged cell; unmerge the cells")]
     Merged,
+    /// Unlike the other defects, it applies to an empty identifier too, which shows the value above it.
+    #[error("is merged with the row above it; unmerge the cells, and fill in each row")]
+    MergedWithRowAbove,
     #[error("is struck through; delete it, or remove the strikethrough")]
     StruckThrough,
     #[error("looks like a date or a time; change its number format")]

@@ -1,5 +1,6 @@
 //! Excel workbooks. A used cell gives its stored value, and a [`Defect`] if it may show another.
 
+mod alternate_content;
 mod colors;
 mod defect;
 mod drawing;

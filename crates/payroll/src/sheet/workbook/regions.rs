@@ -60,6 +60,7 @@ impl Regions {
         let skip_first =
             |range: &RangeInclusive<u32>| range.start().saturating_add(1)..=*range.end();
         let lower_rows = Area { rows: skip_first(&area.rows), ..area.clone() };
+        self.add_area(lower_rows.clone(), Defect::MergedWithRowAbove, budget)?;
         self.add_area(lower_rows, Defect::Merged, budget)?;
         self.add_area(Area { columns: skip_first(&area.columns), ..area }, Defect::Merged, budget)
     }

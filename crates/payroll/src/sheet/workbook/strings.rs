@@ -23,6 +23,7 @@ pub struct Strings {
     run_colors: Vec<(u32, Rgb)>,
     is_in_text: bool,
     is_in_phonetic_run: bool,
+    is_in_choice: bool,
 }
 
 /// A range of the buffer.
@@ -56,6 +57,12 @@ impl Strings {
         match node {
             Node::Start("rPh", _) => self.is_in_phonetic_run = true,
             Node::End("rPh") => self.is_in_phonetic_run = false,
+            Node::Start("Choice", _) => self.is_in_choice = true,
+            Node::End("Choice") => self.is_in_choice = false,
+            // Reading both branches would repeat the text, and spreadsheets differ in their choice.
+            Node::Start("si" | "t", _) if self.is_in_choice => {
+                return Err("a cell has two alternate texts".into());
+            }
             Node::Start("t", _) => self.is_in_text = !self.is_in_phonetic_run,
             Node::End("t") => (self.is_in_text, self.run) = (false, Appearance::default()),
             // The properties of a run replace the cell's font, including its color.

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use foldhash::HashMap;
 
 use super::Defect;
+use super::alternate_content::{Branch, BranchFilter};
 use super::colors::{BLACK, Gradient, Rgb, Theme, WHITE, has_unreadable_pair, mix_colors};
 use super::number_format::NumberFormat;
 use super::package::{Attributes, Node, Package, Result};
@@ -57,14 +58,40 @@ pub struct Appearance {
 }
 
 impl Styles {
-    pub fn read(package: &mut Package, path: Option<&str>, theme: Theme) -> Result<Self> {
-        let mut styles = Self { theme, ..Self::default() };
+    /// Spreadsheets differ in the branch of alternate content that they show, so a style has the
+    /// defects of both.
+    pub fn read(package: &mut Package, path: Option<&str>, mut theme: Theme) -> Result<Self> {
+        let Some(path) = path else { return Ok(Self { theme, ..Self::default() }) };
+        theme.read_palette(package, path)?;
+        let mut filter = BranchFilter::new(Branch::Fallback);
+        let mut cell_styles = Self::read_cell_styles(package, path, &theme, &mut filter)?;
+        if filter.has_skipped_branch {
+            let mut filter = BranchFilter::new(Branch::FirstChoice);
+            let choices = Self::read_cell_styles(package, path, &theme, &mut filter)?;
+            if choices.len() != cell_styles.len() {
+                return Err("its alternate content has two lists of cell styles".into());
+            }
+            for (style, choice) in cell_styles.iter_mut().zip(choices) {
+                style.defect = style.defect.into_iter().chain(choice.defect).min();
+            }
+        }
+        Ok(Self { theme, cell_styles })
+    }
+
+    fn read_cell_styles(
+        package: &mut Package,
+        path: &str,
+        theme: &Theme,
+        filter: &mut BranchFilter,
+    ) -> Result<Vec<CellStyle>> {
+        let mut cell_styles = Vec::<CellStyle>::new();
         let (mut fonts, mut fills) = (Vec::<Appearance>::new(), Vec::<Appearance>::new());
         let mut number_formats = HashMap::<u32, Rc<NumberFormat>>::default();
         let mut section = String::new();
-        let Some(path) = path else { return Ok(styles) };
-        styles.theme.read_palette(package, path)?;
         package.visit_metadata(path, |node, budget| {
+            if filter.skip_node(&node) {
+                return Ok(());
+            }
             if matches!(node, Node::End(name) if name == section) {
                 section.clear();
             }
@@ -90,13 +117,13 @@ impl Styles {
                         .or_insert_with(|| NumberFormat::from_builtin_id(format_id).into());
                     let font_scale = fonts.first().map_or(1.0, |default| font.get_scale(default));
                     let format = number_format.clone();
-                    let style = CellStyle::new(&font, &fill, format, font_scale, &styles.theme);
+                    let style = CellStyle::new(&font, &fill, format, font_scale, theme);
                     budget.reserve(3 * size_of::<CellStyle>())?;
-                    styles.cell_styles.push(style);
+                    cell_styles.push(style);
                     return Ok(());
                 }
                 ("cellXfs", "alignment") => {
-                    if let Some(style) = styles.cell_styles.last_mut() {
+                    if let Some(style) = cell_styles.last_mut() {
                         let indent: u32 = attributes.parse("indent").unwrap_or(0);
                         style.indent_width = f64::from(indent) * INDENT_WIDTH;
                     }
@@ -109,11 +136,11 @@ impl Styles {
             if section.strip_suffix('s') == Some(name) {
                 appearances.push(Appearance::default());
             } else if let Some(appearance) = appearances.last_mut() {
-                appearance.apply_element(name, attributes, &styles.theme);
+                appearance.apply_element(name, attributes, theme);
             }
             Ok(())
         })?;
-        Ok(styles)
+        Ok(cell_styles)
     }
 
     pub fn get_cell_style(&self, index: u32) -> Option<&CellStyle> {

@@ -131,10 +131,12 @@ impl Worksheet {
                 .then_some(Defect::Invisible),
             (cell_width + CELL_PADDING >= column_width).then_some(Defect::TooWide),
         ];
-        // An empty cell hides nothing.
+        // An empty cell hides nothing, unless it shows a value that it does not store.
         let is_relevant = |defect: &Defect| match role {
             ColumnRole::Payment | ColumnRole::Amount => {
-                !stored_text.is_empty() || defect.is_value_unknown()
+                !stored_text.is_empty()
+                    || defect.is_value_unknown()
+                    || (role == ColumnRole::Payment && *defect == Defect::MergedWithRowAbove)
             }
             ColumnRole::Currency => defect.is_value_unknown(),
             ColumnRole::PayeeName => {

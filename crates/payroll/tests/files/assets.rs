@@ -1,0 +1,85 @@
+//! The checks that depend on the payer's asset and its decimals.
+
+use bursa_client::Currency;
+use bursa_payroll::{DecimalSeparator, FileOptions};
+use bursa_protocol::Asset;
+
+use crate::{OPTIONS, read_amounts};
+
+fn create_labelled_files(code: &str) -> [String; 6] {
+    [
+        format!("reference,account,amount,currency\nE1,8,25,{code}\n"),
+        format!("asset,reference,account,amount\n{code},E1,8,25\n"),
+        format!("reference,account,amount,in\nE1,8,25,{code}\n"),
+        format!("Amounts in {code}\nreference,account,amount\nE1,8,25\n"),
+        format!("reference,account,amount\nE1,8,{code} 25\n"),
+        format!("reference,account,amount\nE1,8,25\nTotal,,{code} 25\n"),
+    ]
+}
+
+#[test]
+fn a_file_in_another_asset_is_refused() {
+    let assets = ["default", "EUR", "JPY", "BTC"].map(|code| Asset {
+        code: code.into(),
+        decimals: 2,
+        fee_ceiling: 1,
+    });
+    let options = FileOptions { assets: &assets, expected_total: Some(2500), ..OPTIONS };
+    let header = "amount=Amount (JPY)".parse().unwrap();
+    let column_headers = &[header];
+    for asset_code in ["default", "EUR", "BTC"] {
+        let options = FileOptions { asset_code, ..options };
+        for text in ["JPY", "¥"].into_iter().flat_map(create_labelled_files) {
+            let message = read_amounts(&text, &options).expect_err(&text);
+            assert!(message.contains(&format!("the payer's asset is {asset_code}")), "{message}");
+        }
+        let text = "reference,account,Amount (JPY)\nE1,8,25\n";
+        let message = read_amounts(text, &FileOptions { column_headers, ..options }).unwrap_err();
+        assert!(message.starts_with("line 1: the header"), "{message}");
+    }
+    let euro = FileOptions { asset_code: "EUR", ..options };
+    for code in ["BTC", "USD", "$"] {
+        for text in &create_labelled_files(code)[..5] {
+            assert!(read_amounts(text, &euro).is_err(), "{text}");
+        }
+    }
+    assert!(read_amounts(&create_labelled_files("Yen")[0], &euro).is_err());
+    for text in ["EUR", "€"].into_iter().flat_map(create_labelled_files) {
+        assert_eq!(read_amounts(&text, &euro), Ok(vec![2500]), "{text}");
+    }
+    let text = "reference,account,amount,name,asset_tag\nE1,8,25,RON,Laptop\n";
+    assert_eq!(read_amounts(text, &euro), Ok(vec![2500]));
+}
+
+#[test]
+fn a_comma_before_three_digits_is_ambiguous_in_every_asset() {
+    let create_file = |amount| format!("reference,account,amount\nE1,1,\"{amount}\"\n");
+    for decimals in [0, 2, 3, 8] {
+        let options = FileOptions::new(Currency { decimals });
+        let message = read_amounts(create_file("850,500"), &options).unwrap_err();
+        assert!(message.contains("is ambiguous"), "{message}");
+    }
+    let options = FileOptions::new(Currency { decimals: 3 });
+    assert_eq!(read_amounts(create_file("850.500"), &options), Ok(vec![850_500]));
+    assert_eq!(read_amounts(create_file("1,850.500"), &options), Ok(vec![1_850_500]));
+    let options = FileOptions { decimal_separator: Some(DecimalSeparator::Comma), ..options };
+    assert_eq!(read_amounts(create_file("850,500"), &options), Ok(vec![850_500]));
+}
+
+#[test]
+fn a_shifted_or_split_amount_is_refused_in_every_asset() {
+    let shifted = "reference,account,team,amount,note\nE1,1,Sales,2,";
+    let split = "reference;account;amount;hours\nE1;1;1250,";
+    let cases = [
+        (0, format!("{shifted}250000\n")),
+        (3, format!("{shifted}1850.500\n")),
+        (8, format!("{shifted}1850.12345678\n")),
+        (3, format!("{split}500\nE2;2;1850;250\n")),
+        (8, format!("{split}50000000\nE2;2;1850;12345678\n")),
+    ];
+    for (decimals, text) in cases {
+        let message =
+            read_amounts(&text, &FileOptions::new(Currency { decimals })).expect_err(&text);
+        assert!(message.contains("--trust-columns"), "{text}: {message}");
+    }
+}
