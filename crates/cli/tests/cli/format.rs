@@ -308,17 +308,10 @@ fn the_first_start_raises_a_format_6_directory_to_format_7() {
 }
 
 #[test]
-fn a_rebuilt_directory_gets_format_7_only_after_the_finalization() {
+fn a_rebuilt_directory_has_format_7_from_its_first_start() {
     let mut cluster = TestCluster::launch(unpack_upgraded_fixture("format-6-three-nodes", 3));
     cluster.run_command("status --wait 60s").assert_code(0);
     cluster.nodes.wipe_node(0).unwrap();
-    cluster.nodes.start_node(0).unwrap();
-    cluster.run_command("status --wait 60s").assert_code(0);
-    assert_eq!(read_state_version(&cluster.directory), 6);
-
-    cluster.run_command("cluster finalize-upgrade --timeout 60s").assert_code(0);
-    cluster.nodes.kill_node(0).unwrap();
-    cluster.nodes.erase_runtime_record(0).unwrap();
     cluster.nodes.start_node(0).unwrap();
     cluster.run_command("status --wait 60s").assert_code(0);
     assert_eq!(read_state_version(&cluster.directory), 7);

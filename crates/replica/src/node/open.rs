@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{InjectedBug, is_injected};
-use bursa_protocol::{
-    ClusterMap, ClusterVersion, LatencyHistogram, NodeCounters, NodeId, ShardId, Time,
-};
+use bursa_protocol::{ClusterMap, LatencyHistogram, NodeCounters, NodeId, ShardId, Time};
 use bursa_storage::{
     Continuity, Disk, HistoryCache, OpenMode, StorageError, Wal, WalOptions, WalRecovery,
     read_file, remove_temporary_files, upgrade_reserved_space, write_file,
@@ -118,13 +116,6 @@ impl Node {
         remove_temporary_files(&*disk)?;
         let (mut wal, recovery) = open_wal(&disk, &options)?;
         let continuity = check_continuity(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
-        // Only a directory that has run at cluster version 7, or an empty one, may be rolled back
-        // to a binary of that version. See journal/state-version.md.
-        let is_first_start = wal.get_nonce() == 0 && wal.get_position() > 0;
-        let fence = file.as_ref().map_or(initial_map.target_cluster_version, |file| file.fence);
-        if is_first_start || fence > ClusterVersion::FIRST {
-            wal.raise_state_version();
-        }
         wal.record_start(continuity, seed)?;
         let wal_nonce = wal.get_nonce();
         tracing::debug!(?continuity, "opened the WAL");

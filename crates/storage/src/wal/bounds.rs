@@ -9,7 +9,6 @@ use std::ops::Range;
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
-use super::Wal;
 use super::continuity::Discontinuity;
 use super::summary::WalSummary;
 use crate::checksum::Checksummed;
@@ -24,10 +23,6 @@ const MAGIC: [u8; 4] = *b"BRSW";
 /// The format of the whole state directory. A node reads this file before it changes any other, so
 /// a build that does not know the version stops there. The copies lie where they did in format 1.
 const STATE_VERSION: u32 = 7;
-
-/// The format that is recorded until [`Wal::raise_state_version`]. Builds that support only cluster
-/// version 7 write format 7 under this number, and refuse a higher one.
-const INITIAL_STATE_VERSION: u32 = 6;
 
 const COPY_BYTES: usize = BLOCK_BYTES / 2;
 const PAYLOAD_OFFSET: usize = Checksummed::<SlotCopy>::BYTES;
@@ -46,7 +41,6 @@ pub struct BoundsFile {
     buffer: AlignedBuffer,
     slots: Slots,
     discontinuity: Option<Discontinuity>,
-    state_version: u32,
 }
 
 /// What is left of the file.
@@ -123,50 +117,29 @@ impl Bounds {
     }
 }
 
-impl Wal {
-    /// Makes 0.3.0 refuse the directory from the next write of the bounds file on. At the first
-    /// start of format 7, [`Self::record_start`] is that write.
-    pub fn raise_state_version(&mut self) {
-        self.bounds.state_version = STATE_VERSION;
-    }
-}
-
 impl BoundsFile {
     /// Atomically replaces any earlier file. `get_summary` takes the identity of the new one.
     pub fn create(
         disk: &dyn Disk,
-        range: Range<u64>,
-        discontinuity: Option<Discontinuity>,
-        get_summary: impl FnOnce(u128) -> WalSummary,
-    ) -> io::Result<Self> {
-        Self::create_with_version(disk, INITIAL_STATE_VERSION, range, discontinuity, get_summary)
-    }
-
-    fn create_with_version(
-        disk: &dyn Disk,
-        state_version: u32,
         Range { start, end }: Range<u64>,
         discontinuity: Option<Discontinuity>,
         get_summary: impl FnOnce(u128) -> WalSummary,
     ) -> io::Result<Self> {
         replace_file_with(disk, BOUNDS_FILE, |temporary_name, file| {
             let summary = get_summary(disk.get_file_identity(temporary_name)?);
-            let (end_slot, start_slot) = (
-                encode_end_slot(state_version, end, &summary),
-                encode_start_slot(state_version, start, discontinuity),
-            );
+            let (end_slot, start_slot) =
+                (encode_end_slot(end, &summary), encode_start_slot(start, discontinuity));
             write_parts(file, &[&end_slot, &end_slot, &start_slot, &start_slot])
         })?;
         let slots = [end, end, start, start].map(|position| [Some(position); 2]);
-        Self::open_with_slots(disk, state_version, slots, discontinuity)
+        Self::open_with_slots(disk, slots, discontinuity)
     }
 
     /// Writes the bounds to a new file. `summary` must be that of the last append.
     pub fn replace(&mut self, disk: &dyn Disk, summary: &WalSummary) -> io::Result<()> {
         let get_summary = |file_identity| WalSummary { file_identity, ..summary.clone() };
-        *self = Self::create_with_version(
+        *self = Self::create(
             disk,
-            self.state_version,
             self.get_start()..summary.position,
             self.discontinuity,
             get_summary,
@@ -184,30 +157,22 @@ impl BoundsFile {
         end: u64,
         is_restored: bool,
     ) -> Result<Self, StorageError> {
-        let state_version = bounds.state_version.max(INITIAL_STATE_VERSION);
         if is_restored || !bounds.is_usable() {
             let get_summary = |identity| WalSummary {
                 file_identity: if is_restored { 0 } else { identity },
                 ..bounds.summary.clone()
             };
-            match Self::create_with_version(
-                disk,
-                state_version,
-                bounds.start..end,
-                bounds.discontinuity,
-                get_summary,
-            )
-            .map_err(StorageError::from)
+            match Self::create(disk, bounds.start..end, bounds.discontinuity, get_summary)
+                .map_err(StorageError::from)
             {
                 Err(error) if error.is_disk_full() && bounds.is_usable() => {}
                 result => return result,
             }
         }
-        let mut file =
-            Self::open_with_slots(disk, state_version, bounds.slots, bounds.discontinuity)?;
+        let mut file = Self::open_with_slots(disk, bounds.slots, bounds.discontinuity)?;
         // The previous process may have ended between a write and its sync.
         file.file.sync()?;
-        if bounds.state_version < state_version {
+        if bounds.state_version < STATE_VERSION {
             for slot in file.sort_slots(START_SLOTS) {
                 file.write_start_slot(slot, bounds.start)?;
             }
@@ -219,20 +184,12 @@ impl BoundsFile {
 
     fn open_with_slots(
         disk: &dyn Disk,
-        state_version: u32,
         slots: Slots,
         discontinuity: Option<Discontinuity>,
     ) -> io::Result<Self> {
         let file = disk.open_file(BOUNDS_FILE, OpenMode::Direct)?;
         let identity = disk.get_file_identity(BOUNDS_FILE)?;
-        Ok(Self {
-            file,
-            identity,
-            buffer: AlignedBuffer::default(),
-            slots,
-            discontinuity,
-            state_version,
-        })
+        Ok(Self { file, identity, buffer: AlignedBuffer::default(), slots, discontinuity })
     }
 
     /// Fails if the file is missing or unreadable, or if both start slots are damaged. The WAL
@@ -263,7 +220,7 @@ impl BoundsFile {
         self.write_slot(
             if is_half_written { newer } else { older },
             end,
-            &encode_end_slot(self.state_version, end, summary),
+            &encode_end_slot(end, summary),
         )
     }
 
@@ -281,7 +238,7 @@ impl BoundsFile {
     /// since the slots are written in the same order.
     pub fn set_discontinuity(&mut self, discontinuity: Discontinuity) -> io::Result<()> {
         self.discontinuity = Some(discontinuity);
-        let bytes = encode_start_slot(self.state_version, self.get_start(), self.discontinuity);
+        let bytes = encode_start_slot(self.get_start(), self.discontinuity);
         START_SLOTS.into_iter().try_for_each(|slot| self.write_block(slot, &bytes))
     }
 
@@ -300,11 +257,7 @@ impl BoundsFile {
     }
 
     fn write_start_slot(&mut self, slot: usize, start: u64) -> io::Result<()> {
-        self.write_slot(
-            slot,
-            start,
-            &encode_start_slot(self.state_version, start, self.discontinuity),
-        )
+        self.write_slot(slot, start, &encode_start_slot(start, self.discontinuity))
     }
 
     fn write_slot(&mut self, slot: usize, position: u64, bytes: &[u8]) -> io::Result<()> {
@@ -324,26 +277,21 @@ fn get_position(slots: &Slots, slot: usize) -> Option<u64> {
     slots[slot][0].max(slots[slot][1])
 }
 
-fn encode_start_slot(
-    state_version: u32,
-    start: u64,
-    discontinuity: Option<Discontinuity>,
-) -> [u8; BLOCK_BYTES] {
+fn encode_start_slot(start: u64, discontinuity: Option<Discontinuity>) -> [u8; BLOCK_BYTES] {
     let payload = discontinuity.map(Checksummed::new);
-    encode_slot(state_version, start, payload.iter().map(IntoBytes::as_bytes).cycle())
+    encode_slot(start, payload.iter().map(IntoBytes::as_bytes).cycle())
 }
 
-fn encode_end_slot(state_version: u32, end: u64, summary: &WalSummary) -> [u8; BLOCK_BYTES] {
-    encode_slot(state_version, end, summary.encode(2 * PAYLOAD_BYTES).chunks(PAYLOAD_BYTES))
+fn encode_end_slot(end: u64, summary: &WalSummary) -> [u8; BLOCK_BYTES] {
+    encode_slot(end, summary.encode(2 * PAYLOAD_BYTES).chunks(PAYLOAD_BYTES))
 }
 
 /// Each half of a slot holds a copy of the position, and then the next of `payloads`.
 fn encode_slot<'a>(
-    state_version: u32,
     position: u64,
     mut payloads: impl Iterator<Item = &'a [u8]>,
 ) -> [u8; BLOCK_BYTES] {
-    let copy = SlotCopy { magic: MAGIC, version: state_version.into(), position: position.into() };
+    let copy = SlotCopy { magic: MAGIC, version: STATE_VERSION.into(), position: position.into() };
     let copy = Checksummed::new(copy);
     let mut slot = [0; BLOCK_BYTES];
     for half in slot.chunks_mut(COPY_BYTES) {

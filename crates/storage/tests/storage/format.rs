@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{Record, RecordKind, Stamp, TransferId};
 use bursa_storage::{
-    BLOCK_BYTES, Continuity, Disk, History, HistoryCache, HistoryOptions, OpenMode, StorageError,
-    Wal, WalOptions, WalRecord,
+    BLOCK_BYTES, Disk, History, HistoryCache, HistoryOptions, OpenMode, StorageError, Wal,
+    WalOptions, WalRecord,
 };
 
 fn compute_checksums(disk: &dyn Disk) -> Vec<(String, u32)> {
@@ -30,6 +30,7 @@ fn the_wal_format_is_unchanged() {
     let mut wal = Wal::create(disk.clone(), WalOptions { file_bytes: 8192 }).unwrap();
     wal.set_group_state(7, &[4, 5]);
     wal.append(&[WalRecord { group: 7, header: vec![1, 2], body: vec![3; 100].into() }]).unwrap();
+    assert_eq!(set_state_version(&disk, 6), 7);
     let format_6 = compute_checksums(&*disk);
     assert_eq!(format_6[2], ("wal-bounds".to_owned(), 3296720805));
     assert_eq!(compute_checksums(&*disk)[0], ("wal-000000".to_owned(), 4183727681));
@@ -57,7 +58,7 @@ fn remove_salt(disk: &MemoryDisk) {
     disk.corrupt_file("wal-000000", rewrite_append).unwrap();
 }
 
-/// Rewrites each copy in `wal-bounds` with `version`, and without the summaries of format 3.
+/// Rewrites each copy in `wal-bounds` with `version`, and below 6 also removes its summary.
 /// Returns the highest version before that.
 fn set_state_version(disk: &MemoryDisk, version: u8) -> u8 {
     let mut previous_version = 0;
@@ -66,7 +67,9 @@ fn set_state_version(disk: &MemoryDisk, version: u8) -> u8 {
             previous_version = previous_version.max(std::mem::replace(&mut copy[4], version));
             let checksum = crc32fast::hash(&copy[..16]);
             copy[16..20].copy_from_slice(&checksum.to_le_bytes());
-            copy[20..].fill(0);
+            if version < 6 {
+                copy[20..].fill(0);
+            }
         }
     };
     disk.corrupt_file("wal-bounds", rewrite_copies).unwrap();
@@ -79,30 +82,16 @@ fn opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one() {
     let options = WalOptions { file_bytes: 8192 };
     let mut wal = Wal::create(disk.clone(), options).unwrap();
     wal.append(&[WalRecord { group: 7, header: vec![1], body: vec![3; 100].into() }]).unwrap();
-    for version in 1..=5 {
-        assert_eq!(set_state_version(&disk, version), 6);
+    for version in 1..=6 {
+        assert_eq!(set_state_version(&disk, version), 7);
         assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
     }
-    assert_eq!(set_state_version(&disk, 8), 6);
+    assert_eq!(set_state_version(&disk, 8), 7);
 
     let checksums = compute_checksums(&*disk);
     let error = Wal::open(disk.clone(), options).err().unwrap();
     assert!(matches!(error, StorageError::UnsupportedVersion { version: 8, .. }), "{error}");
     assert_eq!(compute_checksums(&*disk), checksums);
-}
-
-#[test]
-fn a_raised_state_version_survives_restarts_and_replacements_of_the_bounds_file() {
-    let disk = Arc::new(MemoryDisk::new());
-    let options = WalOptions { file_bytes: 8192 };
-    let mut wal = Wal::create(disk.clone(), options).unwrap();
-    wal.raise_state_version();
-    wal.record_start(Continuity::Unproven, 1).unwrap();
-
-    let (mut wal, _) = Wal::open(disk.clone(), options).unwrap();
-    wal.append(&[WalRecord { group: 7, header: vec![1], body: vec![3; 100].into() }]).unwrap();
-    wal.replace_open_files().unwrap();
-    assert_eq!(set_state_version(&disk, 7), 7);
 }
 
 /// Returns the checksums of the segment and of the snapshot of a history of 1,020 events.
