@@ -20,6 +20,7 @@ pub struct Comparison {
     replies: BTreeMap<NodeId, VerificationReply>,
     /// The nodes whose latest reply states that its log has everything that it ever acknowledged.
     complete_nodes: BTreeSet<NodeId>,
+    /// Their nodes have answered without them, and have not reported them since.
     missing_voters: BTreeSet<ReplicaId>,
 }
 
@@ -82,6 +83,10 @@ impl Comparison {
         let is_current = reply.nonce == self.nonce;
         if is_current {
             self.missing_voters.extend(&reply.missing_voters);
+            // The node may have started before its volume was mounted.
+            if let Some(report) = &reply.report {
+                self.missing_voters.remove(&report.replica);
+            }
             self.replies.insert(node, reply);
             match is_complete {
                 true => self.complete_nodes.insert(node),

@@ -210,6 +210,26 @@ fn only_the_shards_of_a_dead_node_wait_after_a_power_loss_and_resume_without_a_r
 }
 
 #[test]
+fn a_volume_that_is_mounted_late_ends_the_verification_that_its_absence_blocked() {
+    for is_other_disk_lost in [false, true] {
+        let (mut scenario, transfers) = create_paid_scenario(2, 3);
+        stop_nodes(&mut scenario, &[0, 1, 2], Stop::PowerLoss);
+        let volumes = [0, 1].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+        [0, 1].into_iter().for_each(|node| scenario.cluster.get_disk(node).wipe());
+        start_nodes(&mut scenario, &[0, 1, 2]);
+        assert_no_leader(&mut scenario, 0);
+
+        stop_nodes(&mut scenario, &[0, 1], Stop::Kill);
+        for (node, volume) in volumes.into_iter().take(if is_other_disk_lost { 1 } else { 2 }) {
+            scenario.cluster.get_disk(node).restore_image(volume);
+        }
+        start_nodes(&mut scenario, &[0, 1]);
+        scenario.assert_replayed(&transfers);
+        scenario.assert_convergence();
+    }
+}
+
+#[test]
 fn a_node_that_was_removed_is_not_waited_for() {
     let mut scenario = Scenario::new(2, 6);
     let transfers = scenario.settle_new_transfers(1, 3, 8);
