@@ -8,7 +8,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use bursa_protocol::NodeId;
 use bursa_storage::{BLOCK_BYTES, Disk, OsDisk, RuntimeStore};
 use rustix::fs::OFlags;
@@ -39,8 +39,11 @@ pub struct RuntimeFile {
 }
 
 impl RuntimeFile {
-    /// Locks the file of the node in `node_directory`. Returns `None` if there is no default for
-    /// `directory`, or if another process has the lock. The start then counts as a reboot.
+    /// Locks the file of the node in `node_directory`. Returns `None` if there is no directory on
+    /// tmpfs, or if another process has the lock. The start then counts as a reboot.
+    ///
+    /// A `directory` on a disk can be rolled back together with the state. It gets only an empty file,
+    /// whose deletion voids the record in the default directory.
     pub fn open(
         directory: Option<&Path>,
         (cluster_id, node): (Uuid, NodeId),
@@ -48,21 +51,34 @@ impl RuntimeFile {
         node_directory: &Path,
     ) -> anyhow::Result<Option<Self>> {
         let node_directory = fs::canonicalize(node_directory)?;
-        let directory = match directory {
-            Some(directory) => Some(prepare_configured_directory(directory, &node_directory)?),
-            None => find_default_directory(DEFAULT_PARENTS.map(Path::new)),
-        };
+        let configured = directory.map(prepare_configured_directory).transpose()?;
+        let disk_directory = configured.as_deref().filter(|directory| !is_tmpfs(directory));
+        let directory = (configured.clone().filter(|_| disk_directory.is_none()))
+            .or_else(|| find_default_directory(DEFAULT_PARENTS.map(Path::new)));
         let (Some(directory), Ok(boot_id)) = (directory, fs::read_to_string(BOOT_ID_PATH)) else {
             tracing::warn!(
                 "there is no private directory on tmpfs or no boot id, so every start counts as a \
-                 reboot; set runtime_directory"
+                 reboot; set runtime_directory to one"
             );
             return Ok(None);
         };
         remove_orphans(&directory, ORPHAN_AGE_MIN);
         let path_digest = crc32fast::hash(node_directory.as_os_str().as_bytes());
         let name = format!("{cluster_id}-{node}-{path_digest:08x}.{EXTENSION}");
-        match Self::open_locked(&directory, &name, boot_id.trim(), &node_directory, shard_count) {
+        let open_file = || {
+            let mut boot_id = boot_id.trim().to_owned();
+            if let Some(disk_directory) = disk_directory {
+                tracing::warn!(
+                    configured = %disk_directory.display(),
+                    actual = %directory.display(),
+                    "the configured runtime directory is not on tmpfs, so the record is in the default one"
+                );
+                File::create(disk_directory.join(&name))?;
+                boot_id += &format!(" {}", OsDisk::open(disk_directory)?.get_file_identity(&name)?);
+            }
+            Self::open_locked(&directory, &name, &boot_id, &node_directory, shard_count)
+        };
+        match open_file() {
             Ok(file) => Ok(Some(file)),
             Err(error) if is_unavailable(&error) => {
                 tracing::warn!(%error, name, "the runtime record is locked or has no space, so this start counts as a reboot");
@@ -122,24 +138,12 @@ fn is_unavailable(error: &io::Error) -> bool {
     matches!(error.kind(), WouldBlock | StorageFull | QuotaExceeded)
 }
 
-fn prepare_configured_directory(
-    directory: &Path,
-    node_directory: &Path,
-) -> anyhow::Result<PathBuf> {
+fn prepare_configured_directory(directory: &Path) -> anyhow::Result<PathBuf> {
     let describe = || format!("the runtime directory {} is unusable", directory.display());
     ensure!(directory.is_absolute(), "{}: the path must be absolute", describe());
     DirBuilder::new().recursive(true).mode(0o700).create(directory).with_context(describe)?;
     let directory = fs::canonicalize(directory).with_context(describe)?;
     check_owner(&directory).with_context(describe)?;
-    if !is_tmpfs(&directory) {
-        if directory.starts_with(node_directory) {
-            bail!("{}: a restore of {} would restore it too", describe(), node_directory.display());
-        }
-        tracing::warn!(
-            directory = %directory.display(),
-            "the runtime directory is not on tmpfs, and must never be restored together with the node's directory"
-        );
-    }
     Ok(directory)
 }
 
@@ -225,8 +229,11 @@ mod tests {
     impl Machine {
         /// Has run node 0, which wrote `RECORD`.
         fn new() -> Self {
-            let machine =
-                Self { runtime_directory: tempdir().unwrap(), node_directory: tempdir().unwrap() };
+            Self::with_runtime_directory(tempdir_in("/dev/shm").unwrap())
+        }
+
+        fn with_runtime_directory(runtime_directory: TempDir) -> Self {
+            let machine = Self { runtime_directory, node_directory: tempdir().unwrap() };
             machine.open_file(0).unwrap().write_at(0, RECORD).unwrap();
             machine
         }
@@ -281,6 +288,25 @@ mod tests {
     }
 
     #[test]
+    fn a_directory_on_a_disk_cannot_bring_back_an_earlier_record() {
+        let machine =
+            Machine::with_runtime_directory(tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap());
+        assert!(machine.has_record());
+        let record_path = machine.open_file(0).unwrap().path;
+        assert!(is_tmpfs(&record_path), "{record_path:?}");
+        let path = machine.runtime_directory.path().join(record_path.file_name().unwrap());
+        let image = fs::read(&path).unwrap();
+        machine.open_file(0).unwrap().write_at(0, b"later").unwrap();
+        fs::write(&path, image).unwrap();
+        assert!(!machine.has_record());
+
+        machine.open_file(0).unwrap().write_at(0, RECORD).unwrap();
+        fs::rename(&path, path.with_extension("deleted")).unwrap();
+        assert!(!machine.has_record());
+        fs::remove_file(record_path).unwrap();
+    }
+
+    #[test]
     fn only_an_old_unlocked_record_of_a_deleted_node_is_removed() {
         let machine = Machine::new();
         let file = machine.open_file(0).unwrap();
@@ -328,10 +354,5 @@ mod tests {
         };
         assert!(get_error(Path::new("runtime")).ends_with("the path must be absolute"));
         assert!(get_error(writable.path()).ends_with("its mode 1777 lets every user write to it"));
-        if !is_tmpfs(node_directory.path()) {
-            assert!(
-                get_error(&node_directory.path().join("runtime")).ends_with("would restore it too")
-            );
-        }
     }
 }
