@@ -44,17 +44,31 @@ impl ClusterMap {
                 || other.recovered_version <= self.previous_recovered_version)
     }
 
+    /// Whether `other` may be of a recovery that this map's own recovery did not continue. It may also
+    /// be that of a drill from before that recovery, whereas a later drill continues this history.
+    fn may_have_replaced_recovery_of(&self, other: &Self) -> bool {
+        self.recovered_version > 0 && other.previous_recovered_version != self.recovered_version
+    }
+
+    /// Returns this map with the changes of `other` that a recovery may have lost, if it lacks any.
+    /// What may be a drill's map can only take access away, by a revocation or a removal.
+    pub fn merge_lost_changes(&self, other: &Self) -> Option<Self> {
+        if self.may_have_lost_changes_of(other) {
+            return self.merge_permanent_changes(other);
+        }
+        let mut map = self.may_have_replaced_recovery_of(other).then(|| self.clone())?;
+        map.merge_revocations(other);
+        map.merge_removals(other);
+        (map != *self).then_some(map)
+    }
+
     /// Returns this map with the permanent changes of `other`, if it lacks any.
     pub fn merge_permanent_changes(&self, other: &Self) -> Option<Self> {
         let mut map = self.clone();
         map.merge_revocations(other);
         map.merge_assets(other);
         map.merge_settings(other);
-        for (node, other_node) in map.nodes.iter_mut().zip(&other.nodes) {
-            if other_node.state.has_removal() && !node.state.has_removal() {
-                node.state = NodeState::Removing;
-            }
-        }
+        map.merge_removals(other);
         map.nodes.extend(other.nodes.iter().skip(self.nodes.len()).cloned());
         map.archive = match (&self.archive, &other.archive) {
             (Some(own), Some(other)) => Some(own.merge_stores(other)),
@@ -63,6 +77,14 @@ impl ClusterMap {
         map.cluster_version = self.cluster_version.max(other.cluster_version);
         map.target_cluster_version = self.target_cluster_version.max(other.target_cluster_version);
         (map != *self).then_some(map)
+    }
+
+    fn merge_removals(&mut self, other: &Self) {
+        for (node, other_node) in self.nodes.iter_mut().zip(&other.nodes) {
+            if other_node.state.has_removal() && !node.state.has_removal() {
+                node.state = NodeState::Removing;
+            }
+        }
     }
 
     /// Takes no valid token, not even the successor of the last admin token: `other` may be a drill's.
@@ -176,6 +198,29 @@ mod tests {
         let merged = recovered.merge_permanent_changes(&lost).unwrap();
         assert_eq!(merged, create_map_with_nodes(&expected));
         assert_eq!(merged.merge_permanent_changes(&lost), None);
+    }
+
+    #[test]
+    fn a_recovery_that_was_not_continued_supplies_only_its_revocations_and_removals() {
+        use NodeState::*;
+        let create_history = |previous_recovered_version, recovered_version, is_changed| {
+            let states = if is_changed { &[Active, Removed, Active][..] } else { &[Active; 2] };
+            ClusterMap {
+                previous_recovered_version,
+                recovered_version,
+                nodes: create_map_with_nodes(states).nodes,
+                ..create_map(900, &[(1, false), (2, is_changed)])
+            }
+        };
+        let recovered = create_history(0, 50, false);
+        for lost_version in [20, 100] {
+            let lost = create_history(0, lost_version, true);
+            let nodes = create_map_with_nodes(&[Active, Removing]).nodes;
+            let expected = ClusterMap { nodes, tokens: lost.tokens.clone(), ..recovered.clone() };
+            assert_eq!(recovered.merge_lost_changes(&lost), Some(expected));
+        }
+        let later_drill = create_history(50, 100, true);
+        assert_eq!(recovered.merge_lost_changes(&later_drill), None);
     }
 
     #[test]

@@ -125,15 +125,18 @@ impl NodeMap {
             (MapSource::Verified, _) if other.version >= own.version => {
                 self.state = Verified;
                 // The fork may have confirmed revocations.
-                let has_lost_changes = is_fork || other.may_have_lost_changes_of(&own);
-                self.set_map(other, has_lost_changes.then_some(&own));
+                let merged = match is_fork {
+                    true => other.merge_permanent_changes(&own),
+                    false => other.merge_lost_changes(&own),
+                };
+                self.set_map(other, merged);
             }
             (MapSource::Verified, _) | (MapSource::UnverifiedPeer, Initial) => {
                 self.state = Unverified;
                 self.merge_by_revision(other);
             }
             (MapSource::UnverifiedPeer, _) => {
-                if other.version > own.version
+                if may_have_missed_nodes(&own, other)
                     && other.nodes.len() > self.get_summary().address_count
                 {
                     self.address_source = Some(other.clone());
@@ -143,8 +146,8 @@ impl NodeMap {
                 if other.recovered_version == own.recovered_version && other.version >= own.version
                 {
                     self.merge_by_revision(other);
-                } else if own.may_have_lost_changes_of(other) {
-                    self.set_map(&own, Some(other));
+                } else {
+                    self.set_map(&own, own.merge_lost_changes(other));
                 }
             }
         }
@@ -166,21 +169,26 @@ impl NodeMap {
             return;
         }
         match other.get_revision() > self.revision {
-            true => self.set_map(other, Some(&own)),
-            false => self.set_map(&own, Some(other)),
+            true => self.set_map(other, other.merge_permanent_changes(&own)),
+            false => self.set_map(&own, own.merge_permanent_changes(other)),
         }
     }
 
-    fn set_map(&mut self, base: &Arc<ClusterMap>, merged: Option<&Arc<ClusterMap>>) {
-        let map = merged.and_then(|merged| base.merge_permanent_changes(merged));
-        let map = map.map_or_else(|| base.clone(), Arc::new);
+    /// Continues with `merged`, or with `base` if the merge has added nothing to that.
+    fn set_map(&mut self, base: &Arc<ClusterMap>, merged: Option<ClusterMap>) {
+        let map = merged.map_or_else(|| base.clone(), Arc::new);
         if map != self.map {
-            self.address_source.take_if(|source| {
-                source.version <= map.version || source.nodes.len() <= map.nodes.len()
-            });
+            self.address_source.take_if(|source| !may_have_missed_nodes(&map, source));
             (self.revision, self.map) = (map.get_revision(), map);
         }
     }
+}
+
+/// Whether `other` lists further nodes that `map` may have missed, rather than superseded. A recovery
+/// raises the version above that of every change that it has lost.
+fn may_have_missed_nodes(map: &ClusterMap, other: &ClusterMap) -> bool {
+    other.nodes.len() > map.nodes.len()
+        && (other.version > map.version || map.may_have_lost_changes_of(other))
 }
 
 #[cfg(test)]
@@ -203,8 +211,8 @@ mod tests {
         for (own_recovered_version, recovered_version, is_kept) in [
             (0, 0, false),
             (100, 0, false),
-            (100, 50, false),
-            (20, 50, false),
+            (100, 50, true),
+            (20, 50, true),
             (0, 50, true),
             (50, 50, true),
         ] {

@@ -260,8 +260,7 @@ fn such_an_image_stops_its_shards_at_the_first_contact_if_it_has_confirmed_a_tra
 }
 
 #[test]
-#[should_panic(expected = "the recovered node has not noticed the added nodes")]
-fn known_issue_a_recovery_from_before_the_growth_ignores_the_added_nodes_that_have_rebooted() {
+fn a_recovery_from_before_the_growth_notices_the_added_nodes_that_have_rebooted() {
     let mut cluster = start_single_node();
     take_image(&mut cluster);
     assert_eq!([cluster.add_node(), cluster.add_node()], [1, 2]);

@@ -15,6 +15,7 @@ use crate::recovered_map::{
 };
 use crate::rewinds::assert_recovery;
 use crate::scenario::{Scenario, TIMEOUT};
+use crate::verification::stop_nodes;
 
 const LIVE_DIGEST: [u8; 32] = [1; 32];
 
@@ -50,7 +51,8 @@ fn recover_drill_clone(scenario: &mut Scenario, node: NodeId) -> RecoveredClone 
 
 /// Requires that after `connect_clone` no live node ever has a change of the drill, that `clone_node`
 /// loses them, and that the cluster ends with one map. The clone's recovered replicas stop their
-/// shards, which the operator then recovers from a live node.
+/// shards, which the operator then recovers from a live node. A recovery of the map's shard must keep
+/// the revocations of the history that it replaces, so only that one may pass on the drill's.
 fn assert_drill_map_ignored(
     scenario: &mut Scenario,
     clone_node: NodeId,
@@ -61,6 +63,8 @@ fn assert_drill_map_ignored(
     if !shards.is_empty() {
         scenario.expect_loss(shards.clone(), Loss::Overridden).unwrap();
     }
+    let mut merged = ClusterMap::clone(&expected);
+    merged.tokens[1].is_revoked = true;
     let observe_maps = |scenario: &mut Scenario, exempt_node| {
         for _ in 0..500 {
             scenario.advance(Duration::from_millis(10));
@@ -68,8 +72,11 @@ fn assert_drill_map_ignored(
                 let Some(map) = scenario.cluster.get_node(node).map(Node::get_map) else {
                     continue;
                 };
+                let is_merged = shards.contains(&CLUSTER_MAP_SHARD)
+                    && map.recovered_version > 0
+                    && map.tokens == merged.tokens;
                 assert!(
-                    map.tokens == expected.tokens && map.archive == expected.archive,
+                    (map.tokens == expected.tokens || is_merged) && map.archive == expected.archive,
                     "node {node} has a change of the drill, from node {clone_node}: {map:?}"
                 );
             }
@@ -84,6 +91,9 @@ fn assert_drill_map_ignored(
             continue;
         }
         let live_node = scenario.find_best_log(shard, |epoch| epoch == 0).unwrap();
+        if shard == CLUSTER_MAP_SHARD {
+            scenario.checker.expect_foreign_map(&merged);
+        }
         scenario.recover_shard_from(shard, live_node).unwrap();
     }
     observe_maps(scenario, Some(clone_node));
@@ -337,4 +347,29 @@ fn a_majority_merges_the_revocation_of_a_recovery_whose_node_is_lost() {
     });
     scenario.advance(Duration::from_secs(2));
     assert_one_map(&mut scenario);
+}
+
+#[test]
+fn a_second_recovery_keeps_a_revocation_that_only_rebooted_nodes_have_from_the_first() {
+    let mut scenario = create_scenario(1, 5);
+    let nodes @ [first_survivor, erased, second_survivor] =
+        scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    scenario.expect_loss([CLUSTER_MAP_SHARD], Loss::Overridden).unwrap();
+    stop_nodes(&mut scenario, &[erased, second_survivor], Stop::Kill);
+    scenario.cluster.get_disk(erased).wipe();
+    scenario.advance(Duration::from_secs(2));
+    scenario.recover_shard_from(CLUSTER_MAP_SHARD, first_survivor).unwrap();
+    start_nodes(&mut scenario, [erased]);
+    update_map(&mut scenario, |map| map.tokens[1].is_revoked = true);
+    wait_for_maps(&mut scenario, |map| map.is_revoked(&LIVE_DIGEST));
+    scenario.advance(Duration::from_secs(1));
+
+    scenario.expect_loss([CLUSTER_MAP_SHARD], Loss::Overridden).unwrap();
+    stop_nodes(&mut scenario, &[0, 1, 2, 3, 4], Stop::PowerLoss);
+    [first_survivor, erased].into_iter().for_each(|node| scenario.cluster.get_disk(node).wipe());
+    start_nodes(&mut scenario, (0..5).filter(|it| !nodes.contains(it)).chain([second_survivor]));
+    scenario.recover_shard_from(CLUSTER_MAP_SHARD, second_survivor).unwrap();
+    start_nodes(&mut scenario, [first_survivor, erased]);
+    wait_for_maps(&mut scenario, |map| map.is_revoked(&LIVE_DIGEST));
+    assert!(fetch_committed_map(&mut scenario).is_revoked(&LIVE_DIGEST));
 }
