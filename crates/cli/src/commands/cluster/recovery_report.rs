@@ -4,16 +4,19 @@ use std::fmt::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use bursa_client::ClientError;
+use bursa_client::{ClientError, DEFAULT_TIMEOUT};
 use bursa_protocol::{
     CLUSTER_MAP_SHARD, FIRST_ASSET, HistoryPoint, LedgerOperation, NodeId, Operation,
-    RecoveryDetails, RecoveryPhase, RecoverySummary, Response, ShardId, format_account, get_asset,
+    RecoveryDetails, RecoveryPhase, RecoverySummary, Response, RetainedId, ShardId, TransferId,
+    format_account, get_asset,
 };
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde_json::{Value, json};
 
+use super::retained::list_missing_payments;
 use crate::context::{Context, format_time};
 use crate::exit::Exit;
+use crate::overview::Overview;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -51,6 +54,14 @@ struct Outcome {
     halted_peers: Vec<ShardId>,
     /// For the shard of the cluster map: the tokens that are valid now.
     token_names: Option<Vec<String>>,
+    retained_histories: Vec<RetainedReport>,
+}
+
+struct RetainedReport {
+    node: NodeId,
+    id: RetainedId,
+    /// Its transfers that the ledger lacks. Absent if they were not compared.
+    missing_ids: Option<Vec<TransferId>>,
 }
 
 /// Waits for the reconciliation of `shards`, for up to `timeout`.
@@ -61,7 +72,7 @@ pub async fn report_recoveries(
 ) -> anyhow::Result<Exit> {
     let deadline = Instant::now() + timeout.min(context.client.get_timeout());
     let outcomes = shards.iter().map(|recovered| fetch_outcome(context, recovered.shard, deadline));
-    let outcomes = match try_join_all(outcomes).await {
+    let mut outcomes = match try_join_all(outcomes).await {
         Err(error) if error.is::<ClientError>() => {
             eprintln!(
                 "the recovery has taken effect; `bursa cluster recovery-report` shows its outcome: {error}"
@@ -70,6 +81,10 @@ pub async fn report_recoveries(
         }
         result => result?,
     };
+    add_retained_histories(context, &mut outcomes).await;
+    let comparisons = shards.iter().zip(&mut outcomes);
+    join_all(comparisons.map(|(shard, outcome)| add_missing_ids(context, shard.node, outcome)))
+        .await;
     let (mut items, mut text) = (Vec::new(), String::new());
     for (&RecoveredShard { shard, node, end, is_lossless }, outcome) in shards.iter().zip(&outcomes)
     {
@@ -108,6 +123,7 @@ pub async fn print_report(context: &Context, arguments: ReportArguments) -> anyh
     let outcomes = shards.map(|shard| fetch_outcome(context, shard, Instant::now()));
     let mut outcomes = try_join_all(outcomes).await?;
     outcomes.retain(|outcome| outcome.summary != RecoverySummary::default());
+    add_retained_histories(context, &mut outcomes).await;
     let texts = outcomes.iter().map(|outcome| format_outcome(context, outcome));
     let text = texts.collect::<Result<Vec<_>, _>>()?.join("\n");
     let items: Vec<_> = outcomes.iter().map(create_json).collect();
@@ -116,6 +132,32 @@ pub async fn print_report(context: &Context, arguments: ReportArguments) -> anyh
         false => format!("{text}\n{NEXT_STEPS}"),
     })?;
     Ok(get_exit(&outcomes))
+}
+
+/// Adds those of the nodes that answer. A token may lack the scope to ask them.
+async fn add_retained_histories(context: &Context, outcomes: &mut [Outcome]) {
+    let overview = Overview::fetch(&context.client).await;
+    for (node, id) in overview.iter().flat_map(Overview::get_retained_histories) {
+        if let Some(outcome) = outcomes.iter_mut().find(|outcome| outcome.shard == id.shard) {
+            outcome.retained_histories.push(RetainedReport { node, id, missing_ids: None });
+        }
+    }
+}
+
+/// A recovery omits the entries that `survivor` cannot show to be committed, although some may have been
+/// confirmed. The recovery has taken effect, so a failed comparison only shortens its report.
+async fn add_missing_ids(context: &Context, survivor: NodeId, outcome: &mut Outcome) {
+    let is_open = outcome.details.is_some();
+    for history in outcome.retained_histories.iter_mut().filter(|it| is_open && it.node == survivor)
+    {
+        let payments = list_missing_payments(&context.client, survivor, history.id);
+        if let Ok(Ok(payments)) = tokio::time::timeout(DEFAULT_TIMEOUT, payments).await {
+            let mut ids = Vec::from_iter(payments.iter().map(|payment| payment.record.id));
+            // A transaction has one event for each posting.
+            ids.dedup();
+            history.missing_ids = Some(ids);
+        }
+    }
 }
 
 fn get_exit(outcomes: &[Outcome]) -> Exit {
@@ -146,6 +188,7 @@ async fn fetch_outcome(
         intact_cursor: None,
         halted_peers,
         token_names: None,
+        retained_histories: Vec::new(),
     };
     if summary.phase == RecoveryPhase::Open {
         match client.execute(shard, Operation::Ledger(LedgerOperation::GetRecoveryDetails)).await? {
@@ -164,7 +207,10 @@ async fn fetch_outcome(
 }
 
 fn create_json(outcome: &Outcome) -> Value {
-    let Outcome { shard, summary, details, intact_cursor, halted_peers, token_names } = outcome;
+    let Outcome { shard, summary, details, intact_cursor, halted_peers, token_names, .. } = outcome;
+    let retained_histories = outcome.retained_histories.iter().map(|history| {
+        json!({"id": history.id.to_string(), "node": history.node, "missing_ids": history.missing_ids})
+    });
     let shortfalls = details.as_ref().map(|details| {
         let shortfalls = details.shortfalls.iter();
         Vec::from_iter(
@@ -185,6 +231,7 @@ fn create_json(outcome: &Outcome) -> Value {
         "shortfalls": shortfalls,
         "recreated_accounts": details.as_ref().map(|details| &details.recreated_accounts),
         "valid_tokens": token_names,
+        "retained_histories": Vec::from_iter(retained_histories),
     })
 }
 
@@ -196,7 +243,7 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
         let peers = format_list(outcome.halted_peers.iter().map(ShardId::to_string));
         writeln!(text, "{closure}.\n  Not resumed yet with shards: {peers}")?;
         writeln!(text, "  `bursa cluster recovery-report {shard}` shows the outcome.")?;
-        return Ok(text);
+        return Ok(text + &format_retained_histories(outcome));
     };
     let RecoverySummary { replayed_credit_count, restored_debit_count, .. } = summary;
     writeln!(text, "shard {shard} is open. From the other shards' histories, it has replayed")?;
@@ -260,7 +307,25 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
             summary.intact_event_count
         )?;
     }
-    Ok(text)
+    Ok(text + &format_retained_histories(outcome))
+}
+
+fn format_retained_histories(outcome: &Outcome) -> String {
+    let format_history = |RetainedReport { node, id, missing_ids }: &RetainedReport| {
+        let transfers = match missing_ids {
+            Some(ids) if ids.is_empty() => return String::new(),
+            Some(ids) => format!(
+                "has transfers that may have been confirmed, and that the ledger lacks: {}",
+                format_list(ids.iter().map(TransferId::to_string))
+            ),
+            None => "may have confirmed transfers that the ledger lacks".into(),
+        };
+        format!(
+            "The disk of node {node} {transfers}. List them with `bursa cluster retained show {id}`, \
+             and resend those that your records confirm.\n"
+        )
+    };
+    outcome.retained_histories.iter().map(format_history).collect()
 }
 
 fn format_list(items: impl ExactSizeIterator<Item = String>) -> String {

@@ -46,6 +46,24 @@ struct RetainedHistory<'a> {
     id: RetainedId,
 }
 
+/// What a retained history holds beyond its shard's history.
+struct Difference {
+    event_count: u64,
+    common_count: u64,
+    /// The later payments, each with whether the ledger has it too.
+    transfers: Vec<(Event, bool)>,
+}
+
+/// Returns the payments of the history `id` on `node` that the ledger lacks. `client` needs a key.
+pub async fn list_missing_payments(
+    client: &Client,
+    node: NodeId,
+    id: RetainedId,
+) -> anyhow::Result<Vec<Event>> {
+    let transfers = RetainedHistory { client, node, id }.fetch_difference().await?.transfers;
+    Ok(transfers.into_iter().filter_map(|(event, is_paid)| (!is_paid).then_some(event)).collect())
+}
+
 pub async fn run(options: &ClientOptions, arguments: Arguments) -> anyhow::Result<Exit> {
     let KeySession { context, overview, .. } = &arguments.key.connect(options, |_| false).await?;
     let histories = overview.get_retained_histories();
@@ -99,16 +117,7 @@ async fn print_histories(
 }
 
 async fn print_transfers(context: &Context, history: RetainedHistory<'_>) -> anyhow::Result<()> {
-    let event_count = history.fetch_end().await?.event_count;
-    let common_count = history.count_common_events(event_count).await?;
-    let (mut transfers, mut next_index) = (Vec::new(), common_count);
-    while next_index < event_count {
-        let mut events = history.fetch_events(next_index, PAGE_LENGTH_MAX).await?;
-        ensure!(!events.is_empty(), "retained history {} ends at event {next_index}", history.id);
-        next_index += events.len() as u64;
-        events.retain(|event| is_payment(&event.record));
-        transfers.extend(check_payments(&context.client, events).await?);
-    }
+    let Difference { event_count, common_count, transfers } = history.fetch_difference().await?;
     let create_json = |&(Event { stamp, record, details, .. }, is_paid): &(Event, bool)| -> Value {
         let mut json = json!({"id": record.id, "from": record.from, "to": record.to, "amount": record.amount.to_string(),
             "time": format_time(stamp.unix_ms), "status": get_status_name(is_paid)});
@@ -196,6 +205,20 @@ impl RetainedHistory<'_> {
             Response::Events(events) => Ok(events),
             _ => bail!("node {} sent no events of retained history {}", self.node, self.id),
         }
+    }
+
+    async fn fetch_difference(&self) -> anyhow::Result<Difference> {
+        let event_count = self.fetch_end().await?.event_count;
+        let common_count = self.count_common_events(event_count).await?;
+        let (mut transfers, mut next_index) = (Vec::new(), common_count);
+        while next_index < event_count {
+            let mut events = self.fetch_events(next_index, PAGE_LENGTH_MAX).await?;
+            ensure!(!events.is_empty(), "retained history {} ends at event {next_index}", self.id);
+            next_index += events.len() as u64;
+            events.retain(|event| is_payment(&event.record));
+            transfers.extend(check_payments(self.client, events).await?);
+        }
+        Ok(Difference { event_count, common_count, transfers })
     }
 
     /// Events carry their time, so two histories never agree again once they have parted.

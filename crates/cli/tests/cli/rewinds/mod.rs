@@ -2,6 +2,7 @@
 //! Account K is on shard K modulo 2.
 
 mod operator_commands;
+mod power_losses;
 mod relay;
 
 use std::fs;
