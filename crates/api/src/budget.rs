@@ -14,8 +14,8 @@ use serde::Serialize;
 
 use crate::Problem;
 
-/// A smaller response counts as one of the connection's fixed buffers.
-const CHARGED_RESPONSE_BYTES_MIN: usize = 16 << 10;
+/// A smaller response counts as one of the connection's fixed buffers. Over HTTP/2, the server charges it.
+pub const CHARGED_RESPONSE_BYTES_MIN: usize = 16 << 10;
 
 /// The most that one record of a page takes without details: decoded, and as up to two JSON objects.
 const RECORD_BYTES: usize = 608;

@@ -41,6 +41,7 @@ use futures::future::BoxFuture;
 use tower_service::Service;
 
 pub use crate::authenticator::Authenticator;
+pub use crate::budget::CHARGED_RESPONSE_BYTES_MIN;
 pub use crate::extract::{BODY_BYTES_MAX, BODY_TIMEOUT};
 pub use crate::lease::TokenLease;
 use crate::merger::Merger;

@@ -1,6 +1,5 @@
 //! HTTP/1 or HTTP/2 on one client connection, whichever its first bytes are.
 
-use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -22,6 +21,7 @@ use tokio::sync::watch;
 
 use super::paced_connection::run_paced;
 use super::request_body::{BodyHeaders, RequestBody};
+use super::stream_budget::StreamBudget;
 use crate::connection_table::Connection;
 use crate::gated_future::GatedFuture;
 
@@ -60,6 +60,7 @@ pub async fn serve_http(
     let builder = create_builder(head_bytes_max);
     let [has_request, has_recent_request, is_http2] = &<[AtomicBool; 3]>::default();
     let memory = connection.get_memory();
+    let stream_budget = StreamBudget::new(Arc::clone(&memory));
     let service = service_fn(move |request: Request<_>| {
         has_request.store(true, Ordering::Relaxed);
         has_recent_request.store(true, Ordering::Relaxed);
@@ -68,7 +69,8 @@ pub async fn serve_http(
             connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
         }
         let body_headers = BodyHeaders::new(&request);
-        let mut request = request.map(|body| RequestBody::wrap(body, connection));
+        let budget = (request.version() == Version::HTTP_2).then(|| Arc::clone(&stream_budget));
+        let mut request = request.map(|body| RequestBody::wrap(body, connection, budget.as_ref()));
         if request.uri().path() == UPGRADE_PATH {
             request.extensions_mut().insert(Arc::clone(connection));
         }
@@ -84,7 +86,11 @@ pub async fn serve_http(
             if response.extensions().get::<ShedRead>().is_some() {
                 connection.has_shed_read.store(true, Ordering::Relaxed);
             }
-            Ok::<_, Infallible>(body_headers.mark_response(response))
+            let response = body_headers.mark_response(response);
+            match budget {
+                Some(budget) => budget.charge_response(response),
+                None => Ok(response),
+            }
         })
     });
     let wait_for_close = GatedFuture::new(async {

@@ -12,6 +12,7 @@ mod request_body;
 mod request_reader;
 mod session;
 mod socket;
+mod stream_budget;
 mod threads;
 
 pub use gateway::start_gateway;

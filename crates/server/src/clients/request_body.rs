@@ -15,6 +15,7 @@ use bursa_api::{BODY_BYTES_MAX, BODY_TIMEOUT};
 use hyper::body::{Body, Frame, Incoming, SizeHint};
 use tokio::time::timeout;
 
+use super::stream_budget::StreamBudget;
 use crate::connection_table::Connection;
 
 /// Discards its unread rest in the background when it is dropped.
@@ -22,6 +23,8 @@ pub struct RequestBody {
     /// Absent after its end or an error.
     incoming: Option<Incoming>,
     connection: Arc<Connection>,
+    /// Present over HTTP/2.
+    stream_budget: Option<Arc<StreamBudget>>,
 }
 
 /// What decides whether a connection can serve another request.
@@ -32,11 +35,19 @@ pub struct BodyHeaders {
 }
 
 impl RequestBody {
-    pub fn wrap(incoming: Incoming, connection: &Arc<Connection>) -> axum::body::Body {
+    pub fn wrap(
+        incoming: Incoming,
+        connection: &Arc<Connection>,
+        stream_budget: Option<&Arc<StreamBudget>>,
+    ) -> axum::body::Body {
         if incoming.is_end_stream() {
             return axum::body::Body::empty();
         }
-        axum::body::Body::new(Self { incoming: Some(incoming), connection: Arc::clone(connection) })
+        axum::body::Body::new(Self {
+            incoming: Some(incoming),
+            connection: Arc::clone(connection),
+            stream_budget: stream_budget.cloned(),
+        })
     }
 }
 
@@ -69,12 +80,15 @@ impl Drop for RequestBody {
     fn drop(&mut self) {
         let Some(incoming) = self.incoming.take().filter(|it| !it.is_end_stream()) else { return };
         self.connection.has_unread_body.store(true, Ordering::Relaxed);
-        if !is_too_long(&incoming) {
+        // Without memory for it, the stream is reset after its response.
+        let charge = self.stream_budget.as_ref().map(|budget| budget.charge_stream(0));
+        if !is_too_long(&incoming) && !matches!(charge, Some(None)) {
             let connection = Arc::clone(&self.connection);
             tokio::spawn(async move {
                 if timeout(BODY_TIMEOUT, discard_body(incoming)).await == Ok(true) {
                     connection.has_unread_body.store(false, Ordering::Relaxed);
                 }
+                drop(charge);
             });
         }
     }

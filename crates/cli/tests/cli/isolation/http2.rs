@@ -191,6 +191,41 @@ fn readers_that_grant_no_window_are_evicted_and_take_bounded_memory() {
     assert!(cluster.nodes.get_peak_rss_bytes(0) < PEAK_MEMORY_BYTES_MAX);
 }
 
+/// Opens 256 streams on each of many connections, none of which can end, until one is evicted.
+fn assert_small_streams_are_evicted(window_bytes: u32, method: &str, path: &str) {
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let (cluster, target) = start_node();
+    let target = Target { token: "invalid".into(), ..target };
+    cluster.block_on(async {
+        let mut builder = Builder::new();
+        builder.initial_window_size(window_bytes);
+        let (mut drivers, mut streams) = (Vec::new(), Vec::new());
+        // At 2 KiB each, the streams exceed the budget of 192 MiB.
+        for _ in 0..400 {
+            let connection = Http2Connection::open(&target, &builder).await;
+            for _ in 0..256 {
+                streams.push(connection.send_head(connection.create_head(method, path)).await);
+            }
+            drivers.push(connection.driver);
+        }
+        let eviction = timeout(TIMEOUT, futures::future::select_all(drivers)).await;
+        drop(eviction.expect("no connection was evicted"));
+        let target = create_target(cluster.nodes.get_client_config());
+        let connection = Http2Connection::open(&target, &Builder::new()).await;
+        assert_eq!(connection.send_transfer(1, 3).await, "credited");
+    });
+}
+
+#[test]
+fn clients_without_a_token_that_leave_small_responses_unread_are_evicted() {
+    assert_small_streams_are_evicted(0, "GET", "/v1/accounts/1");
+}
+
+#[test]
+fn clients_without_a_token_that_never_end_their_refused_uploads_are_evicted() {
+    assert_small_streams_are_evicted(1 << 20, "POST", "/v1/transfers");
+}
+
 #[test]
 fn the_heads_of_stalled_uploads_take_bounded_memory() {
     let (cluster, target) = start_node();
