@@ -203,7 +203,9 @@ impl ShardExecutor {
                 self.replica.record_evidence(StateLossEvidence::Replaced, context)
             }
             ShardInput::Checkpoint => self.replica.request_checkpoint(context),
-            ShardInput::TrimLog { size_bytes } => self.replica.trim_log(size_bytes, context),
+            ShardInput::TrimLog { size_bytes, size_bytes_max } => {
+                self.replica.trim_log(size_bytes, size_bytes_max)
+            }
             ShardInput::Scrub(target) => {
                 self.replica.run_maintainer(context, |maintainer, view| {
                     maintainer.start_scrub(target, view, context)

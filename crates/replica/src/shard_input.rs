@@ -66,8 +66,10 @@ pub enum ShardInput {
     Abandon,
     /// The replica should stop needing the oldest part of the WAL.
     Checkpoint,
+    /// The replica's share of the node's log budget, and of its hard limit.
     TrimLog {
         size_bytes: usize,
+        size_bytes_max: usize,
     },
     /// It is the replica's turn to scrub.
     Scrub(ScrubTarget),

@@ -186,13 +186,13 @@ impl LocalReplica {
         self.consensus.raft.get_log().get_size_bytes()
     }
 
-    /// Trims the log toward `size_bytes`. What a live follower still needs stays up to a hard
-    /// limit, or a follower would need another snapshot as soon as it had installed one.
-    pub fn trim_log(&mut self, size_bytes: usize, context: &NodeContext) {
+    /// Trims the log toward `size_bytes`. What a live follower still needs stays up to
+    /// `size_bytes_max`, or a follower would need another snapshot as soon as it had installed one.
+    pub fn trim_log(&mut self, size_bytes: usize, size_bytes_max: usize) {
         let offered_index =
             self.catch_up.sender.as_ref().map_or(u64::MAX, |it| it.last_entry.index);
         let needed_index = self.consensus.get_oldest_needed_index().min(offered_index);
         self.consensus.raft.trim_log(needed_index, size_bytes);
-        self.consensus.raft.trim_log(u64::MAX, 2 * context.options.log_cache_bytes);
+        self.consensus.raft.trim_log(u64::MAX, size_bytes_max);
     }
 }

@@ -240,17 +240,25 @@ impl Node {
         self.dispatch(CLUSTER_MAP_SHARD, ShardInput::PlanPlacement);
     }
 
-    /// Trims every log by the same fraction, so that all cover about the same time.
+    /// Trims every log by the same fraction, so that all cover about the same time. Entries that
+    /// followers lack may take the node to twice its budget.
     fn trim_logs(&mut self, summaries: &[ExecutorSummary]) {
         let total_bytes: usize = summaries.iter().map(|summary| summary.log_bytes).sum();
         let budget_bytes = self.services.context.options.log_cache_bytes;
         if total_bytes > budget_bytes {
             // Idle logs grow slowly, and would otherwise be trimmed at every tick.
-            let budget_bytes = budget_bytes - budget_bytes / TRIM_MARGIN_DIVISOR;
+            let target_bytes = budget_bytes - budget_bytes / TRIM_MARGIN_DIVISOR;
             for &ExecutorSummary { log_bytes, status: ReplicaStatus { shard, .. }, .. } in summaries
             {
-                let share_bytes = log_bytes as u128 * budget_bytes as u128 / total_bytes as u128;
-                self.dispatch(shard, ShardInput::TrimLog { size_bytes: share_bytes as usize });
+                let compute_share = |node_bytes: usize| {
+                    (log_bytes as u128 * node_bytes as u128 / total_bytes as u128) as usize
+                };
+                let size_bytes = compute_share(target_bytes);
+                let size_bytes_max = match total_bytes > 2 * budget_bytes {
+                    true => compute_share(2 * budget_bytes),
+                    false => usize::MAX,
+                };
+                self.dispatch(shard, ShardInput::TrimLog { size_bytes, size_bytes_max });
             }
         }
     }
