@@ -1,6 +1,6 @@
 //! Moves the group's voters and its leadership toward the cluster map's placement.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bursa_protocol::{IdIndexState, MemberStatus, NodeId};
@@ -18,8 +18,12 @@ const MEMBER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A learner that stops asking for promotion has restarted under another id, or has died.
 const JOIN_REQUEST_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// A live member whose log is within this many entries of the leader's is caught up.
-const CAUGHT_UP_LAG_ENTRIES: u64 = 16;
+/// A live member is caught up if it has the entries that were committed this long ago. A distant one
+/// lacks those of a round trip, however many they are.
+const CAUGHT_UP_LAG: Duration = Duration::from_secs(1);
+
+/// So is one within this many entries of the commit index, since one append can take longer than that.
+const CLOSE_LAG_ENTRIES: u64 = 16;
 
 /// How long a node must have been fit before it is handed a leadership. Otherwise leaderships
 /// would circle for as long as every disk is slow.
@@ -43,6 +47,8 @@ pub struct Leadership {
     last_heard: BTreeMap<ReplicaId, Duration>,
     /// When each replica last asked to be admitted.
     join_requests: BTreeMap<ReplicaId, Duration>,
+    /// The time and the commit index of each tick within `CAUGHT_UP_LAG`.
+    recent_commits: VecDeque<(Duration, u64)>,
     next_handover: Duration,
     handover_deadline: Duration,
 }
@@ -61,6 +67,7 @@ impl ConsensusReplica {
             since: context.get_time(),
             last_heard: BTreeMap::new(),
             join_requests: BTreeMap::new(),
+            recent_commits: VecDeque::new(),
             next_handover: Duration::ZERO,
             handover_deadline: Duration::ZERO,
         });
@@ -139,6 +146,8 @@ impl ConsensusReplica {
         let now = context.get_time();
         leadership.join_requests.retain(|_, time| now < *time + JOIN_REQUEST_TIMEOUT);
         leadership.last_heard.retain(|_, time| now < *time + MEMBER_TIMEOUT);
+        leadership.recent_commits.retain(|&(time, _)| now < time + CAUGHT_UP_LAG);
+        leadership.recent_commits.push_back((now, self.raft.get_commit_index()));
         self.hand_over_if_needed(id_index, context, output);
 
         let is_changing = self.raft.is_changing_membership() || self.raft.is_handing_over();
@@ -268,7 +277,8 @@ impl ConsensusReplica {
             })
             .min_by_key(|&voter| {
                 let is_avoided = context.peers.get(get_node(voter)).is_avoided;
-                (get_id_index(voter), is_avoided, get_rank(get_node(voter)))
+                // Proposals wait until the successor has every entry.
+                (!self.is_close(voter), get_id_index(voter), is_avoided, get_rank(get_node(voter)))
             });
         if let (Some(successor), Some(leadership)) = (successor, &mut self.leadership) {
             tracing::debug!(
@@ -311,13 +321,20 @@ impl ConsensusReplica {
     }
 
     fn is_caught_up(&self, member: ReplicaId) -> bool {
+        let recent_commit = self.leadership.as_ref().and_then(|it| it.recent_commits.front());
+        self.is_close(member)
+            || recent_commit.is_some_and(|&(_, index)| self.has_reached(member, index))
+    }
+
+    fn is_close(&self, member: ReplicaId) -> bool {
+        self.has_reached(member, self.raft.get_commit_index().saturating_sub(CLOSE_LAG_ENTRIES))
+    }
+
+    fn has_reached(&self, member: ReplicaId, index: u64) -> bool {
         member == self.raft.get_id()
             || self.is_live(member)
-                && self.raft.get_progress(member).is_some_and(|progress| {
-                    progress.is_replicating
-                        && progress.matched_index + CAUGHT_UP_LAG_ENTRIES
-                            >= self.raft.get_commit_index()
-                })
+                && (self.raft.get_progress(member))
+                    .is_some_and(|it| it.is_replicating && it.matched_index >= index)
     }
 
     /// Whether every voter knows that the current membership is committed. Until then, a removed

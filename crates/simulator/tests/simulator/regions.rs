@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, ReplicaCount};
+use bursa_protocol::{NodeId, ReplicaCount, Wait};
 use bursa_simulator::{Harness, Stop};
 
 use crate::membership::update_map;
@@ -97,4 +97,45 @@ fn a_second_replica_in_the_leader_zone_takes_over_from_the_first() {
     scenario.wait_until(|harness| {
         shards.iter().all(|&shard| harness.cluster.find_leader(shard) == Some(other_node))
     });
+}
+
+/// Sends 500 transfers per second, each for an entry of its own.
+fn run_load(scenario: &mut Scenario, duration: Duration) {
+    let end = scenario.get_time() + duration;
+    while scenario.get_time() < end {
+        let transfers = scenario.create_transfers(0, 1, 1);
+        scenario.send_transfers(&transfers, Wait::Saved);
+        scenario.advance(Duration::from_millis(2));
+    }
+}
+
+#[test]
+fn a_distant_replica_is_healthy_is_rebuilt_and_takes_over_under_a_steady_load() {
+    let mut options = create_options(1, 3);
+    (options.zones, options.node.log_cache_bytes) = (ZONES, 16 << 20);
+    (options.node.history.segment_length, options.node.wal_bytes_max) = (1 << 16, 256 << 20);
+    let mut scenario = Scenario::with_options(options);
+    update_map(&mut scenario, |map| map.set_leader_zone(Some("home".into())).unwrap());
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(0));
+    for link in [(0, 2), (2, 0), (1, 2), (2, 1)] {
+        scenario.cluster.network.link_delays.insert(link, Duration::from_millis(125));
+    }
+    // The nodes measure the new distance only after a restart.
+    for node in 0..3 {
+        scenario.cluster.stop_node(node, Stop::Kill);
+    }
+    (0..3).for_each(|node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(10));
+    run_load(&mut scenario, Duration::from_secs(2));
+    assert!(scenario.is_healthy(), "the distance counts as a lag");
+
+    scenario.cluster.stop_node(2, Stop::PowerLoss);
+    scenario.cluster.get_disk(2).wipe();
+    scenario.cluster.start_node(2);
+    run_load(&mut scenario, Duration::from_secs(12));
+    assert!(scenario.is_healthy(), "the distant replica is not rebuilt");
+
+    update_map(&mut scenario, |map| map.set_leader_zone(Some("far".into())).unwrap());
+    run_load(&mut scenario, Duration::from_secs(12));
+    assert_eq!(scenario.cluster.find_leader(0), Some(2));
 }
