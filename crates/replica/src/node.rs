@@ -206,6 +206,11 @@ impl Node {
         self.raft_peers.iter().copied()
     }
 
+    /// Returns the size of the log entries that the replicas keep in memory.
+    pub fn get_log_bytes(&self) -> usize {
+        self.get_summaries().iter().map(|summary| summary.log_bytes).sum()
+    }
+
     fn get_summaries(&self) -> Vec<ExecutorSummary> {
         self.replicas.values().map(|slot| slot.get_summary(&self.services.context)).collect()
     }
@@ -308,7 +313,8 @@ impl Node {
                     Ok(byte_count) => {
                         // A wait for space says nothing about the disk's speed.
                         if !services.context.wal.is_out_of_space {
-                            services.health.record_sync(services.wal.get_status().last_latency);
+                            let latency = services.wal.get_status().last_latency;
+                            services.health.record_sync(latency, services.get_time());
                         }
                         services.counters.wal_writes += 1;
                         services.counters.wal_bytes += byte_count;

@@ -19,7 +19,7 @@ use crate::message::{Delays, Health, LinkReport};
 use crate::peers::Peers;
 
 /// An outlier's delay exceeds this multiple of the delays of a majority, and its entry in `DELAYS_MIN`.
-const OUTLIER_FACTOR: u32 = 3;
+pub const OUTLIER_FACTOR: u32 = 3;
 
 const DELAYS_MIN: Delays = Delays {
     scheduling: Duration::from_millis(12),
@@ -80,8 +80,10 @@ pub struct NodeHealth {
 }
 
 impl NodeHealth {
-    pub fn record_sync(&mut self, latency: Duration) {
+    pub fn record_sync(&mut self, latency: Duration, now: Duration) {
         self.syncs.record_delay(latency);
+        let [_, sync_reference, ..] = &mut self.references;
+        sync_reference.record_sample(latency > DELAYS_MIN.sync, now);
     }
 
     pub fn record_poll_delay(&mut self, delay: Duration) {
@@ -210,7 +212,7 @@ impl NodeHealth {
             needs_peers && raft_peers.len() > 1 && !raft_peers.iter().any(is_reachable);
         self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(now));
         let healthy_peers = live_peers.iter().filter(|&&node| !context.peers.get(node).has_fault);
-        self.has_healthy_majority = self.is_majority(healthy_peers.count());
+        self.has_healthy_majority = is_majority(healthy_peers.count(), &live_peers);
         // Packet loss silences links for seconds, which must not pass for the end of the fault.
         let is_recent = |&node: &NodeId| {
             context.peers.get(node).last_received.is_some_and(|time| now < time + RECOVERY_DURATION)
@@ -242,11 +244,6 @@ impl NodeHealth {
         (nodes, [0, 1].map(measure_median))
     }
 
-    /// Whether `peer_count` peers are a majority of this node and all of its peers.
-    fn is_majority(&self, peer_count: usize) -> bool {
-        2 * peer_count > self.links.len() + 1
-    }
-
     /// A starved node has slow syncs and round trips too, so that cause comes first.
     fn find_fault(
         &self,
@@ -275,7 +272,7 @@ impl NodeHealth {
             };
             delay > DELAYS_MIN.to_array()[index]
                 && (fault != SlowNetwork || now >= self.busy_until)
-                && self.is_majority(peers.iter().filter(is_faster).count())
+                && is_majority(peers.iter().filter(is_faster).count(), peers)
         };
         let faults = [SlowCpu, SlowDisk, SlowNetwork, SlowNetwork];
         faults.into_iter().enumerate().find(is_outlier).map(|(_, fault)| fault)
@@ -305,6 +302,12 @@ impl NodeHealth {
             false => Duration::ZERO,
         }
     }
+}
+
+/// Whether `peer_count` is a majority of this node and `running_peers`. A dead peer is neither faster
+/// nor slower.
+fn is_majority(peer_count: usize, running_peers: &[NodeId]) -> bool {
+    2 * peer_count > running_peers.len() + 1
 }
 
 fn find_lower_median(delays: impl Iterator<Item = Duration>) -> Duration {

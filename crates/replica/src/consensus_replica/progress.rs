@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use super::ConsensusReplica;
 use crate::context::NodeContext;
+use crate::node_health::OUTLIER_FACTOR;
 use crate::output::{Action, ReplicaOutput};
 use crate::peers::Peer;
 use crate::raft_types::get_node;
 use crate::timing::TICK_INTERVAL;
+use crate::wal_status::STALL_TIMEOUT;
 
 /// Five seconds, which no single entry takes under overload. Ticks leave out a pause of the process.
 const STALL_TICKS: u32 = 50;
@@ -92,19 +94,23 @@ impl ConsensusReplica {
         {
             output.push(Action::RecordCommit { latency: TICK_INTERVAL * waiting_ticks });
         }
-        // Whether this disk is slower than the others is for `NodeHealth` to say. Behind a slow link,
-        // another leader would have the same load to send, and would start over.
-        let is_excused = || {
-            has_wal_stalled && !context.is_disk_full()
-                || waiting_ticks < SLOW_LINK_TICKS_MAX
-                    && self.is_waiting_for_slow_link(TICK_INTERVAL * STALL_TICKS, context)
-        };
         let (now, voters) = (context.get_time(), &self.raft.get_membership().voters);
         let has_majority = |is_fit: &dyn Fn(Peer) -> bool| {
             let followers =
                 voters.iter().filter(|&&it| it != self.raft.get_id() && self.is_live(it));
             followers.filter(|&&it| is_fit(context.peers.get(get_node(it)))).count()
                 > voters.len() / 2
+        };
+        // Another leader would stall too if its disk is as slow. Behind a slow link, it would have the
+        // same load to send, and would start over.
+        let is_excused = || {
+            let is_faster = |peer: Peer| {
+                peer.sync_delay.max(STALL_TIMEOUT).saturating_mul(OUTLIER_FACTOR)
+                    < context.wal.get_busy_duration(now)
+            };
+            has_wal_stalled && !context.is_disk_full() && !has_majority(&is_faster)
+                || waiting_ticks < SLOW_LINK_TICKS_MAX
+                    && self.is_waiting_for_slow_link(TICK_INTERVAL * STALL_TICKS, context)
         };
         let is_slower = avoided_ticks > AVOIDED_TICKS_MAX
             && has_majority(&|peer| {

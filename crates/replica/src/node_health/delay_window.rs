@@ -53,6 +53,8 @@ impl DelayWindow {
 pub struct ReferenceDelay {
     /// Sustained delays in descending order, each with its expiry.
     delays: Vec<(Duration, Duration)>,
+    /// The time of the first sample after the last slow one.
+    fast_since: Option<Duration>,
 }
 
 impl ReferenceDelay {
@@ -60,9 +62,18 @@ impl ReferenceDelay {
     pub fn update_delay(&mut self, measurement: Measurement, now: Duration) -> Duration {
         let Measurement { sustained, peak } = measurement;
         let retention = sustained.saturating_mul(RETENTION_FACTOR);
+        if self.fast_since.is_some_and(|time| now >= time + RETENTION_MIN) {
+            // A short delay expires by itself, and is the usual one.
+            self.delays.retain(|&(delay, _)| delay * RETENTION_FACTOR <= RETENTION_MIN);
+        }
         self.delays.retain(|&(delay, expiry)| delay > sustained && expiry > now);
         self.delays.push((sustained, now + retention.clamp(RETENTION_MIN, RETENTION_MAX)));
         self.delays[0].0.max(peak / 2)
+    }
+
+    /// Takes a completed operation. Fast ones show that the earlier delays have ended.
+    pub fn record_sample(&mut self, is_slow: bool, now: Duration) {
+        self.fast_since = (!is_slow).then(|| self.fast_since.unwrap_or(now));
     }
 }
 

@@ -18,6 +18,7 @@ mod five_replicas;
 mod forks;
 mod health;
 mod history;
+mod hung_disks;
 mod ids;
 mod injected_bugs;
 mod interrupted_recoveries;
