@@ -23,3 +23,17 @@ The scripts restore a node's files but keep its runtime record, which exposes th
 N73 once stopped with "expected no bid of VOID_BID to lose the auction". Its 65 bids need four auctions in a row, each with the window that the destination grants at its seal.
 Pausing the destination's leader for about 0.3 s gives the same error: in 2 of 2 runs on 0.3.0, and in 1 of 12 on 0.4.0, with various times of the pause. The remaining bids then
 get `retry_later`, one `congested` and the others `fee_too_low`, which fits an auction that had no window. The script depends on timing, and is unchanged. No log of the original failure was found.
+
+## Required versions in 0.5.0
+
+A write without its version now gets 428, which fails the setup of the scripts that send one through their own `http.client` or `urllib` call: N17, N18, N33, Y3, AN3, AN6,
+HL5, PY4, PY10, PY17, PY20, EX2 to EX7, EX15, EX16 and `check_promises.py`. No script was edited. They run with a `sitecustomize.py` that wraps `HTTPConnection.request` to
+remember the request, and adds this to `getresponse`. It is off for AN5, PY5 and PY6, which test the 428 itself.
+
+```python
+if response.status == 428:
+    problem = json.loads(response.read())
+    url += f"{'&' if '?' in url else '?'}{problem['field']}={problem['current_version']}"
+    send_request(connection, method, url, *arguments, **options)
+    response = get_response(connection)
+```

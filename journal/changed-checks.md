@@ -396,3 +396,10 @@ A model that did not write it read this, and did not run it.
 | Check | Verdict |
 |---|---|
 | `c9e868b7`: `run_all_jobs` in `statement_index.rs` accepts one `NotFound` error if a run's file was deleted and a build is unfinished | The test was wrong, and the new one is as strict in effect. On Linux the writes to the unlinked file succeed and the build finishes. The first read opens the run by name and marks it as damaged, queries read the segments or the archive, and the index is rebuilt. The in-memory disk fails the write instead, and the build is retried, as after any I/O error. Only the first failure is exempt, the backlog must still become empty, the pages must still match the scan, and the failing seed is saved. The exemption is slightly wider than needed: `has_lost_run` is set by any deleted run and never cleared. A missing input that was reported as `NotFound` would fail again, and so fail the test. The Linux sequence is covered only by its equivalent, the deletion of a finished run. |
+
+### Required versions
+
+| Check | Change |
+|---|---|
+| The HTTP helpers of the command line's tests, and the promise check's `Session::send_request` | After a 428 they repeat the write with `current_version`, and start again if that gets 409 for the same parameter. A route that has its own version is sent once. No assertion changed. |
+| `check_progress` in the promise check's `drafts.rs` | Stricter: a cancelled draft may no longer read `draft` again, which a delayed opening used to cause. |

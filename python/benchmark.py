@@ -106,9 +106,16 @@ class Benchmark:
         )
         account, key = f"/v1/accounts/{QUIET_ACCOUNT}", (QUIET_ACCOUNT, first.id)
         transfer = f"{account}/transfers/{first.id}"
+        print_timings(
+            "Freeze",
+            lambda: self.prepare_request(
+                f"POST {account}/freeze"
+                f"?freeze_version={client.unfreeze_account(QUIET_ACCOUNT).freeze_version}"
+            ),
+            lambda: partial(client.freeze_account, QUIET_ACCOUNT),
+        )
         reads: list[tuple[str, str, Callable[[], object]]] = [
             ("Balance", f"GET {account}", partial(client.get_account, QUIET_ACCOUNT)),
-            ("Freeze", f"POST {account}/freeze", partial(client.freeze_account, QUIET_ACCOUNT)),
             ("Look up", f"GET {transfer}", partial(client.get_transfer, *key)),
             ("Trace", f"GET {transfer}/trace", partial(client.trace_transfer, *key)),
             ("Quote", "GET /v1/quote?from=1&to=0", partial(client.get_quote, 1, 0)),

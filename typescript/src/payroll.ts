@@ -19,7 +19,7 @@ export class PayrollBatch {
   }
 
   /** With `replace`, the draft replaces a committed payroll that has ended. */
-  async openDraft(terms: Body<"open_payroll">, options: Query<"open_payroll"> = {}) {
+  async openDraft(terms: Body<"open_payroll">, options: Partial<Query<"open_payroll">> = {}) {
     const query = { ...options, revision: options.revision ?? (await this.readRevision()) };
     return this.transport.send("open_payroll", { path: this.path, query, body: terms });
   }
@@ -40,7 +40,7 @@ export class PayrollBatch {
   }
 
   /** Throws `ApiError` with the status 409 if the totals, the funds or a guard refuse the draft. */
-  async commitDraft(overrides: Query<"commit_payroll"> = {}) {
+  async commitDraft(overrides: Partial<Query<"commit_payroll">> = {}) {
     const query = { ...overrides, revision: overrides.revision ?? (await this.readRevision()) };
     return this.transport.send("commit_payroll", { path: this.path, query });
   }
@@ -71,7 +71,11 @@ export class PayrollBatch {
 
   /** Stops the rows that are not paid, and frees their reservation. */
   cancelUnpaidRows() {
-    return this.transport.send("cancel_payroll", { path: this.path });
+    return this.transport.sendAtVersion(
+      "revision",
+      () => this.readRevision(),
+      (revision) => this.transport.send("cancel_payroll", { path: this.path, query: { revision } }),
+    );
   }
 
   /** With this revision, a delayed copy of a request cannot follow a later write. */

@@ -106,6 +106,17 @@ await test("a write without an id is not taken for refused once it may have arri
   assert.deepEqual(versions, ["0", "1", "1"]);
 });
 
+await test("a payroll's cancel has the revision, and reads it again after a conflict", async (context) => {
+  const revisions: unknown[] = [];
+  const client = await connectToMock(context, ({ pathname, searchParams }) => {
+    if (!pathname.endsWith("/cancel")) return [200, { revision: 7 + revisions.length }];
+    const count = revisions.push(searchParams.get("revision"));
+    return count === 1 ? [409, { field: "revision" }] : [200, { state: "cancelled" }];
+  });
+  assert.equal((await client.selectPayroll(1, "jan").cancelUnpaidRows()).state, "cancelled");
+  assert.deepEqual(revisions, ["7", "8"]);
+});
+
 await test("a signal ends a follower, and closing ends a transfer as unknown", async (context) => {
   const [controller, requests] = [new AbortController(), new EventTarget()];
   const client = await connectToMock(

@@ -17,7 +17,8 @@ pub(crate) fn complete_document(mut document: OpenApi) -> Value {
     document.info = Info::new("Bursa", env!("CARGO_PKG_VERSION"));
     document.info.description = Some(
         "A sharded payment ledger. Any node answers any request. A query parameter or a body \
-         field that an operation does not declare is refused with status 400."
+         field that an operation does not declare is refused with status 400. A write \
+         that lacks its version parameter gets 428, with the value in `current_version`."
             .into(),
     );
 

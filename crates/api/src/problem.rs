@@ -26,6 +26,9 @@ pub struct Problem {
     /// The parameter or body field at fault, such as `transfers[2].amount`.
     #[serde(skip_serializing_if = "Option::is_none")]
     field: Option<String>,
+    /// With status 428, the current value of the version parameter that `field` names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    current_version: Option<u64>,
 }
 
 impl Problem {
@@ -36,6 +39,7 @@ impl Problem {
             status: status.as_u16(),
             detail: truncate_text(detail),
             field: None,
+            current_version: None,
         }
     }
 
@@ -60,6 +64,17 @@ impl Problem {
         let Some(field) = &self.field else { return self };
         let (field, detail) = (format!("{parent}.{field}"), format!("{parent}.{}", self.detail));
         Self { field: Some(field), detail, ..self }
+    }
+
+    /// Refuses a write that has neither an id nor its version parameter `field`. The node must not
+    /// supply `current_version` itself, since it cannot tell a new request from a delayed copy.
+    pub(crate) fn for_missing_version(field: &str, current_version: u64) -> Self {
+        let detail = format_args!(
+            "the query parameter is required, so that a delayed copy of the request cannot undo a \
+             later write; it is now {current_version}"
+        );
+        let problem = Self::for_field(StatusCode::PRECONDITION_REQUIRED, field, detail);
+        Self { current_version: Some(current_version), ..problem }
     }
 
     pub(crate) fn unavailable(detail: impl Display) -> Self {

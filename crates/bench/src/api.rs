@@ -5,6 +5,7 @@ use bursa_protocol::{
     AccountId, BlockSummary, Details, Event, NodeId, PairStatus, Record, RecordKind, RejectReason,
     ShardId, ShardSummary, Stamp, TransferId,
 };
+use bytes::Bytes;
 use reqwest::Method;
 use serde::Deserialize;
 use tokio::task::block_in_place;
@@ -179,11 +180,37 @@ impl HttpClient {
             token: String,
         }
         let body = serde_json::json!({"name": name, "scope": "read"}).to_string();
-        Ok(parse_json::<Created>(&self.call(Method::POST, "/v1/tokens", &body).await?)?.token)
+        Ok(parse_json::<Created>(&self.write_tokens(Method::POST, "/v1/tokens", &body).await?)?
+            .token)
     }
 
     pub async fn revoke_token(&self, name: &str) -> anyhow::Result<()> {
-        self.call(Method::DELETE, &format!("/v1/tokens/{name}"), "").await.map(drop)
+        self.write_tokens(Method::DELETE, &format!("/v1/tokens/{name}"), "").await.map(drop)
+    }
+
+    /// Sends the write with the current `map_version`, and again if another write has changed that.
+    async fn write_tokens(&self, method: Method, path: &str, body: &str) -> anyhow::Result<Bytes> {
+        #[derive(Deserialize)]
+        struct Tokens {
+            map_version: u64,
+        }
+        let mut failed_attempt = None;
+        loop {
+            let Tokens { map_version } = self.fetch_json("/v1/tokens").await?;
+            if let Some((_, error)) = failed_attempt.filter(|(version, _)| *version == map_version)
+            {
+                return Err(error);
+            }
+            match self
+                .call(method.clone(), &format!("{path}?map_version={map_version}"), body)
+                .await
+            {
+                Err(error) if error.to_string().contains(r#""field":"map_version""#) => {
+                    failed_attempt = Some((map_version, error));
+                }
+                result => return result,
+            }
+        }
     }
 }
 

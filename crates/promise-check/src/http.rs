@@ -20,6 +20,7 @@ pub struct HttpClient {
     config: RwLock<ClientConfig>,
 }
 
+#[derive(Clone)]
 pub struct ApiRequest<'a> {
     pub method: Method,
     pub path: &'a str,
@@ -46,6 +47,8 @@ pub enum RequestError {
     InvalidCursor,
     /// 409, with the problem document.
     Conflict(String),
+    /// 428.
+    MissingVersion(MissingVersion),
     /// A status or body that the API does not document for the request.
     Malformed(String),
 }
@@ -60,6 +63,21 @@ struct ClientConfig {
 #[derive(Deserialize)]
 struct Problem {
     field: String,
+}
+
+#[derive(Debug, Deserialize)]
+pub struct MissingVersion {
+    pub field: String,
+    pub current_version: u64,
+}
+
+pub fn add_version(path: &str, parameter: &str, version: u64) -> String {
+    let separator = if path.contains('?') { '&' } else { '?' };
+    format!("{path}{separator}{parameter}={version}")
+}
+
+pub fn has_field(problem_text: &str, field: &str) -> bool {
+    serde_json::from_str(problem_text).is_ok_and(|problem: Problem| problem.field == field)
 }
 
 impl ClientConfig {
@@ -140,20 +158,22 @@ impl HttpClient {
         let response = self.agent.run(request);
         let mut response = response.map_err(|_| RequestError::Unavailable)?;
         let text = response.body_mut().read_to_string().map_err(|_| RequestError::Unavailable)?;
-        let is_cursor_problem =
-            || serde_json::from_str(&text).is_ok_and(|problem: Problem| problem.field == "cursor");
         match response.status().as_u16() {
             status @ (200 | 204) => {
                 serde_json::from_str(if status == 204 { "null" } else { &text }).map_err(|error| {
                     RequestError::Malformed(format!("{url}: {error}: {text:.300}"))
                 })
             }
-            400 if is_cursor_problem() => Err(RequestError::InvalidCursor),
+            400 if has_field(&text, "cursor") => Err(RequestError::InvalidCursor),
             // A restore has replaced the cluster and its tokens since the request was built.
             401 if admin_token != self.get_config().token => Err(RequestError::Unavailable),
             401 | 403 => Err(RequestError::Denied),
             404 => Err(RequestError::NotFound),
             409 => Err(RequestError::Conflict(text)),
+            428 => Err(serde_json::from_str(&text).map_or_else(
+                |error| RequestError::Malformed(format!("{url}: {error}: {text:.300}")),
+                RequestError::MissingVersion,
+            )),
             503 => Err(RequestError::Unavailable),
             status => Err(RequestError::Malformed(format!("{url}: status {status}: {text:.300}"))),
         }

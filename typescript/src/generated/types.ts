@@ -713,9 +713,9 @@ export interface operations {
   };
   close_account: {
     parameters: {
-      query?: {
+      query: {
         wait?: components["schemas"]["ClosureStage"];
-        freeze_version?: bigint;
+        freeze_version: bigint;
       };
       header?: never;
       path: {
@@ -762,8 +762,8 @@ export interface operations {
   };
   freeze_account: {
     parameters: {
-      query?: {
-        freeze_version?: bigint;
+      query: {
+        freeze_version: bigint;
       };
       header?: never;
       path: {
@@ -904,8 +904,8 @@ export interface operations {
   };
   set_limits: {
     parameters: {
-      query?: {
-        version?: bigint;
+      query: {
+        version: bigint;
       };
       header?: never;
       path: {
@@ -953,9 +953,9 @@ export interface operations {
   };
   open_payroll: {
     parameters: {
-      query?: {
+      query: {
         replace?: boolean;
-        revision?: bigint;
+        revision: bigint;
       };
       header?: never;
       path: {
@@ -982,7 +982,9 @@ export interface operations {
   };
   cancel_payroll: {
     parameters: {
-      query?: never;
+      query: {
+        revision: bigint;
+      };
       header?: never;
       path: {
         id: components["schemas"]["OrdinaryAccount"];
@@ -1004,7 +1006,7 @@ export interface operations {
   };
   commit_payroll: {
     parameters: {
-      query?: {
+      query: {
         allow_similar_name?: boolean;
         allow_same_content?: boolean;
         allow_repeated_payee?: boolean;
@@ -1012,7 +1014,7 @@ export interface operations {
         reopen?: boolean;
         pay_pending?: boolean;
         retry_rejected?: boolean;
-        revision?: bigint;
+        revision: bigint;
       };
       header?: never;
       path: {
@@ -1060,8 +1062,8 @@ export interface operations {
   };
   upload_payroll_rows: {
     parameters: {
-      query?: {
-        revision?: bigint;
+      query: {
+        revision: bigint;
       };
       header?: never;
       path: {
@@ -1214,8 +1216,8 @@ export interface operations {
   };
   unfreeze_account: {
     parameters: {
-      query?: {
-        freeze_version?: bigint;
+      query: {
+        freeze_version: bigint;
       };
       header?: never;
       path: {
@@ -1621,8 +1623,8 @@ export interface operations {
   };
   create_token: {
     parameters: {
-      query?: {
-        map_version?: bigint;
+      query: {
+        map_version: bigint;
       };
       header?: never;
       path?: never;
@@ -1646,8 +1648,8 @@ export interface operations {
   };
   revoke_token: {
     parameters: {
-      query?: {
-        map_version?: bigint;
+      query: {
+        map_version: bigint;
       };
       header?: never;
       path: {

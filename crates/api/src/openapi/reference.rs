@@ -11,7 +11,8 @@ const INTRODUCTION: &str = "\
 This page is generated from the OpenAPI document, which every node serves at `/openapi.json`.
 [Concepts](../concepts.md) explains ids, outcomes and errors. Send the token as
 `Authorization: Bearer TOKEN`. Any node answers any request, and refuses an undeclared query
-parameter or body field with status 400.
+parameter or body field with status 400. A write that lacks its
+[version](../concepts.md#delayed-requests) gets 428.
 
 Every route can also answer with a [Problem](#problem): with a 4XX status if it refused the request,
 or with 503 if the request may have taken effect and is safe to resend.

@@ -147,6 +147,7 @@ pub(super) struct AccountQuery {
 #[into_params(parameter_in = Query)]
 pub(super) struct FreezeQuery {
     /// The request changes the account only while it has this version, so a delayed copy is harmless.
+    #[param(value_type = u64, required = true)]
     freeze_version: Option<u64>,
 }
 
@@ -225,6 +226,18 @@ pub(super) async fn unfreeze_account(
     set_frozen(&access.client, id.0, false, freeze_version).await
 }
 
+pub(super) async fn require_freeze_version(
+    client: &Client,
+    id: AccountId,
+    freeze_version: Option<u64>,
+) -> Result<u64, Problem> {
+    let Some(version) = freeze_version else {
+        let account = require_account(id, client.get_account(id).await?)?;
+        return Err(Problem::for_missing_version("freeze_version", account.freeze_version));
+    };
+    Ok(version)
+}
+
 async fn set_frozen(
     client: &Client,
     id: AccountId,
@@ -232,9 +245,7 @@ async fn set_frozen(
     freeze_version: Option<u64>,
 ) -> Result<axum::Json<AccountView>, Problem> {
     let id = validate_ordinary_account("id", id)?;
-    let account = match freeze_version {
-        Some(version) => client.set_frozen_at_version(id, frozen, version).await?,
-        None => client.set_frozen(id, frozen).await?,
-    };
+    let version = require_freeze_version(client, id, freeze_version).await?;
+    let account = client.set_frozen_at_version(id, frozen, version).await?;
     Ok(axum::Json(AccountView::load(client, require_account(id, account)?).await?))
 }

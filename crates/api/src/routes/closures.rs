@@ -4,7 +4,7 @@ use bursa_protocol::{AccountStatus, Closure, SweepBlocker};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::accounts::OrdinaryAccountPath;
+use super::accounts::{OrdinaryAccountPath, require_freeze_version};
 use super::transfers::validate_ordinary_account;
 use crate::Problem;
 use crate::account_input::AccountField;
@@ -30,6 +30,7 @@ pub(super) struct CloseQuery {
     #[param(value_type = ClosureStage)]
     wait: Stage,
     /// The request changes the account only while it has this version, so a delayed copy is harmless.
+    #[param(value_type = u64, required = true)]
     freeze_version: Option<u64>,
 }
 
@@ -94,15 +95,10 @@ pub(super) async fn close_account(
     let account = validate_ordinary_account("id", id.0)?;
     let sweep_to = validate_ordinary_account("sweep_to", sweep_to.0)?;
     let client = &access.client;
-    let closure = match (wait, freeze_version) {
-        (Stage::Closing, None) => client.start_closure(account, sweep_to).await,
-        (Stage::Closed, None) => client.close_account(account, sweep_to).await,
-        (Stage::Closing, Some(version)) => {
-            client.start_closure_at_version(account, sweep_to, version).await
-        }
-        (Stage::Closed, Some(version)) => {
-            client.close_account_at_version(account, sweep_to, version).await
-        }
+    let version = require_freeze_version(client, account, freeze_version).await?;
+    let closure = match wait {
+        Stage::Closing => client.start_closure_at_version(account, sweep_to, version).await,
+        Stage::Closed => client.close_account_at_version(account, sweep_to, version).await,
     };
     Ok(axum::Json(closure.map_err(|error| Problem::from_client_error("sweep_to", error))?.into()))
 }

@@ -18,6 +18,7 @@ use crate::schemas::{LimitPeriodName, MinorUnits};
 #[into_params(parameter_in = Query)]
 pub(super) struct VersionQuery {
     /// The request changes the limits only while they have this version, so a delayed copy is harmless.
+    #[param(value_type = u64, required = true)]
     version: Option<u64>,
 }
 
@@ -104,6 +105,10 @@ pub(super) async fn set_limits(
             let detail = format!("{} has a limit already", period.get_name());
             return Err(Problem::invalid(format!("debit_limits[{index}].period"), detail));
         }
+    }
+    if version.is_none() {
+        let current = require_account(id, access.client.get_limits(vec![id]).await?.remove(0))?;
+        return Err(Problem::for_missing_version("version", current.version));
     }
     Ok(axum::Json(access.client.set_limits(id, limits, version).await?.into()))
 }

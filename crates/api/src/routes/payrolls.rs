@@ -7,8 +7,8 @@ mod views;
 use bursa_client::Timestamp;
 use bursa_payroll::{BatchProgress, Draft, DraftRow, Overrides, Payee};
 use bursa_protocol::{
-    BATCH_LENGTH_MAX, DRAFT_ROW_COUNT_MAX, DraftTerms, PAYROLL_NAME_BYTES_MAX,
-    PAYROLL_PAGE_COUNT_MAX, parse_digits,
+    BATCH_LENGTH_MAX, CANCEL_REVISION_VERSION, DRAFT_ROW_COUNT_MAX, DraftTerms,
+    PAYROLL_NAME_BYTES_MAX, PAYROLL_PAGE_COUNT_MAX, parse_digits,
 };
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -87,8 +87,9 @@ struct OpenQuery {
     /// Replaces a committed payroll that has ended with an empty draft. Its paid rows stay paid.
     #[serde(default)]
     replace: bool,
-    /// The payroll's `revision`, or 0 if it does not exist. If its terms were written since, other
+    /// The payroll's `revision`, or 0 if it does not exist. After a later write of the terms, commit or cancel, other
     /// terms get 409, so a delayed copy of the request changes nothing.
+    #[param(value_type = u64, required = true)]
     revision: Option<u64>,
 }
 
@@ -98,6 +99,7 @@ struct OpenQuery {
 struct PageQuery {
     /// The payroll's `revision`. If this page was written since, other rows get 409, so a delayed
     /// copy of the request changes nothing. Concurrent pages can share one revision.
+    #[param(value_type = u64, required = true)]
     revision: Option<u64>,
 }
 
@@ -151,7 +153,18 @@ struct CommitQuery {
     #[serde(default)]
     retry_rejected: bool,
     /// The payroll's `revision`. The commit gets 409 if the terms or a page have changed since, and
-    /// starts nothing if there was a commit since.
+    /// starts nothing if there was a commit or a cancel since.
+    #[param(value_type = u64, required = true)]
+    revision: Option<u64>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct CancelQuery {
+    /// The payroll's `revision`. After any later write, the request changes nothing, and gets 409
+    /// unless the last write was a cancel.
+    #[param(value_type = u64, required = true)]
     revision: Option<u64>,
 }
 
@@ -176,6 +189,19 @@ impl PayrollPath {
             PAYROLL_NAME_BYTES_MAX as u64,
         )?;
         Ok(Draft::new(client, validate_ordinary_account("id", self.id.0)?, &self.batch))
+    }
+
+    /// Returns a draft whose writes are conditional on `revision`, which the caller must have sent.
+    async fn create_writable_draft(
+        &self,
+        client: &bursa_client::Client,
+        revision: Option<u64>,
+    ) -> Result<Draft, Problem> {
+        let draft = self.create_draft(client)?;
+        match revision {
+            Some(_) => Ok(draft.with_revision(revision)),
+            None => Err(Problem::for_missing_version("revision", draft.get_revision().await?)),
+        }
     }
 }
 
@@ -220,7 +246,7 @@ async fn open_payroll(
         execute_at_ms: body.execute_at.map(Timestamp::ceil_to_unix_ms),
         max_fee: body.max_fee.0,
     };
-    let draft = path.create_draft(&access.client)?.with_revision(revision);
+    let draft = path.create_writable_draft(&access.client, revision).await?;
     let progress = draft.open(terms, replace).await?;
     create_exact_view(path.batch, draft, progress).await
 }
@@ -242,7 +268,7 @@ async fn upload_payroll_rows(
         return Err(Problem::invalid("page", detail).into());
     }
     let path = PayrollPath { id, batch };
-    let draft = path.create_draft(&access.client)?.with_revision(revision);
+    let draft = path.create_writable_draft(&access.client, revision).await?;
     let create_row = |(index, Object(row)): (usize, Object<NewPayrollRow>)| {
         let payee = Payee::from_fields(row.account.map(|it| it.0), row.external_id.map(Into::into));
         let payee = payee.ok_or_else(|| {
@@ -285,10 +311,8 @@ async fn commit_payroll(
         pays_pending: query.pay_pending || query.retry_rejected,
         retries_rejected: query.retry_rejected,
     };
-    let draft = path.create_draft(&access.client)?;
-    let summary = draft.get_summary().await?;
-    let row_count = summary.uploaded.row_count;
-    let draft = draft.with_revision(query.revision.or(Some(summary.revision)));
+    let draft = path.create_writable_draft(&access.client, query.revision).await?;
+    let row_count = draft.get_summary().await?.uploaded.row_count;
     let commit = async move || draft.commit(overrides, row_count).await;
     let progress = run_job(row_count, commit).await??;
     Ok(PayrollView::create_json(path.batch, progress))
@@ -329,10 +353,19 @@ async fn get_payroll_rows(
 ///
 /// Stops the rows that are not paid, and frees their reservation. Paid rows stay paid.
 #[utoipa::path(post, path = "/v1/accounts/{id}/payrolls/{batch}/cancel", tag = "payroll",
-    security(("token" = ["transfer"])), params(PayrollPath),
+    security(("token" = ["transfer"])), params(PayrollPath, CancelQuery),
     responses((status = OK, description = "The payroll, with its final counts.", body = PayrollView)))]
-async fn cancel_payroll(access: TransferAccess, Path(path): Path<PayrollPath>) -> PayrollResult {
-    let draft = path.create_draft(&access.client)?;
+async fn cancel_payroll(
+    access: TransferAccess,
+    Path(path): Path<PayrollPath>,
+    Query(CancelQuery { revision }): Query<CancelQuery>,
+) -> PayrollResult {
+    // The previous release refuses the parameter, so callers can send it only once no node runs it.
+    let is_upgrade_pending = access.client.get_map().cluster_version < CANCEL_REVISION_VERSION;
+    let draft = match revision {
+        None if is_upgrade_pending => path.create_draft(&access.client)?,
+        _ => path.create_writable_draft(&access.client, revision).await?,
+    };
     let progress = draft.cancel().await?;
     create_exact_view(path.batch, draft, progress).await
 }

@@ -43,6 +43,7 @@ pub(super) struct Tokens {
 #[into_params(parameter_in = Query)]
 pub(super) struct VersionQuery {
     /// The request gets a 409 unless the cluster map has this version, so a delayed copy is harmless.
+    #[param(value_type = u64, required = true)]
     map_version: Option<u64>,
 }
 
@@ -90,9 +91,23 @@ pub(super) async fn create_token(
     if let Some(accounts) = &accounts {
         validate_accounts(&access, scope, accounts).await?;
     }
+    require_map_version(&access, map_version).await?;
     let token = access.client.create_token_at_version(&name, scope, accounts, map_version).await;
     let token = token.map_err(|error| Problem::from_client_error("name", error))?;
     Ok(axum::Json(CreatedToken { name, scope, token }))
+}
+
+async fn require_map_version(
+    access: &AdminAccess,
+    map_version: Option<u64>,
+) -> Result<(), Problem> {
+    match map_version {
+        Some(_) => Ok(()),
+        None => Err(Problem::for_missing_version(
+            "map_version",
+            access.client.fetch_map().await?.version,
+        )),
+    }
 }
 
 /// The cluster checks this too, but its errors do not name the field.
@@ -120,7 +135,7 @@ async fn validate_accounts(
 /// Revoke a token, unless it is the last one with the admin scope
 ///
 /// A 503 names the shards that have not confirmed the revocation yet, and for an `admin` or `metrics`
-/// token also the nodes. Repeat the request.
+/// token also the nodes. Repeat the request with the current `map_version`.
 #[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "tokens", security(("token" = ["admin"])),
     params(TokenPath, VersionQuery), responses((status = NO_CONTENT, description = "Every shard refuses the token, and every node if its scope is `admin` or `metrics`.")))]
 pub(super) async fn revoke_token(
@@ -128,6 +143,7 @@ pub(super) async fn revoke_token(
     Path(TokenPath { name }): Path<TokenPath>,
     Query(VersionQuery { map_version }): Query<VersionQuery>,
 ) -> Result<StatusCode, Problem> {
+    require_map_version(&access, map_version).await?;
     match access
         .client
         .revoke_token_at_version(&name, map_version)

@@ -48,7 +48,10 @@ fn a_delayed_http_request_with_a_version_changes_nothing() {
         (response.status().as_u16(), response.body_mut().read_json::<Value>().unwrap())
     };
     let unfreeze = "/v1/accounts/1/unfreeze?freeze_version=1";
-    assert_eq!(send_request("/v1/accounts/1/freeze", json!({})).1["freeze_version"], 1);
+    assert_eq!(
+        send_request("/v1/accounts/1/freeze?freeze_version=0", json!({})).1["freeze_version"],
+        1
+    );
     for _ in 0..2 {
         assert_eq!(send_request(unfreeze, json!({})).1["freeze_version"], 2);
     }

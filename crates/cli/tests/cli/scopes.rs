@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Debug;
 
+use crate::http::current_version::send_with_version;
 use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 use bursa_client::{Client, ClientConfig, ClientError, create_transfer_id};
 use bursa_protocol::*;
@@ -67,11 +68,16 @@ fn call_route(cluster: &TestCluster, token: &str, route: &str, body: &Value) -> 
     let endpoint = &cluster.nodes.get_client_config().endpoints[0];
     let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
     let agent: ureq::Agent = agent.timeout_global(Some(TIMEOUT)).build().into();
-    let request = ureq::http::Request::builder().method(method).uri(format!("{endpoint}{path}"));
-    let request = request.header("Authorization", format!("Bearer {token}"));
     let body = if body.is_null() { String::new() } else { body.to_string() };
-    let mut response = agent.run(request.body(body).unwrap()).unwrap();
-    (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    let response = send_with_version(path, |path| {
+        let request =
+            ureq::http::Request::builder().method(method).uri(format!("{endpoint}{path}"));
+        let request = request.header("Authorization", format!("Bearer {token}"));
+        let response = agent.run(request.body(&body).unwrap()).unwrap();
+        Some(response.map(|mut body| body.read_to_string().unwrap()))
+    });
+    let response = response.unwrap();
+    (response.status().as_u16(), response.into_body())
 }
 
 /// Serde's error for an unknown variant lists the known ones.
@@ -240,6 +246,7 @@ fn list_payroll_run_cases() -> Vec<(LedgerOperation, &'static str)> {
             (create_upload(payer, 3), write),
             (Start(Box::default()), write),
             (Cancel { run_id: None }, write),
+            (CancelBatch { revision: 0 }, write),
         ];
         cases.extend(actions.map(|(action, expected)| (create_operation(payer, action), expected)));
     }

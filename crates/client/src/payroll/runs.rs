@@ -2,6 +2,7 @@
 
 use bursa_protocol::*;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 
 use super::{CONCURRENT_CHUNK_COUNT, PayrollClient};
 use crate::error::match_response;
@@ -118,7 +119,30 @@ impl PayrollClient {
     /// Stops the run with `run_id`, or without one the batch's run and its draft. No row of it is
     /// paid after the call.
     pub async fn cancel_run(&self, run_id: Option<RunId>) -> Result<PayrollStatus, ClientError> {
-        self.call_unrefused(RunAction::Cancel { run_id }).await
+        if run_id.is_some() {
+            return self.call_unrefused(RunAction::Cancel { run_id }).await;
+        }
+        let deadline = self.client.get_deadline();
+        while Instant::now() < deadline {
+            let revision = self.get_status().await?.get_revision();
+            if let Ok(status) = self.cancel_batch(revision).await? {
+                return Ok(status);
+            }
+        }
+        let shard = self.client.get_shard(self.payer);
+        Err(ClientError::Timeout { shard, reason: UnknownReason::Timeout, refusal: None })
+    }
+
+    /// Stops the batch's run and its draft, if `revision` is its [`PayrollStatus::get_revision`].
+    pub async fn cancel_batch(&self, revision: u64) -> RunResult<PayrollStatus> {
+        if self.client.get_map().cluster_version >= CANCEL_REVISION_VERSION {
+            return self.call_for_status(RunAction::CancelBatch { revision }).await;
+        }
+        // A leader of the previous release cannot check the revision.
+        match self.get_status().await?.get_revision() == revision {
+            true => self.call_for_status(RunAction::Cancel { run_id: None }).await,
+            false => Ok(Err(RunRefusal::RevisionConflict)),
+        }
     }
 
     async fn call_for_status(&self, action: RunAction) -> RunResult<PayrollStatus> {

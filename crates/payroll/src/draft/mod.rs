@@ -57,7 +57,7 @@ impl Draft {
         Self { client: client.clone(), batch_client, payer, revision: None }
     }
 
-    /// Makes each write and the commit conditional on this [`BatchProgress::revision`], and not on
+    /// Makes each write, commit and cancel conditional on this [`BatchProgress::revision`], and not on
     /// the one at the start of the call.
     pub fn with_revision(self, revision: Option<u64>) -> Self {
         Self { revision, ..self }
@@ -66,8 +66,12 @@ impl Draft {
     async fn resolve_revision(&self) -> Result<u64, ClientError> {
         match self.revision {
             Some(revision) => Ok(revision),
-            None => Ok(self.batch_client.get_status().await?.draft.map_or(0, |it| it.revision)),
+            None => self.get_revision().await,
         }
+    }
+
+    pub async fn get_revision(&self) -> Result<u64, ClientError> {
+        Ok(self.batch_client.get_status().await?.get_revision())
     }
 
     /// Creates the draft, or changes the terms of an open one. See
@@ -101,7 +105,10 @@ impl Draft {
 
     /// Stops the rows that are not paid, and frees their reservation.
     pub async fn cancel(&self) -> Result<BatchProgress, DraftError> {
-        create_progress(self.batch_client.cancel_run(None).await?)
+        create_progress(match self.revision {
+            Some(revision) => self.batch_client.cancel_batch(revision).await??,
+            None => self.batch_client.cancel_run(None).await?,
+        })
     }
 
     /// Checks the control totals and the guards, and starts the run that pays the pending rows. Fails

@@ -39,7 +39,7 @@ pub struct BatchProgress {
     /// Whether only [`super::Draft::recount_rows`] gives the counts of the committed draft. A recovery
     /// restores debits without their run, and the run of a file may have other rows.
     pub needs_recount: bool,
-    /// See [`DraftSummary::revision`]. It is 0 without a draft.
+    /// See [`PayrollStatus::get_revision`].
     pub revision: u64,
 }
 
@@ -74,7 +74,7 @@ impl BatchProgress {
             (_, Some(run)) => Self::from_run(run),
             (_, None) => return status.batch.as_ref().map(Self::from_record),
         };
-        progress.revision = status.draft.map_or(0, |draft| draft.revision);
+        progress.revision = status.get_revision();
         progress.needs_recount = match progress.state {
             _ if status.draft.is_none() => false,
             BatchState::Draft | BatchState::Scheduled | BatchState::Paying => false,

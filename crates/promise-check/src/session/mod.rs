@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use uuid::Uuid;
 
-use crate::http::{ApiRequest, HttpClient, RequestError};
+use crate::http::{ApiRequest, HttpClient, MissingVersion, RequestError, add_version, has_field};
 use crate::record::{
     Account, AccountId, Audit, Call, Event, Micros, Operation, Outcome, Rejection, ShardIndex,
     ShardStatus, StatementEntry, Transfer, TransferKey, compute_shard, is_issuer,
@@ -25,6 +25,7 @@ pub use month_end::{FeedCursor, format_time};
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Above the 10 s for which a node retries internally.
 pub const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(12);
+const MAX_VERSION_ATTEMPT_COUNT: usize = 5;
 const PAGE_LIMIT: usize = 4096;
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -346,10 +347,26 @@ impl<'a> Session<'a> {
         }
     }
 
+    /// A write that needs a version gets the current one, and again if another write precedes it.
     pub fn send_request<T: DeserializeOwned>(
         &self,
         request: ApiRequest,
     ) -> Result<T, RequestError> {
+        for _ in 0..MAX_VERSION_ATTEMPT_COUNT {
+            let MissingVersion { field, current_version } = match self.send_once(request.clone()) {
+                Err(RequestError::MissingVersion(missing)) => missing,
+                reply => return reply,
+            };
+            let path = add_version(request.path, &field, current_version);
+            match self.send_once(ApiRequest { path: &path, ..request.clone() }) {
+                Err(RequestError::Conflict(problem)) if has_field(&problem, &field) => {}
+                reply => return reply,
+            }
+        }
+        Err(RequestError::Unavailable)
+    }
+
+    pub fn send_once<T: DeserializeOwned>(&self, request: ApiRequest) -> Result<T, RequestError> {
         self.http.send_request(self.node_index, request, self.request_timeout)
     }
 

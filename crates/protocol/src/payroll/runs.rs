@@ -8,7 +8,7 @@ use std::ops::AddAssign;
 use serde::{Deserialize, Serialize};
 
 use super::{ContentDigest, EncodedRows, PayrollBatch};
-use crate::{AccountId, Amount, RecoveryId, RetryReason, Transfer, column_list};
+use crate::{AccountId, Amount, ClusterVersion, RecoveryId, RetryReason, Transfer, column_list};
 
 /// The most pages of a draft, and of a run.
 pub const PAYROLL_PAGE_COUNT_MAX: u32 = 16_384;
@@ -18,6 +18,12 @@ pub const DRAFT_PAGE_BYTES_MAX: usize = 3 << 20;
 
 /// Bounds the memory that checking a draft takes on the node that commits it.
 pub const DRAFT_ROW_COUNT_MAX: u64 = 2_000_000;
+
+/// From this version on, a cancel has a revision, and a cancel or a file's run advances the draft's.
+pub const CANCEL_REVISION_VERSION: ClusterVersion = ClusterVersion(9);
+
+/// Below every revision of a draft, which starts from the Unix time in milliseconds.
+const RUN_REVISION_MAX: u64 = 1 << 40;
 
 /// Chosen by the client that starts the run.
 pub type RunId = u128;
@@ -64,7 +70,8 @@ pub enum RunAction {
     },
     /// Reserves the sum of the stored payments, and has the shard pay them. The batch must be open.
     Start(Box<RunStart>),
-    /// Stops the run with `run_id`, or without one the batch's run and its draft.
+    /// Stops the run with `run_id`. Without one, it stands in for `CancelBatch` before
+    /// [`CANCEL_REVISION_VERSION`].
     Cancel {
         run_id: Option<RunId>,
     },
@@ -72,6 +79,11 @@ pub enum RunAction {
     /// the one that follows `after`. Answered with `CancelledRuns`, which is empty after the last.
     ListRecoveryCancels {
         after: Option<(AccountId, String)>,
+    },
+    /// Stops the batch's run and its draft. Needs [`CANCEL_REVISION_VERSION`].
+    CancelBatch {
+        /// It changes nothing unless this is [`PayrollStatus::get_revision`].
+        revision: u64,
     },
 }
 
@@ -148,11 +160,11 @@ pub struct DraftSummary {
     /// Changes with the terms and the pages.
     pub version: u64,
     pub uploaded: RowTotal,
-    /// Increases with each write and each commit, also from one draft of the batch to the next.
+    /// Increases with each write, commit and cancel, also from one draft of the batch to the next.
     pub revision: u64,
     /// The revision of the last write that changed the terms or a page.
     pub change_revision: u64,
-    /// The revision of the last commit, or 0.
+    /// The revision of the last commit or cancel, or 0. A commit with an earlier one starts nothing.
     pub commit_revision: u64,
 }
 
@@ -236,7 +248,7 @@ pub enum RunRefusal {
          limits leave {remaining}"
     )]
     LimitExceeded { required: u128, remaining: Amount },
-    #[error("another request has changed this part of the draft since the request's revision")]
+    #[error("another request has changed the payroll since the request's revision")]
     RevisionConflict,
 }
 
@@ -246,6 +258,17 @@ impl RunAction {
             self,
             Self::GetStatus | Self::ReadDraftPages { .. } | Self::ListRecoveryCancels { .. }
         )
+    }
+}
+
+impl PayrollStatus {
+    /// Returns the draft's revision. Without a draft, it identifies the latest run, or is 0.
+    pub fn get_revision(&self) -> u64 {
+        match (&self.draft, &self.run) {
+            (Some(draft), _) => draft.revision,
+            (None, Some(run)) => 1 + run.start.id as u64 % RUN_REVISION_MAX,
+            (None, None) => 0,
+        }
     }
 }
 

@@ -160,13 +160,20 @@ class PayrollCalls(BaseCalls):
 
     async def cancel_payroll(self, payer: int, batch: str) -> Payroll:
         """Stop the rows that are not paid, and free their reservation."""
-        request = Request("POST", f"{_get_payroll_path(payer, batch)}/cancel")
-        return await self._transport.send(request, Payroll)
+        return await self._write_at_version(
+            Request("POST", f"{_get_payroll_path(payer, batch)}/cancel"),
+            "revision",
+            lambda: self._read_revision(payer, batch),
+            lambda request: self._transport.send(request, Payroll),
+        )
 
     async def _create_precondition(self, payer: int, batch: str) -> dict[str, str]:
         """Return the query with which a delayed copy of a request cannot follow a later write."""
+        return {"revision": str(await self._read_revision(payer, batch))}
+
+    async def _read_revision(self, payer: int, batch: str) -> int:
         payroll = await self.get_payroll(payer, batch)
-        return {"revision": str(payroll.revision if payroll else 0)}
+        return payroll.revision if payroll else 0
 
     async def _read_payroll(self, payer: int, batch: str) -> Payroll:
         path = _get_payroll_path(payer, batch)

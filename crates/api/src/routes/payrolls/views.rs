@@ -24,7 +24,7 @@ enum PayrollState {
 pub(super) struct PayrollView {
     batch: String,
     state: PayrollState,
-    /// Increases with each write and each commit. It is 0 without a draft.
+    /// Pass it to the next write. It changes with each write, commit and cancel of a draft, and with each run.
     revision: u64,
     row_count: u64,
     expected_total: Decimal,

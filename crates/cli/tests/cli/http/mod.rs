@@ -1,13 +1,16 @@
 //! The HTTP API on real node processes.
 
 mod assets;
+pub mod current_version;
 mod holds;
 mod payrolls;
 mod shedding;
+mod versions;
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
+use self::current_version::send_with_version;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 use bursa_client::create_transfer_id;
 use bursa_protocol::{BATCH_LENGTH_MAX, ISSUER_ACCOUNT, SUPPLY_MAX, get_fee_account};
@@ -41,7 +44,12 @@ impl Api {
         Self { token: token.into(), ..self.clone() }
     }
 
+    /// A write that lacks its version is repeated with the current one.
     fn send_request(&self, route: &str, body: &Value) -> Response<String> {
+        send_with_version(route, |route| Some(self.send_once(route, body))).unwrap()
+    }
+
+    fn send_once(&self, route: &str, body: &Value) -> Response<String> {
         let (method, path) = route.split_once(' ').unwrap();
         let request = Request::builder()
             .method(method)

@@ -2,6 +2,7 @@
 
 mod one_map;
 
+use crate::http::current_version::send_with_version;
 use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 use bursa_client::{Client, ClientConfig, ClientError, Revocation, create_transfer_id};
 use bursa_protocol::{
@@ -19,10 +20,15 @@ fn call_node(cluster: &TestCluster, node: NodeId, token: &str, route: &str, body
     let endpoint = &cluster.nodes.get_client_config().endpoints[node as usize];
     let agent = ureq::Agent::config_builder().http_status_as_error(false).proxy(None);
     let agent: ureq::Agent = agent.timeout_global(Some(TIMEOUT)).build().into();
-    let request = ureq::http::Request::builder().method(method).uri(format!("{endpoint}{path}"));
-    let request = request.header("Authorization", format!("Bearer {token}"));
     let body = if body.is_null() { String::new() } else { body.to_string() };
-    agent.run(request.body(body).unwrap()).map_or(0, |response| response.status().as_u16())
+    let response = send_with_version(path, |path| {
+        let request =
+            ureq::http::Request::builder().method(method).uri(format!("{endpoint}{path}"));
+        let request = request.header("Authorization", format!("Bearer {token}"));
+        let response = agent.run(request.body(&body).unwrap()).ok()?;
+        Some(response.map(|mut body| body.read_to_string().unwrap_or_default()))
+    });
+    response.map_or(0, |response| response.status().as_u16())
 }
 
 /// Returns once every node knows the token, and writes a client configuration `NAME.toml` for it.

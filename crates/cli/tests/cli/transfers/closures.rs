@@ -4,6 +4,7 @@ use bursa_client::{Client, ClientConfig, ClientError, create_transfer_id};
 use bursa_protocol::*;
 use serde_json::{Value, json};
 
+use crate::http::current_version::send_with_version;
 use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 
 const BALANCE: Amount = 100_000;
@@ -17,10 +18,13 @@ fn get_init_flags(shard_count: u32) -> String {
 fn close_over_http(cluster: &TestCluster, account: &str, body: Value) -> (u16, Value) {
     let config = cluster.nodes.get_client_config();
     let url = format!("{}/v1/accounts/{account}/close", config.endpoints[0]);
-    let request = ureq::post(url).config().http_status_as_error(false).proxy(None).build();
-    let request = request.header("Authorization", format!("Bearer {}", config.token));
-    let mut response = request.send_json(body).unwrap();
-    (response.status().as_u16(), response.body_mut().read_json().unwrap())
+    let response = send_with_version(&url, |url| {
+        let request = ureq::post(url).config().http_status_as_error(false).proxy(None).build();
+        let request = request.header("Authorization", format!("Bearer {}", config.token));
+        Some(request.send_json(&body).unwrap().map(|mut body| body.read_to_string().unwrap()))
+    });
+    let response = response.unwrap();
+    (response.status().as_u16(), serde_json::from_str(response.body()).unwrap())
 }
 
 fn wait_until_closed(cluster: &TestCluster, account: AccountId) -> Closure {

@@ -39,6 +39,10 @@ pub enum RunUpdate {
         run_id: Option<RunId>,
         cause: CancelCause,
     },
+    /// Follows a cancel of the batch, or the start of a file's run. Needs [`CANCEL_REVISION_VERSION`].
+    AdvanceRevision {
+        is_cancel: bool,
+    },
 }
 
 /// The rows of one run that an entry settles. It is in the entry of their debits, so the
@@ -175,8 +179,30 @@ impl Payout {
                 return self.run.as_mut().ok_or("has no run")?.add_progress(progress, unix_ms);
             }
             RunUpdate::Cancel { run_id, cause } => self.cancel(run_id, cause, unix_ms),
+            RunUpdate::AdvanceRevision { is_cancel } => {
+                self.advance_revision(is_cancel, unix_ms, version)
+            }
         }
         Ok(())
+    }
+
+    /// A cancel supersedes every write of the terms and every commit that has an earlier revision.
+    fn advance_revision(&mut self, is_cancel: bool, unix_ms: u64, version: u64) {
+        let Some(draft) = &mut self.draft else { return };
+        let revision = draft.revisions.advance(unix_ms);
+        if !is_cancel {
+            return;
+        }
+        (draft.revisions.terms, draft.revisions.commit) = (revision, revision);
+        // A complete draft stays committed, and a commit that retries its rejected rows may have
+        // passed the check of its revision already. The new version fails that commit's start.
+        if draft.stage == DraftStage::Committed {
+            let old_version = std::mem::replace(&mut draft.version, version);
+            let start = self.run.as_mut().map(|run| &mut run.summary.start);
+            if let Some(start) = start.filter(|start| start.draft_version == Some(old_version)) {
+                start.draft_version = Some(version);
+            }
+        }
     }
 
     fn open_draft(&mut self, terms: DraftTerms, unix_ms: u64, version: u64) {

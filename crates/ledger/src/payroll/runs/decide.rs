@@ -4,7 +4,7 @@ use bursa_protocol::*;
 
 use super::RunUpdate;
 use super::pages::{PaymentPage, list_segments};
-use super::state::{Payout, get_draft_page_bytes, get_object_bytes};
+use super::state::{Draft, Payout, get_draft_page_bytes, get_object_bytes};
 use crate::builder::EntryBuilder;
 use crate::entry::{AccountUpdate, Header};
 use crate::leader::operations::{Query, check_range};
@@ -121,6 +121,7 @@ pub fn plan_request(
             planner.cancel(run_id);
             Ok(())
         }
+        RunAction::CancelBatch { revision } => planner.cancel_batch(revision),
     };
     match result {
         Ok(()) => Query::PayrollStatus(key),
@@ -197,8 +198,9 @@ impl Planner<'_, '_> {
         revision: u64,
     ) -> Result<(), Failure> {
         let draft = self.payout.draft.as_ref();
-        let is_current =
-            draft.is_none_or(|it| it.revisions.includes_write(revision, it.revisions.terms));
+        let is_current = draft.is_none_or(|Draft { revisions, .. }| {
+            revisions.includes_write(revision, revisions.terms.max(revisions.commit))
+        });
         match draft.map(|draft| (draft.stage, draft.terms == terms)) {
             None => self.reserve_memory(get_object_bytes(self.key))?,
             Some((stage, true)) if !is_current && stage != DraftStage::Discarded => return Ok(()),
@@ -267,7 +269,11 @@ impl Planner<'_, '_> {
             },
             None => self.reserve_memory(get_object_bytes(self.key)).map(|()| false)?,
         };
+        let is_from_file = start.draft_version.is_none();
         self.add_update(RunUpdate::Start { is_due: is_due(&start, now), has_reservation, start });
+        if is_from_file && self.payout.draft.is_some() {
+            self.advance_revision(false);
+        }
         Ok(())
     }
 
@@ -335,6 +341,15 @@ impl Planner<'_, '_> {
         }
     }
 
+    fn cancel_batch(&mut self, revision: u64) -> Result<(), Failure> {
+        if revision == self.builder.ledger.get_payroll_status(self.key).get_revision() {
+            self.cancel(None);
+        } else if !self.payout.draft.as_ref().is_some_and(Draft::is_last_write_cancel) {
+            return Err(RunRefusal::RevisionConflict.into());
+        }
+        Ok(())
+    }
+
     fn cancel(&mut self, run_id: Option<RunId>) {
         let has_effect = match run_id {
             Some(id) => self.is_latest_run(id) || self.payout.uploads.contains_key(&id),
@@ -343,6 +358,15 @@ impl Planner<'_, '_> {
         if has_effect {
             let cause = run_id.map_or(CancelCause::Request, |_| CancelCause::Interrupted);
             self.add_update(RunUpdate::Cancel { run_id, cause });
+            if run_id.is_none() {
+                self.advance_revision(true);
+            }
+        }
+    }
+
+    fn advance_revision(&mut self, is_cancel: bool) {
+        if self.builder.ledger.get_cluster_version() >= CANCEL_REVISION_VERSION {
+            self.add_update(RunUpdate::AdvanceRevision { is_cancel });
         }
     }
 

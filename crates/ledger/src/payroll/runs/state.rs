@@ -181,6 +181,12 @@ impl Draft {
         }
     }
 
+    /// Only a cancel advances the revision of the terms and that of the commit together.
+    pub fn is_last_write_cancel(&self) -> bool {
+        let DraftRevisions { latest, terms, commit, .. } = self.revisions;
+        (terms, commit) == (latest, latest)
+    }
+
     /// Whether `page` has the rows of the page at `index`.
     pub fn has_page(&self, index: u32, page: &DraftPage) -> bool {
         self.pages.get(&index).map_or(page.total.row_count == 0, |(_, stored)| stored == page)

@@ -345,15 +345,68 @@ fn of_two_writes_of_a_page_with_one_revision_only_the_first_is_applied() {
 }
 
 #[test]
-#[should_panic(expected = "the later draft is Discarded")]
-fn known_issue_a_delayed_cancel_discards_a_later_draft_of_its_batch() {
+fn a_delayed_cancel_keeps_a_later_draft_of_its_batch() {
     let mut cluster = activate_runs(Cluster::new(1, 1000));
-    let (revision, cancel) = (cluster.open_draft("jan"), RunAction::Cancel { run_id: None });
-    cluster.send_action("jan", cancel.clone()).unwrap();
+    let cancel = RunAction::CancelBatch { revision: cluster.open_draft("jan") };
+    let status = cluster.send_action("jan", cancel.clone()).unwrap();
+    assert_eq!(status.draft.unwrap().stage, DraftStage::Discarded);
+    assert_eq!(cluster.send_action("jan", cancel.clone()).as_ref(), Ok(&status));
+    let revision = status.get_revision();
     let open = RunAction::OpenDraft { terms: TERMS, replaces_committed: false, revision };
-    cluster.send_action("jan", open).unwrap();
-    let stage = cluster.send_action("jan", cancel).unwrap().draft.unwrap().stage;
-    assert!(stage == DraftStage::Open, "the later draft is {stage:?}");
+    let status = cluster.send_action("jan", open).unwrap();
+    assert_eq!(cluster.send_action("jan", cancel), Err(RunRefusal::RevisionConflict));
+    assert_eq!(cluster.send_action("jan", RunAction::GetStatus), Ok(status));
+}
+
+#[test]
+fn a_delayed_cancel_keeps_a_later_run_of_a_file() {
+    for has_draft in [false, true] {
+        let mut cluster = activate_runs(Cluster::new(1, 1000));
+        let cancel_batch = |cluster: &mut Cluster| {
+            let revision = cluster.send_action("jan", RunAction::GetStatus).unwrap().get_revision();
+            cluster.send_action("jan", RunAction::CancelBatch { revision }).unwrap();
+            revision
+        };
+        let draft_version = has_draft.then(|| {
+            cluster.open_draft("jan");
+            cluster.send_action("jan", RunAction::GetStatus).unwrap().draft.unwrap().version
+        });
+        let execute_at_ms = Some(cluster.get_time().unix_ms + DAY_MS);
+        cluster.store_run("jan", 1, &[1], 10);
+        let start = RunStart { draft_version, execute_at_ms, ..create_start(1) };
+        cluster.start_run("jan", start).unwrap();
+        // The second one has the revision that the first has left.
+        let revisions = [cancel_batch(&mut cluster), {
+            cluster.send_action("jan", RunAction::GetStatus).unwrap().get_revision()
+        }];
+        cluster.store_run("jan", 2, &[1], 10);
+        let start = RunStart { previous_id: Some(1), execute_at_ms, ..create_start(2) };
+        cluster.start_run("jan", start).unwrap();
+        for revision in revisions {
+            let result = cluster.send_action("jan", RunAction::CancelBatch { revision });
+            assert_eq!(result, Err(RunRefusal::RevisionConflict));
+        }
+        assert_eq!(cluster.get_run("jan").state, RunState::Scheduled);
+        cancel_batch(&mut cluster);
+        assert_eq!(cluster.get_run("jan").state, RunState::Cancelled(CancelCause::Request));
+    }
+}
+
+#[test]
+fn a_cancel_of_a_complete_draft_fails_a_commit_that_has_checked_its_revision() {
+    let mut cluster = activate_runs(Cluster::new(1, 1000));
+    cluster.open_draft("jan");
+    let draft = cluster.send_action("jan", RunAction::GetStatus).unwrap().draft.unwrap();
+    let draft_version = Some(draft.version);
+    let start = RunStart { draft_version, page_count: 0, ..create_start(1) };
+    assert_eq!(cluster.start_run("jan", start), Ok(RunState::Complete));
+
+    let revision = cluster.send_action("jan", RunAction::GetStatus).unwrap().get_revision();
+    let status = cluster.send_action("jan", RunAction::CancelBatch { revision }).unwrap();
+    assert_eq!(status.run.unwrap().start.draft_version, status.draft.map(|it| it.version));
+    cluster.store_run("jan", 2, &[1], 10);
+    let start = RunStart { draft_version, previous_id: Some(1), ..create_start(2) };
+    assert_eq!(cluster.start_run("jan", start), Err(RunRefusal::DraftChanged));
 }
 
 #[test]
