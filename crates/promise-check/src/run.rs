@@ -375,7 +375,7 @@ fn list_clients(node_count: usize, load: &Load) -> impl Iterator<Item = (Role, u
             DraftUploader,
         ]);
         if !load.expects_rewind {
-            other_roles.push(Exporter);
+            other_roles.extend([Exporter, DelayedCopySender]);
         }
     }
     (node_roles.into_iter())

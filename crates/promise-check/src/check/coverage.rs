@@ -128,6 +128,16 @@ const DRAFT_CASES: &[(&str, Predicate)] = {
         case!("payroll over HTTP: paying", ReadPayroll { progress, .. } if progress.state == Paying),
         case!("payroll over HTTP: complete", ReadPayroll { progress, .. } if progress.state == Complete),
         case!("payroll over HTTP: rows", ReadPayrollRows { .. }),
+        case!("delayed copy: freeze", SendDelayedCopy { write, .. } if &**write == "freeze"),
+        case!("delayed copy: unfreeze", SendDelayedCopy { write, .. } if &**write == "unfreeze"),
+        case!("delayed copy: close", SendDelayedCopy { write, .. } if &**write == "close"),
+        case!("delayed copy: limits", SendDelayedCopy { write, .. } if &**write == "limits"),
+        case!("delayed copy: terms", SendDelayedCopy { write, .. } if &**write == "terms"),
+        case!("delayed copy: page", SendDelayedCopy { write, .. } if &**write == "page"),
+        case!("delayed copy: commit", SendDelayedCopy { write, .. } if &**write == "commit"),
+        case!("delayed copy: cancel", SendDelayedCopy { write, .. } if &**write == "cancel"),
+        case!("delayed copy: create token", SendDelayedCopy { write, .. } if &**write == "create token"),
+        case!("delayed copy: revoke token", SendDelayedCopy { write, .. } if &**write == "revoke token"),
     ]
 };
 

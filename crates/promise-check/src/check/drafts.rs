@@ -127,11 +127,9 @@ fn check_progress(
     let paid = debits.get(..paid_count).map(|it| it.iter().map(|debit| debit.event.amount).sum());
     let is_cancelled = cancel_start.is_some_and(|start| start <= operation.end);
     let is_state_true = match state {
-        // A delayed copy of the opening revives a draft that was cancelled before its commit.
         PayrollState::Draft => {
             let is_uncommitted = commit_end.is_none_or(|end| end >= operation.start);
-            (paid_count, reserved) == (0, 0)
-                && (is_uncommitted || is_cancelled && debits.is_empty())
+            (paid_count, reserved) == (0, 0) && is_uncommitted
         }
         PayrollState::Scheduled | PayrollState::Paying => {
             reserved == compute_total(&draft.rows) - paid_total

@@ -63,6 +63,14 @@ pub fn check_record(record: &Record) -> Report {
     for operation in &record.operations {
         match &operation.call {
             Call::InjectFault { name } => *report.faults.entry(name.clone()).or_default() += 1,
+            Call::SendDelayedCopy { before, after, .. } => {
+                require!(
+                    report,
+                    Api,
+                    before == after,
+                    "a delayed copy had an effect: {operation:?}"
+                );
+            }
             Call::ProbeReadiness { is_ready } => {
                 require!(report, Health, *is_ready, "/readyz was not 200: {operation:?}");
             }

@@ -176,6 +176,12 @@ pub enum Call {
         frozen: bool,
         confirmed: bool,
     },
+    /// `before` and `after` are the state of the resource that `write` would change.
+    SendDelayedCopy {
+        write: Box<str>,
+        before: Box<str>,
+        after: Box<str>,
+    },
     /// `outcome` is `None` for a 404.
     Lookup {
         key: TransferKey,

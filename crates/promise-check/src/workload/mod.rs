@@ -2,6 +2,7 @@
 
 mod assets;
 mod bursts;
+mod delayed_copies;
 mod drafts;
 mod history;
 mod month_end;
@@ -94,6 +95,7 @@ pub enum Role {
     TokenUser,
     PayrollRunner,
     DraftUploader,
+    DelayedCopySender,
     BulkPayer,
     LateResender,
     CheckoutClient,
@@ -153,6 +155,7 @@ impl Workload {
             Role::TokenUser => (Client::use_token, 10),
             Role::PayrollRunner => (Client::run_payroll, 500),
             Role::DraftUploader => (Client::run_draft_step, 500),
+            Role::DelayedCopySender => (Client::send_delayed_copies, 100),
             Role::BulkPayer => (Client::extend_history, 200),
             Role::LateResender => (Client::resend_history, 30),
             Role::CheckoutClient => (Client::run_checkout_step, 25),
@@ -196,6 +199,7 @@ impl Workload {
             unresolved_transfers: Vec::new(),
             old_transfers: Vec::new(),
             payroll_batch_count: 0,
+            delayed_copy_count: 0,
             cursors: self.accounts.iter().map(|_| EventCursor::default()).collect(),
         }
     }
@@ -232,6 +236,7 @@ struct Client<'a, 'w> {
     old_transfers: Vec<Transfer>,
     cursors: Vec<EventCursor>,
     payroll_batch_count: usize,
+    delayed_copy_count: usize,
 }
 
 impl Client<'_, '_> {
