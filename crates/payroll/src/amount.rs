@@ -36,18 +36,21 @@ pub struct AmountParser {
     currency: Currency,
     /// `None` decides for each amount from its own text.
     separator: Option<DecimalSeparator>,
-    is_point_implied: bool,
+    /// The separators that are ambiguous before three digits, although `separator` is set.
+    ambiguous_separators: &'static [char],
 }
 
 impl AmountParser {
     pub fn new(currency: Currency, separator: Option<DecimalSeparator>) -> Self {
-        Self { currency, separator, is_point_implied: false }
+        Self { currency, separator, ambiguous_separators: &[] }
     }
 
-    /// Returns a parser that reads `850.500` with a decimal point. It still refuses `850,500`,
-    /// which a locale with a decimal comma writes for the same amount.
-    pub fn with_implied_point(currency: Currency) -> Self {
-        Self { currency, separator: Some(DecimalSeparator::Point), is_point_implied: true }
+    /// Returns a parser for a decimal point that nobody has stated. It refuses `850,500`, and reads
+    /// `850.500` only if that is the asset's own format or an expected total will confirm it.
+    pub fn with_implied_point(currency: Currency, has_expected_total: bool) -> Self {
+        let ambiguous_separators: &[char] =
+            if currency.decimals == 3 || has_expected_total { &[','] } else { &[',', '.'] };
+        Self { currency, separator: Some(DecimalSeparator::Point), ambiguous_separators }
     }
 
     /// Returns an amount in minor units, which may be zero, or the cause of the failure.
@@ -99,7 +102,7 @@ impl AmountParser {
         text: &str,
         separator: Option<DecimalSeparator>,
     ) -> Result<Amount, String> {
-        if self.is_point_implied && text.contains(',') {
+        if text.contains(self.ambiguous_separators) {
             infer_separator(text)?;
         }
         let (decimal, group) = match separator.map_or_else(|| infer_separator(text), Ok)? {

@@ -55,7 +55,9 @@ impl<'a> RowParser<'a> {
         let is_point_implied = options.currency.decimals >= 3 && sheet.is_comma_separated();
         let separator = options.decimal_separator;
         let amounts = match separator {
-            None if is_point_implied => AmountParser::with_implied_point(options.currency),
+            None if is_point_implied => {
+                AmountParser::with_implied_point(options.currency, options.expected_total.is_some())
+            }
             _ => AmountParser::new(options.currency, separator),
         };
         let columns = [REFERENCE, ACCOUNT, EXTERNAL_ID, AMOUNT].map(|name| sheet.find_column(name));

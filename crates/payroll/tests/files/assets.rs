@@ -67,6 +67,15 @@ fn a_comma_before_three_digits_is_ambiguous_in_every_asset() {
 }
 
 #[test]
+fn a_point_before_three_of_eight_decimals_needs_the_expected_total() {
+    let text = "reference,account,amount\nE1,1,2.500\nTotal,,2.500\n";
+    let options = FileOptions::new(Currency { decimals: 8 });
+    assert!(read_amounts(text, &options).unwrap_err().contains("is ambiguous"));
+    let options = FileOptions { expected_total: Some(250_000_000), ..options };
+    assert_eq!(read_amounts(text, &options), Ok(vec![250_000_000]));
+}
+
+#[test]
 fn a_shifted_or_split_amount_is_refused_in_every_asset() {
     let shifted = "reference,account,team,amount,note\nE1,1,Sales,2,";
     let split = "reference;account;amount;hours\nE1;1;1250,";

@@ -1,0 +1,24 @@
+# What proves that a payroll file is complete
+
+A text file that is cut at a line end is a valid file, so no check of its rows can notice the cut (PY1). The proof has to come from outside the rows.
+
+| Option | Verdict |
+|---|---|
+| Always require `--expected-total` | Exact, but many exports already carry their total, and a person at a terminal can compare it. |
+| Accept any row that matches the sum so far | A file that is cut after its first subtotal passes. |
+| Accept a row that matches the whole sum and names no part of the file | Chosen, beside `--expected-total` and the confirmation. |
+
+A total row counts if it has no label, or only words such as `Total`, `Grand total`, `Summe` or a currency. `Subtotal` and `Total Sales` are still checked, but prove
+nothing. A total above the header counts too, since a cut cannot remove it. A total row does not settle a workbook that is not plain, because its formula sums the same hidden values.
+
+A test cuts three files at every byte. It found that `2500,`, the start of a payment with its amount first, passed for an unlabelled total of the rows before it. So
+such a total must reach past the reference column. The first version also took a payee named `Total Energies` above the header for a total, without looking it up; an older test caught that.
+
+Two gaps remain without `--expected-total`, because the same bytes are also a correct file:
+
+- A file whose first subtotal is unlabelled or reads `Total`, and that is cut right after it.
+- In an asset with three decimals, a comma-separated file that writes 2,500 as `2.500`, in its total row too.
+
+The tests of the command line set `BURSA_WITHOUT_TOTAL`, so that no total hides a defect of the reader. `payroll_files` and the tutorial test the default, and the promise check's files have a total row.
+
+14 samples in assets of 0, 2, 3 and 8 decimals were rewritten as 802 variants, as spreadsheets and people save them. 620 gave the expected result, 182 were refused, and none was misread.
