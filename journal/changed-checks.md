@@ -403,3 +403,15 @@ A model that did not write it read this, and did not run it.
 |---|---|
 | The HTTP helpers of the command line's tests, and the promise check's `Session::send_request` | After a 428 they repeat the write with `current_version`, and start again if that gets 409 for the same parameter. A route that has its own version is sent once. No assertion changed. |
 | `check_progress` in the promise check's `drafts.rs` | Stricter: a cancelled draft may no longer read `draft` again, which a delayed opening used to cause. |
+
+### One id is one request
+
+No other model has read these changes yet.
+
+| Check | Change |
+|---|---|
+| `the_id_stays_free_for_a_later_payer_who_can_be_refunded_its_part` | It required the behavior behind AN2. It now requires `id_conflict`, and has a new name. The refunds are unchanged. |
+| `a_resend_that_completes_a_capture_cannot_exceed_its_hold` | It runs at cluster version 8, with the same assertions. A new test requires at version 9 that no amount can change. |
+| `only_committed_savepoints_change_records_ids_and_balances` | It also expects a later payer's first record under that payer. |
+| The simulator's checks of holds and transfers | Another lifetime, and a transfer with the id of a rejected hold, must now conflict. |
+| The simulator's check of transactions | A third to a half of the load's resends, which were unchanged, now change a source, a leg or a lifetime. Their refusals are judged by `changed_resends.rs`. A later payer's cancel may be refused. |

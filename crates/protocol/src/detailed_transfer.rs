@@ -108,6 +108,18 @@ impl TransferDetails {
         implied.chain(self.sources.iter().copied())
     }
 
+    /// Returns each source but `first_payer` once, in order.
+    pub fn list_later_payers(
+        &self,
+        first_payer: AccountId,
+    ) -> impl Iterator<Item = AccountId> + Clone {
+        let payers = self.sources.iter().map(|(_, source)| source.account);
+        payers.clone().enumerate().filter_map(move |(position, payer)| {
+            let is_repeated = payers.clone().take(position).any(|earlier| earlier == payer);
+            (payer != first_payer && !is_repeated).then_some(payer)
+        })
+    }
+
     /// Checks that these can be the details of `transfer`.
     pub fn validate(&self, transfer: &Transfer) -> Result<(), String> {
         let (id, leg_count) = (transfer.id, self.legs.len());

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use arrayvec::ArrayString;
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, Event, Record, TransferId, is_payroll_id};
+use crate::{AccountId, ClusterVersion, Event, Record, TransferId, is_payroll_id};
 
 pub const REFERENCE_BYTES_MAX: usize = 64;
 
@@ -40,6 +40,10 @@ pub struct Details {
     /// An admin has made the payment, which neither a freeze nor a spending limit restricts.
     #[serde(skip)]
     pub is_seizure: bool,
+    /// Stands for the fields of the request that its records lack: a transaction's amounts and
+    /// sources, or a hold's lifetime. Absent from a payment that `resend` has rebuilt from its records.
+    #[serde(skip)]
+    pub request_digest: Option<u64>,
 }
 
 /// What a client attaches to a movement of money.
@@ -67,6 +71,16 @@ enum EncodedRole {
         is_partial: bool,
         is_capture: bool,
         is_seizure: bool,
+    },
+    /// From [`Details::DIGEST_VERSION`] on. Neither a transaction nor a hold is a seizure or a payroll row.
+    Digested {
+        leg: Option<LegPosition>,
+        code: Option<u16>,
+        first_payer: Option<AccountId>,
+        is_partial: bool,
+        is_capture: bool,
+        #[serde(with = "postcard::fixint::le")]
+        request_digest: u64,
     },
 }
 
@@ -98,6 +112,9 @@ pub struct ReferenceLengthError(usize);
 pub struct DetailList(Vec<(usize, Details)>);
 
 impl Details {
+    /// The first cluster version that stores `request_digest` and [`crate::RecordKind::IdReserved`].
+    pub const DIGEST_VERSION: ClusterVersion = ClusterVersion(9);
+
     pub const NONE: Self = Self {
         reference: None,
         refund_of: None,
@@ -108,6 +125,7 @@ impl Details {
         is_partial: false,
         is_capture: false,
         is_seizure: false,
+        request_digest: None,
     };
 
     #[inline]
@@ -117,6 +135,7 @@ impl Details {
             && self.leg.is_none()
             && !self.is_non_payroll
             && !self.is_extended()
+            && self.request_digest.is_none()
     }
 
     #[inline]
@@ -145,7 +164,7 @@ impl Details {
     /// Returns the details that the client has sent.
     #[inline]
     pub const fn get_client_fields(&self) -> Self {
-        Self { is_non_payroll: false, is_capture: false, ..*self }
+        Self { is_non_payroll: false, is_capture: false, request_digest: None, ..*self }
     }
 }
 
@@ -178,8 +197,17 @@ impl From<Details> for EncodedDetails {
             is_partial,
             is_capture,
             is_seizure,
+            request_digest,
         } = details;
         let role = match leg {
+            _ if let Some(request_digest) = request_digest => EncodedRole::Digested {
+                leg,
+                code,
+                first_payer,
+                is_partial,
+                is_capture,
+                request_digest,
+            },
             _ if details.is_extended() => EncodedRole::Extended {
                 leg,
                 is_non_payroll,
@@ -223,6 +251,17 @@ impl From<EncodedDetails> for Details {
                 is_seizure,
                 ..details
             },
+            EncodedRole::Digested {
+                leg,
+                code,
+                first_payer,
+                is_partial,
+                is_capture,
+                request_digest,
+            } => {
+                let request_digest = Some(request_digest);
+                Self { leg, code, first_payer, is_partial, is_capture, request_digest, ..details }
+            }
         }
     }
 }
@@ -381,5 +420,11 @@ mod tests {
         encode_value(&extended, &mut encoded);
         assert_eq!(encoded, [0, 0, 3, 0, 1, 1, 9, 1, 5, 1, 0, 0]);
         assert_eq!(decode_value::<Details>(&encoded).unwrap(), extended);
+
+        let digested = Details { request_digest: Some(6), is_non_payroll: false, ..extended };
+        let mut encoded = Vec::new();
+        encode_value(&digested, &mut encoded);
+        assert_eq!(encoded, [0, 0, 4, 0, 1, 9, 1, 5, 1, 0, 6, 0, 0, 0, 0, 0, 0, 0]);
+        assert_eq!(decode_value::<Details>(&encoded).unwrap(), digested);
     }
 }

@@ -54,6 +54,9 @@ pub enum RecordKind {
     AccountClosed,
     /// Account `from` returned `amount` of its shortfalls to the recovery account.
     Repayment,
+    /// The transaction `id` of `first_payer` has named `from` as a source, which has paid nothing.
+    /// That account cannot use the id again.
+    IdReserved,
 }
 
 /// Defines both directions of the mapping from one table, whose codes must be consecutive.
@@ -115,6 +118,7 @@ define_kind_codes! {
     33 => Rejected(AssetMismatch),
     34 => Rejected(PayersNotColocated),
     35 => Rejected(LimitExceeded),
+    36 => IdReserved,
 }
 
 impl RecordKind {
@@ -159,6 +163,12 @@ impl RecordKind {
     pub const fn settles_id(self) -> bool {
         // One pattern would compile to a branch.
         self.debits_payer() | matches!(self, Self::Rejected(_)) | self.is_hold()
+    }
+
+    /// Whether a record of this kind keeps other requests of `from` from using its id.
+    #[inline]
+    pub const fn uses_id(self) -> bool {
+        self.settles_id() | matches!(self, Self::IdReserved)
     }
 
     #[inline]

@@ -226,6 +226,7 @@ impl Checker {
         }
         match response {
             _ if self.check_payroll_response(&request, response)? => {}
+            Response::Failed(RequestError::Invalid(_)) if self.is_later_payer_cancel(&request) => {}
             Response::Failed(RequestError::Invalid(message))
                 if !matches!(request.operation, Operation::UpdateClusterMap(_)) =>
             {

@@ -181,7 +181,8 @@ export interface components {
       | "hold_created"
       | "hold_captured"
       | "hold_voided"
-      | "hold_expired";
+      | "hold_expired"
+      | "id_reserved";
     EventPage: {
       events: components["schemas"]["Event"][];
       next_cursor: string;

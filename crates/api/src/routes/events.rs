@@ -124,7 +124,8 @@ impl Serialize for EventId {
 
 /// In a `debit`, `from` has paid `amount + fee`, and in a `credit`, `to` has received `amount`. A
 /// transfer is one of each, with the same `id` and, across shards, the same `sequence`. `rejected`
-/// gives an id its final `reason`.
+/// gives an id its final `reason`. In `id_reserved`, the transaction of `first_payer` has named `from`
+/// as a source that paid nothing, and that account cannot use the `id` again.
 ///
 /// `hold_created` reserves `amount`, and the other `hold_` kinds release all of it. A capture's
 /// `debit` is the next event. `account_created` names the account in `to`. `frozen`, `unfrozen`,
@@ -156,6 +157,7 @@ pub enum EventKind {
     HoldCaptured,
     HoldVoided,
     HoldExpired,
+    IdReserved,
 }
 
 /// A local transfer is one record, and is shown as a debit followed by a credit.
@@ -175,6 +177,7 @@ pub(crate) fn create_views(shard: ShardId, event: Event) -> impl Iterator<Item =
         RecordKind::PairResumed => (EventKind::PairResumed, None, None),
         RecordKind::Shortfall => (EventKind::Shortfall, None, None),
         RecordKind::Repayment => (EventKind::Repayment, None, None),
+        RecordKind::IdReserved => (EventKind::IdReserved, None, None),
         RecordKind::Recovered => (EventKind::Recovered, None, None),
         RecordKind::Hold(HoldState::Held) => (EventKind::HoldCreated, None, None),
         RecordKind::Hold(HoldState::Captured) => (EventKind::HoldCaptured, None, None),

@@ -102,6 +102,9 @@ impl EntryBuilder<'_> {
     ) {
         let found = match is_injected(InjectedBug::DuplicateIdAccepted) {
             true => Vec::new(),
+            false if HAS_ROLES && self.requests.has_details() => {
+                self.find_applied_with_later_payers(transfers, prefetched, &get_slot)
+            }
             false => self.find_applied(transfers, prefetched),
         };
         let (mut found, mut keys) = (&found[..], [IdKey::default(); PRELOAD_LENGTH]);
@@ -120,7 +123,11 @@ impl EntryBuilder<'_> {
                 }
             }
             let is_applied = found.first().is_some_and(|(found_index, _)| *found_index == index);
-            if is_applied || self.is_decided(&context.key) {
+            if is_applied
+                || self.is_decided(&context.key)
+                || matches!(context.role, Role::Transaction { .. })
+                    && self.list_later_keys(&attempt).iter().any(|key| self.is_decided(key))
+            {
                 let count =
                     found.iter().take_while(|(found_index, _)| *found_index == index).count();
                 let applied = found.split_off(..count).expect("they were counted");
@@ -154,8 +161,10 @@ impl EntryBuilder<'_> {
 
     #[inline(never)]
     pub fn load_details(&self, slot: Slot) -> Option<Details> {
-        let details = self.requests.get_details(slot).map(|details| details.get_record_details(0));
-        details.filter(|details| !details.is_empty())
+        let details = self.requests.get_details(slot)?;
+        let request_digest = self.compute_payment_digest(slot, details);
+        Some(Details { request_digest, ..details.get_record_details(0) })
+            .filter(|it| !it.is_empty())
     }
 
     #[inline(always)]
@@ -207,8 +216,17 @@ impl EntryBuilder<'_> {
         self.records.contains(key) || self.in_flight.contains(key)
     }
 
-    /// Returns `applied`, and then the records of `key` that are not applied yet.
+    /// Returns those of [`Self::chain_uses`] whose id is scoped to the payer of `key`.
     pub fn chain_decided<'b>(
+        &'b self,
+        key: &'b IdKey,
+        applied: &'b AppliedIds,
+    ) -> impl Iterator<Item = PrefetchedId> + 'b {
+        self.chain_uses(key, applied).filter(|found| found.is_scoped_to(key.from))
+    }
+
+    /// Returns `applied`, and then the records of `key` that are not applied yet.
+    pub(super) fn chain_uses<'b>(
         &'b self,
         key: &'b IdKey,
         applied: &'b AppliedIds,
@@ -226,16 +244,20 @@ impl EntryBuilder<'_> {
         applied: &AppliedIds,
     ) -> Option<Vec<DetailedRecord>> {
         let TransferContext { attempt, key, .. } = context;
+        if self.chain_decided(key, applied).next().is_none() {
+            self.report_other_use(context, applied);
+            return None;
+        }
         let has_legs = matches!(context.role, Role::Transaction { .. });
         if has_legs {
             let found = Vec::from_iter(self.chain_decided(key, applied));
-            match match_transaction(self, attempt, &found, false) {
+            match match_transaction(self, attempt, &found, None) {
                 ResendState::Answered => return None,
                 ResendState::Incomplete { paid_records } => return Some(paid_records),
                 ResendState::Unmatched => {}
             }
         }
-        let (transfer, details) = (&attempt.transfer, context.details.unwrap_or(&Details::NONE));
+        let (transfer, details) = (&attempt.transfer, &self.get_rejection_details(context));
         let first =
             self.chain_decided(key, applied).min_by_key(|found| found.get_rank(transfer, details));
         // An unreadable record may show that the payment is a capture, and so that the id conflicts.

@@ -6,6 +6,7 @@ use bursa_protocol::{
     AccountId, Amount, DetailedRecord, Details, Record, RecordBatch, RecordKind, TransferId,
 };
 use foldhash::quality::RandomState;
+use hashbrown::HashMap;
 use prefetch_index::prefetch_index;
 
 use crate::entry::SECTION_LENGTH_MAX;
@@ -24,6 +25,8 @@ pub struct IndexedRecords {
     records: RecordBatch,
     /// Its length is a power of 2.
     slots: Vec<u32>,
+    /// The index of the first record of each later payer of a transaction, by that payer and the id.
+    later_payers: HashMap<(AccountId, (u64, u64)), usize, RandomState>,
     /// No id has a greater upper half.
     id_high_max: u64,
     /// With some seeds, the fast variant maps evenly spaced keys to long runs of slots.
@@ -34,7 +37,7 @@ pub struct IndexedRecords {
 /// computed once.
 #[derive(Clone, Copy, Default)]
 pub struct IdKey {
-    from: AccountId,
+    pub from: AccountId,
     id: (u64, u64),
     hash: u64,
 }
@@ -42,7 +45,13 @@ pub struct IdKey {
 impl IndexedRecords {
     pub fn new(capacity: usize, hasher: RandomState) -> Self {
         let (records, slots) = (RecordBatch::with_capacity(capacity), create_slots(capacity));
-        Self { records, slots, id_high_max: 0, hasher }
+        Self {
+            records,
+            slots,
+            later_payers: HashMap::with_hasher(hasher.clone()),
+            id_high_max: 0,
+            hasher,
+        }
     }
 
     pub fn get_records(&self) -> &RecordBatch {
@@ -68,9 +77,15 @@ impl IndexedRecords {
     #[inline(always)]
     pub fn contains(&self, key: &IdKey) -> bool {
         self.find_index(key).is_some()
+            || !self.later_payers.is_empty() && self.find_later_index(key).is_some()
     }
 
-    /// Returns the records that settle `key`, oldest first. A transaction and a hold have several.
+    #[inline(never)]
+    fn find_later_index(&self, key: &IdKey) -> Option<usize> {
+        self.later_payers.get(&(key.from, key.id)).copied()
+    }
+
+    /// Returns the records that use `key`, oldest first. A transaction and a hold have several.
     pub fn find_records(&self, key: &IdKey) -> impl Iterator<Item = DetailedRecord> {
         let (home, fingerprint) = self.locate(key);
         let slots = (home..).map(|position| self.slots[position & (self.slots.len() - 1)]);
@@ -79,11 +94,16 @@ impl IndexedRecords {
             .map(|slot| (slot & INDEX_MASK) as usize - 1)
             .filter(|&index| self.get_id(index) == (key.from, key.id))
             .filter(|&index| self.records.kind[index] != RecordKind::Shortfall)
+            .chain(self.find_later_index(key))
             .map(|index| self.records.get_detailed_record(index))
     }
 
     pub fn set_last_details(&mut self, details: &Details) {
-        self.records.details.push(self.records.get_length() - 1, details);
+        let index = self.records.get_length() - 1;
+        self.records.details.push(index, details);
+        if details.first_payer.is_some() {
+            self.later_payers.entry(self.get_payer_id(index)).or_insert(index);
+        }
     }
 
     pub fn set_receipt(&mut self, index: usize, sequence: u64, fee: Amount) {
@@ -99,6 +119,10 @@ impl IndexedRecords {
                 position = (position + 1) & (self.slots.len() - 1);
             }
             self.slots[position] = EMPTY_SLOT;
+            let payer_id = self.get_payer_id(index);
+            if self.later_payers.get(&payer_id) == Some(&index) {
+                self.later_payers.remove(&payer_id);
+            }
         }
         self.records.truncate(length);
     }
@@ -158,6 +182,11 @@ impl IndexedRecords {
     fn get_key(&self, index: usize) -> IdKey {
         let (from, (id_high, id_low)) = self.get_id(index);
         self.create_key(from, TransferId::from_u64_pair(id_high, id_low))
+    }
+
+    fn get_payer_id(&self, index: usize) -> (AccountId, (u64, u64)) {
+        let RecordBatch { from, id_high, id_low, .. } = &self.records;
+        (from[index], (id_high[index], id_low[index]))
     }
 
     fn get_id(&self, index: usize) -> (AccountId, (u64, u64)) {

@@ -10,7 +10,9 @@ mod context;
 mod deduplication;
 mod entry_ids;
 mod ids;
+mod later_payers;
 mod loans;
+mod request_digest;
 mod reservations;
 mod savepoint;
 mod speculative_state;
@@ -24,6 +26,7 @@ pub use self::context::{Attempt, Role, TransferContext};
 pub use self::deduplication::AppliedIds;
 pub use self::entry_ids::IdKey;
 use self::entry_ids::IndexedRecords;
+use self::ids::list_later_payer_rows;
 pub use self::ids::{IdIndex, PrefetchedId, PrefetchedIds, get_transfer_ids, has_same_fields};
 pub use self::savepoint::Savepoint;
 pub use self::speculative_state::{EntryEffects, SpeculativeState};
@@ -191,7 +194,10 @@ impl<'a> EntryBuilder<'a> {
 
     #[inline(never)]
     fn push_details(&mut self, context: &TransferContext, record: &Record) {
-        let mut details = context.details.copied().unwrap_or_default();
+        let mut details = match record.is_rejection() {
+            true => self.get_rejection_details(context),
+            false => context.details.copied().unwrap_or_default(),
+        };
         // Only the receipt survives a recovery, so it must say that its id is not a row's.
         details.is_non_payroll = !matches!(context.role, Role::PayrollRow(_))
             && DetailedRecord { record: *record, details }.is_payroll_debit();
@@ -221,7 +227,12 @@ impl<'a> EntryBuilder<'a> {
             {
                 return self.refuse(attempt, RetryReason::AccountFrozen, 0);
             }
-            _ => _ = self.push_transfer(context, RecordKind::Rejected(reason), 0, 0),
+            _ => {
+                self.push_transfer(context, RecordKind::Rejected(reason), 0, 0);
+                if matches!(context.role, Role::Transaction { .. }) {
+                    self.reserve_unused_ids(context);
+                }
+            }
         }
         self.report_rejection(attempt, reason);
     }

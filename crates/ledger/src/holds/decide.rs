@@ -50,12 +50,15 @@ struct IdState {
     transfer: Option<DetailedRecord>,
     rejection: Option<DetailedRecord>,
     is_unreadable: bool,
+    is_later_payer: bool,
 }
 
 /// One id, as a row finds it.
 struct HoldId<'a> {
     key: &'a IdKey,
     id_use: IdUse,
+    /// Present if the hold is open in the applied state.
+    open: Option<OpenHold>,
     /// The hold's, if it has one.
     memo: Memo,
     applied: &'a AppliedIds,
@@ -65,10 +68,16 @@ struct HoldId<'a> {
 enum IdUse {
     Unknown,
     Unused,
+    /// By a transaction with another first payer.
+    LaterPayer,
     Rejected(DetailedRecord),
     Transfer(DetailedRecord),
     OpenHold(OpenHold),
-    EndedHold { hold: Record, state: HoldState, payment: Option<DetailedRecord> },
+    EndedHold {
+        hold: Record,
+        state: HoldState,
+        payment: Option<DetailedRecord>,
+    },
 }
 
 impl EntryHolds {
@@ -116,7 +125,7 @@ impl IdState {
             (Some((hold, state)), _) => IdUse::EndedHold { hold, state, payment },
             (None, None) => (self.transfer.map(IdUse::Transfer))
                 .or(self.rejection.map(IdUse::Rejected))
-                .unwrap_or(IdUse::Unused),
+                .unwrap_or(if self.is_later_payer { IdUse::LaterPayer } else { IdUse::Unused }),
         }
     }
 }
@@ -135,6 +144,10 @@ pub fn deduplicate_holds<'a>(
         let attempt = Attempt { transfer: rows[index], slot: get_slot(index) };
         let details = builder.requests.has_details().then(|| builder.load_details(attempt.slot));
         let mut details = details.flatten().unwrap_or_default();
+        // The lifetime is all that the record of a hold lacks, so it is its own digest.
+        if action == HoldAction::Create && builder.has_request_digests() {
+            details.request_digest = Some(Hold::from_row(attempt.transfer).expires_in_ms);
+        }
         let mut decide =
             |builder: &mut EntryBuilder<'a>, transfer, details: &Details, role: Role| {
                 if builder.is_full() {
@@ -150,11 +163,18 @@ pub fn deduplicate_holds<'a>(
             && let Some(hold_ending) = find_captured_hold(builder, &attempt.transfer, &details, id)
         {
             let found = Vec::from_iter(builder.chain_decided(id.key, id.applied));
-            match match_transaction(builder, &attempt, &found, true) {
+            let is_resend = builder.requests.is_resend(attempt.slot);
+            let is_captured_with = |memo| has_capture_memo(&details, id, is_resend, memo);
+            match match_transaction(builder, &attempt, &found, Some(&is_captured_with)) {
                 ResendState::Answered => return,
                 ResendState::Incomplete { ref paid_records } => {
                     let details = details.with_memo(paid_records[0].details.get_memo());
-                    let role = Role::Transaction { paid_records, hold_ending: Some(&hold_ending) };
+                    // Without a hold or a digest nothing bounds the amounts, so limits must apply.
+                    let is_bounded = matches!(id.id_use, IdUse::EndedHold { .. })
+                        || paid_records[0].details.request_digest.is_some()
+                        || is_resend;
+                    let hold_ending = is_bounded.then_some(&hold_ending);
+                    let role = Role::Transaction { paid_records, hold_ending };
                     return decide(builder, attempt.transfer, &details, role);
                 }
                 ResendState::Unmatched => {}
@@ -179,6 +199,17 @@ pub fn deduplicate_holds<'a>(
     });
 }
 
+/// Whether the `requested` capture would pay with `memo`. Any field that it omits matches if the hold
+/// is lost, or in an admin's resend, whose list need not have it.
+fn has_capture_memo(requested: &Details, id: &HoldId, is_resend: bool, memo: Memo) -> bool {
+    match id.id_use {
+        IdUse::EndedHold { .. } if !is_resend => {
+            requested.get_memo().with_defaults(id.memo) == memo
+        }
+        _ => requested.get_memo().is_subset_of(memo),
+    }
+}
+
 /// Returns the ending of the hold that the payments of `id` have captured, if they may have.
 fn find_captured_hold(
     builder: &EntryBuilder,
@@ -187,7 +218,7 @@ fn find_captured_hold(
     id: &HoldId,
 ) -> Option<DetailedRecord> {
     match id.id_use {
-        // A resend may change the legs that a recovery has lost, but not beyond the hold.
+        // Without a digest, a resend may change the legs that a recovery has lost, but not beyond the hold.
         IdUse::EndedHold { hold, payment: Some(_), .. } if row.amount <= hold.amount => {
             Some(hold.into())
         }
@@ -201,7 +232,8 @@ fn find_captured_hold(
 /// The shard may have lost a hold. Its capture may then have been restored from the payee's receipt, or
 /// paid by `resend` as a transfer with the `requested` details.
 fn may_be_restored_capture(builder: &EntryBuilder, paid: &Details, requested: &Details) -> bool {
-    let has_same_fields = Details { leg: requested.leg, ..paid.get_client_fields() } == *requested
+    let has_same_fields = Details { leg: requested.leg, ..paid.get_client_fields() }
+        == requested.get_client_fields()
         && paid.leg.is_some() == requested.leg.is_some();
     builder.ledger.has_recovered()
         && (paid.is_capture || paid.get_client_fields().is_empty() || has_same_fields)
@@ -296,7 +328,7 @@ fn visit_ids<'a>(
             id_use =
                 IdUse::EndedHold { hold: ending.record, state: HoldState::Expired, payment: None };
         }
-        visit(builder, index, &HoldId { key, id_use, memo, applied });
+        visit(builder, index, &HoldId { key, id_use, open, memo, applied });
     }
 }
 
@@ -327,15 +359,19 @@ fn combine_records(
     applied: &AppliedIds,
     memo: &mut Memo,
 ) -> IdUse {
-    let mut state = IdState { open, memo: *memo, ..IdState::default() };
+    let is_later_payer = builder.find_first_payer(key, applied).is_some();
+    let mut state = IdState { open, memo: *memo, is_later_payer, ..IdState::default() };
+    let applied_count = applied.iter().filter(|(_, found)| found.is_scoped_to(key.from)).count();
     for (position, found) in builder.chain_decided(key, applied).enumerate() {
         let PrefetchedId::Settled(settled @ DetailedRecord { record, .. }) = found else {
             state.is_unreadable = true;
             continue;
         };
-        if position >= applied.len() && record.kind == RecordKind::Hold(HoldState::Held) {
+        if position >= applied_count && record.kind == RecordKind::Hold(HoldState::Held) {
             let Record { to, amount, sequence: expires_at_ms, .. } = record;
-            state.open = Some(OpenHold { to, amount, expires_at_ms, expiry_height: u64::MAX });
+            let lifetime_ms = settled.details.request_digest.and_then(|it| it.try_into().ok());
+            let expiry_height = u64::MAX;
+            state.open = Some(OpenHold { to, amount, expires_at_ms, expiry_height, lifetime_ms });
         }
         state.add_record(settled);
     }
@@ -350,17 +386,18 @@ fn check_row(
     action: HoldAction,
     attempt: &Attempt,
     details: &Details,
-    &HoldId { key, ref id_use, memo, .. }: &HoldId,
+    id @ &HoldId { key, ref id_use, memo, .. }: &HoldId,
 ) -> Option<(Role<'static>, Transfer)> {
     use HoldAction::{Capture, Create, Void};
     let row = &attempt.transfer;
     let create_rejection = |reason| TransferResult::Rejected { reason, replayed: false };
     let has_same_memo = || details.get_memo() == memo;
+    let is_resend = builder.requests.is_resend(attempt.slot);
     // A capture with legs that is paid has been answered.
     let is_replay = |payment: &DetailedRecord, held_amount| {
         get_capture_amount(row, held_amount) == payment.record.amount
             && details.leg.or(payment.details.leg).is_none()
-            && details.get_memo().is_subset_of(payment.details.get_memo())
+            && has_capture_memo(details, id, is_resend, payment.details.get_memo())
     };
     let result = match (action, *id_use) {
         (_, IdUse::Unknown) => TransferResult::Unknown { reason: UnknownReason::Timeout },
@@ -377,9 +414,13 @@ fn check_row(
         }
         (Create, IdUse::OpenHold(hold)) => {
             let record = hold.to_record(HoldState::Held, row.from, row.id);
-            replay_creation(row, &record, HoldState::Held, Some(hold.expires_at_ms))
+            let lifetime_ms = hold.lifetime_ms.map(u64::from);
+            replay_creation(row, (&record, lifetime_ms), HoldState::Held, Some(hold.expires_at_ms))
         }
-        (Create, IdUse::EndedHold { hold, state, .. }) => replay_creation(row, &hold, state, None),
+        (Create, IdUse::EndedHold { hold, state, .. }) => match find_lifetime(builder, id) {
+            Ok(lifetime_ms) => replay_creation(row, (&hold, lifetime_ms), state, None),
+            Err(reason) => TransferResult::Unknown { reason },
+        },
         (Capture, IdUse::OpenHold(hold)) => return check_capture(builder, attempt, details, hold),
         (Capture, IdUse::EndedHold { hold, payment: Some(payment), .. })
             if is_replay(&payment, hold.amount) =>
@@ -414,7 +455,7 @@ fn check_row(
             }
             create_rejection(RejectReason::HoldCaptured)
         }
-        (_, IdUse::Transfer(_)) => create_rejection(RejectReason::IdConflict),
+        (_, IdUse::Transfer(_) | IdUse::LaterPayer) => create_rejection(RejectReason::IdConflict),
         (Void, IdUse::EndedHold { state: HoldState::Voided, .. }) => {
             HoldResult::Voided { replayed: true }.to_row_result()
         }
@@ -540,14 +581,34 @@ fn get_capture_amount(row: &Transfer, held_amount: Amount) -> Amount {
     Capture::from_row(*row).amount.unwrap_or(held_amount)
 }
 
-/// Answers a creation whose id already has `hold`. Like `max_fee`, the lifetime may differ.
+/// Returns the requested lifetime of a hold that has ended, if that is stored. Its ending lacks it.
+fn find_lifetime(builder: &EntryBuilder, id: &HoldId) -> Result<Option<u64>, UnknownReason> {
+    if let Some(hold) = id.open {
+        return Ok(hold.lifetime_ms.map(u64::from));
+    }
+    let creation = builder.chain_decided(id.key, id.applied).find_map(|found| match found {
+        PrefetchedId::Settled(it) if it.record.kind == RecordKind::Hold(HoldState::Held) => {
+            Some(it)
+        }
+        _ => None,
+    });
+    match creation {
+        None if id.applied.iter().any(|(_, it)| *it == PrefetchedId::Unreadable) => {
+            Err(UnknownReason::Timeout)
+        }
+        _ => Ok(creation.and_then(|it| it.details.request_digest)),
+    }
+}
+
+/// Answers a creation whose id already has `hold`.
 fn replay_creation(
     row: &Transfer,
-    hold: &Record,
+    (hold, lifetime_ms): (&Record, Option<u64>),
     state: HoldState,
     expires_at_ms: Option<u64>,
 ) -> TransferResult {
-    match (hold.to, hold.amount) == (row.to, row.amount) {
+    let has_same_lifetime = lifetime_ms.is_none_or(|it| it == Hold::from_row(*row).expires_in_ms);
+    match has_same_lifetime && (hold.to, hold.amount) == (row.to, row.amount) {
         true => HoldResult::Held { state, expires_at_ms, replayed: true }.to_row_result(),
         false => TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false },
     }

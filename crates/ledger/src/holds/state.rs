@@ -40,6 +40,9 @@ pub struct OpenHold {
     pub expires_at_ms: u64,
     /// The first height by which the lifetime has passed in blocks.
     pub expiry_height: u64,
+    /// As requested. Absent before [`bursa_protocol::Details::DIGEST_VERSION`].
+    #[serde(skip)]
+    pub lifetime_ms: Option<u32>,
 }
 
 /// The open holds of one payer.
@@ -113,7 +116,9 @@ impl Holds {
     }
 
     pub fn insert_memo(&mut self, from: AccountId, id: TransferId, memo: Memo) {
-        self.memos.get_or_insert((from, id.as_u64_pair()), memo);
+        if !memo.is_empty() {
+            self.memos.get_or_insert((from, id.as_u64_pair()), memo);
+        }
     }
 
     pub fn remove_memo(&mut self, from: AccountId, id: TransferId) -> Memo {
@@ -229,6 +234,19 @@ impl Holds {
     pub fn decode_memos(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
         for (key, memo) in take_value::<Vec<(HoldKey, Memo)>>(input)? {
             self.memos.get_or_insert(key, memo);
+        }
+        Ok(())
+    }
+
+    pub fn encode_lifetimes(&self, output: &mut Vec<u8>) {
+        self.open.as_slice().iter().for_each(|(_, hold)| encode_value(&hold.lifetime_ms, output));
+    }
+
+    /// Follows [`Self::decode`].
+    pub fn decode_lifetimes(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+        for index in 0..self.get_count() {
+            let (key, hold) = self.open.as_slice()[index];
+            self.open.get_or_insert(key, hold).lifetime_ms = take_value(input)?;
         }
         Ok(())
     }

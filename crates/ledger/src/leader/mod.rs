@@ -525,8 +525,12 @@ impl Leader {
         header: &mut Header,
         queries: &mut Vec<PendingQuery>,
     ) -> EntryEffects {
-        let transfer_count =
-            if self.options.seal_only { usize::MAX } else { self.options.entry_transfers_max };
+        let transfer_count = match header.cluster_version {
+            // A barrier has the earlier version, whose records store less of their requests.
+            Some(_) => 0,
+            None if self.options.seal_only => usize::MAX,
+            None => self.options.entry_transfers_max,
+        };
         let mut request_queue = self.request_queue.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;

@@ -35,6 +35,7 @@ enum SnapshotSection {
     Assets,
     SpendingLimits,
     Settings,
+    HoldLifetimes,
 }
 
 impl SnapshotSection {
@@ -52,6 +53,7 @@ impl SnapshotSection {
         Self::Assets,
         Self::SpendingLimits,
         Self::Settings,
+        Self::HoldLifetimes,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -67,6 +69,7 @@ impl SnapshotSection {
             | Self::UncertainCredits => ClusterVersion::FIRST,
             Self::Assets | Self::SpendingLimits => ClusterVersion(8),
             Self::Settings => Settings::FIRST_VERSION,
+            Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
         }
@@ -154,6 +157,7 @@ impl Ledger {
             SnapshotSection::Assets => self.encode_assets(output),
             SnapshotSection::SpendingLimits => encode_value(&self.spending_limits, output),
             SnapshotSection::Holds => self.holds.encode(output),
+            SnapshotSection::HoldLifetimes => self.holds.encode_lifetimes(output),
             SnapshotSection::HoldMemos => self.holds.encode_memos(output),
             SnapshotSection::ReceiptDetails => {
                 for (outgoing, incoming) in self.outgoing.iter().zip(self.incoming.iter()) {
@@ -187,6 +191,7 @@ impl Ledger {
             SnapshotSection::Assets => self.decode_assets(input)?,
             SnapshotSection::SpendingLimits => self.spending_limits = take_value(input)?,
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,
+            SnapshotSection::HoldLifetimes => self.holds.decode_lifetimes(input)?,
             SnapshotSection::HoldMemos => self.holds.decode_memos(input)?,
             SnapshotSection::ReceiptDetails => {
                 for peer in 0..self.outgoing.len() {

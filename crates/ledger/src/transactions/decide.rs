@@ -31,6 +31,9 @@ impl Payment {
             leg: details.leg.map(|leg| LegPosition { index: self.leg_index, ..leg }),
             first_payer: (self.transfer.from != first_payer).then_some(first_payer),
             is_partial: self.is_partial,
+            // Restored payments have the digest of the original request.
+            request_digest: (context.get_paid_records().first())
+                .map_or(details.request_digest, |paid| paid.details.request_digest),
             ..details
         }
     }
@@ -193,6 +196,7 @@ pub fn report_paid_transaction(
     };
     match context.get_paid_records() {
         [] => {
+            builder.reserve_unused_ids(context);
             report_transaction(builder, &context.attempt, payments.iter().map(create_record), false)
         }
         paid_records => {

@@ -1,6 +1,7 @@
 //! Compares a resent transaction with the records of its id.
 //!
-//! No request is stored. A resend is the same transaction if its records are a way to pay it.
+//! A resend is the same transaction if its records are a way to pay it, and have its digest. Only
+//! the first applies if the records or the resend have no digest.
 
 use bursa_protocol::*;
 
@@ -18,18 +19,19 @@ pub enum ResendState {
     Unmatched,
 }
 
-/// Answers a transaction whose legs are all paid among `found`. A capture may leave out the fields
-/// of its memo, and is the only transaction whose id may have a hold.
+/// Answers a transaction whose legs are all paid among `found`. Only a capture has
+/// `is_captured_with`, which tests the memo of a payment, and only its id may have a hold.
 pub fn match_transaction(
     builder: &mut EntryBuilder,
     attempt: &Attempt,
     found: &[PrefetchedId],
-    is_capture: bool,
+    is_captured_with: Option<&dyn Fn(Memo) -> bool>,
 ) -> ResendState {
     let details = builder.requests.get_details(attempt.slot).expect("a transaction has details");
-    if !is_capture && found.iter().any(PrefetchedId::is_hold) {
+    if is_captured_with.is_none() && found.iter().any(PrefetchedId::is_hold) {
         return ResendState::Unmatched;
     }
+    let digest = builder.compute_payment_digest(attempt.slot, details);
     let mut unpaid_amounts = Vec::from_iter(details.legs.iter().map(|leg| leg.amount));
     let mut sources = Vec::from_iter(details.list_sources(attempt.transfer.from));
     let (mut paid_records, mut has_other_payment, mut is_unreadable) = (Vec::new(), false, false);
@@ -41,12 +43,11 @@ pub fn match_transaction(
         if !record.kind.debits_payer() || paid_records.contains(settled) {
             continue;
         }
-        let has_memo = match is_capture {
-            true => details.get_memo().is_subset_of(settled.details.get_memo()),
-            false => details.get_memo() == settled.details.get_memo(),
-        };
+        let memo = settled.details.get_memo();
+        let is_same = is_captured_with.map_or(memo == details.get_memo(), |is_same| is_same(memo))
+            && settled.details.request_digest.zip(digest).is_none_or(|(left, right)| left == right);
         let leg = (settled.details.leg)
-            .filter(|leg| has_memo && usize::from(leg.count) == details.legs.len());
+            .filter(|leg| is_same && usize::from(leg.count) == details.legs.len());
         let source = sources.iter_mut().find(|(index, source)| {
             leg.is_some_and(|leg| leg.index == *index)
                 && (source.account, details.legs[usize::from(*index)].to)

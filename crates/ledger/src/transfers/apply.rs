@@ -45,6 +45,7 @@ impl Ledger {
             }
             RecordKind::Hold(_) => self.apply_hold(record)?,
             RecordKind::Shortfall => self.apply_loan(record)?,
+            RecordKind::IdReserved => {}
             kind => {
                 ensure!(kind.settles_id(), "{record:?} is not a transfer");
                 self.progress.rejected_count += 1;

@@ -148,6 +148,11 @@ pub fn cancel_transfer(
     let records = collect_records(id, found)?;
     if !records.is_empty() {
         Ok((records, true))
+    } else if let Some(first_payer) = builder.find_first_payer(&key, &applied) {
+        Err(RequestError::Invalid(format!(
+            "account {from} is a later payer of transaction {id}; to get its outcome, name its first \
+             payer, {first_payer}"
+        )))
     } else if builder.ledger.accounts.get_balance(from).is_none() {
         Err(RequestError::UnknownAccount(from))
     } else if builder.is_disk_full {

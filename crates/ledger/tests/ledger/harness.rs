@@ -45,6 +45,8 @@ pub struct History {
     details: DetailList,
     /// The payments of each id, or else its first rejection.
     pub settled: HashMap<(AccountId, TransferId), Vec<DetailedRecord>>,
+    /// The payments and reservations of the later payers of transactions.
+    later_uses: HashMap<(AccountId, TransferId), Vec<DetailedRecord>>,
 }
 
 pub struct Network {
@@ -82,7 +84,9 @@ impl IdIndex for History {
         found: &mut Vec<(usize, DetailedRecord)>,
     ) {
         for (index, transfer) in transfers.iter().enumerate() {
-            let records = self.settled.get(&(transfer.from, transfer.id)).into_iter().flatten();
+            let key = (transfer.from, transfer.id);
+            let records =
+                self.settled.get(&key).into_iter().chain(self.later_uses.get(&key)).flatten();
             found.extend(records.map(|record| (index, *record)));
         }
     }
@@ -112,7 +116,7 @@ impl History {
 impl Shard {
     fn commit_entry(&mut self) -> bool {
         let Some((_, entry)) = self.entries_in_flight.pop_front() else { return false };
-        let History { records, details, settled } = &mut self.history;
+        let History { records, details, settled, later_uses } = &mut self.history;
         let first = records.len();
         // The entry's seal may change it for the next block.
         let quota = self.ledger.get_summary().receipt_quota;
@@ -138,9 +142,15 @@ impl Shard {
             "predict_end gave {predicted_count} events, but there are {}",
             records.len()
         );
-        for (index, &record) in (first..).zip(&records[first..]).filter(|it| it.1.kind.settles_id())
-        {
+        for (index, &record) in (first..).zip(&records[first..]).filter(|it| it.1.kind.uses_id()) {
             let details = *details.get(index);
+            if details.first_payer.is_some() {
+                let key = (record.from, record.id);
+                later_uses.entry(key).or_default().push(DetailedRecord { record, details });
+            }
+            if !record.kind.settles_id() {
+                continue;
+            }
             let earlier =
                 settled.entry((details.get_id_owner(record.from), record.id)).or_default();
             let is_other_leg = |it: &&DetailedRecord| {
@@ -358,7 +368,8 @@ impl Cluster {
         let mut prefetched =
             PrefetchedIds { first_event: history.records.len() as u64, found: Vec::new() };
         for (index, id) in get_transfer_ids(&operation).enumerate() {
-            let records = history.settled.remove(&id).into_iter().flatten();
+            let records = [history.settled.remove(&id), history.later_uses.remove(&id)];
+            let records = records.into_iter().flatten().flatten();
             prefetched.found.extend(records.map(|record| (index, PrefetchedId::Settled(record))));
         }
         self.submit_prefetched(shard, operation, prefetched)

@@ -5,17 +5,23 @@ use bursa_protocol::*;
 
 use crate::harness::*;
 
+mod changed_resends;
+
 const NO_MAX: Option<Amount> = None;
 
 type PostingRow<'a> = (&'a [(AccountId, Option<Amount>)], AccountId, Amount);
 
 fn create_cluster(receipt_quota: u64) -> Cluster {
     let mut cluster = Cluster::new(3, receipt_quota);
+    activate_version(&mut cluster, ClusterVersion::LATEST);
+    cluster
+}
+
+fn activate_version(cluster: &mut Cluster, version: ClusterVersion) {
     for shard in &mut cluster.shards {
-        shard.leader.as_mut().unwrap().set_cluster_version(ClusterVersion::LATEST);
+        shard.leader.as_mut().unwrap().set_cluster_version(version);
     }
     cluster.run_blocks(2);
-    cluster
 }
 
 fn get_id(number: u64) -> TransferId {
@@ -204,12 +210,12 @@ fn a_resend_that_its_records_could_not_have_paid_conflicts() {
 }
 
 #[test]
-fn the_id_stays_free_for_a_later_payer_who_can_be_refunded_its_part() {
+fn a_later_payer_cannot_reuse_the_id_and_can_be_refunded_its_part() {
     let mut cluster = create_cluster(100);
     let row = create_transaction(1, &[(&[(0, Some(4)), (3, NO_MAX)], 1, 10)]);
     assert_eq!(
         execute_rows(&mut cluster, None, &[row, create_transfer(1, 3, 2, 5).into()]),
-        ["credited"; 2]
+        ["credited", "id_conflict"]
     );
     let create_refund = |number, to, amount| {
         DetailedTransfer::from(create_transfer(number, 1, to, amount))
@@ -223,7 +229,7 @@ fn the_id_stays_free_for_a_later_payer_who_can_be_refunded_its_part() {
     ];
     let expected = ["refund_exceeds_original", "credited", "refund_exceeds_original", "credited"];
     assert_eq!(execute_rows(&mut cluster, None, &refunds), expected);
-    assert_eq!(get_changes(&cluster, [0, 3, 1]), [0, -5, 0]);
+    assert_eq!(get_changes(&cluster, [0, 3, 1]), [0, 0, 0]);
 }
 
 #[test]
@@ -432,7 +438,9 @@ fn a_resend_completes_a_capture_whether_or_not_its_hold_was_lost() {
 
 #[test]
 fn a_resend_that_completes_a_capture_cannot_exceed_its_hold() {
-    let mut cluster = create_cluster(100);
+    // Later versions store a digest, which allows no change of an amount.
+    let mut cluster = Cluster::new(3, 100);
+    activate_version(&mut cluster, ClusterVersion(8));
     execute_rows(&mut cluster, Create, &[create_hold(1, 100, Memo::default())]);
     let backup = cluster.shards[0].clone();
     let capture_legs = |cluster: &mut Cluster, local_amount| {

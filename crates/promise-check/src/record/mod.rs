@@ -589,6 +589,7 @@ pub enum EventKind {
     HoldExpired,
     AccountClosing,
     AccountClosed,
+    IdReserved,
 }
 
 impl EventKind {

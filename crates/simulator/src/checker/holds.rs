@@ -123,7 +123,10 @@ impl Checker {
         let was_settled = event.is_some_and(|event| (event.index as usize) < request.first_version);
         // The first record of the id, which has the fields of a creation.
         let first = hold.map(|hold| hold.creation).or(event).map(|event| event.record);
-        let has_same_fields = first.is_some_and(|it| (it.to, it.amount) == (row.to, row.amount));
+        let lifetime_ms =
+            hold.map(|hold| hold.creation).or(event).and_then(|it| it.details.request_digest);
+        let has_same_fields = first.is_some_and(|it| (it.to, it.amount) == (row.to, row.amount))
+            && lifetime_ms.is_none_or(|it| it == Hold::from_row(*row).expires_in_ms);
         let capture_amount = Capture::from_row(*row).amount.or(first.map(|it| it.amount));
         let payment =
             hold.map_or(event, |hold| hold.payment).filter(|it| it.record.kind.debits_payer());

@@ -250,7 +250,7 @@ impl Model {
         }
         self.track_hold(shard, event)?;
         match record.kind {
-            RecordKind::Hold(_) => {}
+            RecordKind::Hold(_) | RecordKind::IdReserved => {}
             RecordKind::Local | RecordKind::Debit => self.apply_debit(shard, &event)?,
             RecordKind::Credit => self.apply_credit(shard, &record)?,
             RecordKind::Rejected(_) if is_judged => {}
@@ -304,6 +304,7 @@ impl Model {
                 RecordKind::Local
                 | RecordKind::Hold(_)
                 | RecordKind::Rejected(_)
+                | RecordKind::IdReserved
                 | RecordKind::PairResumed => {}
             }
             for posting in record.get_postings(shard).into_iter().flatten() {

@@ -3,6 +3,8 @@
 //!
 //! It draws each posting from its sources by itself, on the model's balances.
 
+mod changed_resends;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use bursa_ledger::RequestId;
@@ -19,6 +21,7 @@ use crate::violation::{Verdict, require};
 pub struct TransactionChecker {
     attempts: BTreeMap<TransferKey, Vec<Attempt>>,
     ids: BTreeSet<TransferId>,
+    answers: changed_resends::Answers,
 }
 
 struct Attempt {
@@ -191,6 +194,9 @@ impl Checker {
         let Operation::Ledger(operation) = &request.operation else { unreachable!("it has a row") };
         let (action, sent) = get_row(operation);
         let key = (sent.transfer.from, sent.transfer.id);
+        if self.check_changed_resend(request.shard, (action, &sent), result)? {
+            return Ok(());
+        }
         if let Some(action) = action.filter(|_| sent.details.legs.is_empty()) {
             return self.check_hold_result(request, (action, 0), &sent.transfer, result);
         }

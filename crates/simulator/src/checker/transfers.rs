@@ -132,7 +132,9 @@ impl Checker {
         let is_conflict = self.model.get_hold(key).is_some()
             || event.is_some_and(|event| {
                 event.record.kind != RecordKind::Rejected(RejectReason::Cancelled)
-                    && (event.record.to, event.record.amount) != (transfer.to, transfer.amount)
+                    && ((event.record.to, event.record.amount) != (transfer.to, transfer.amount)
+                        // It is a rejected hold.
+                        || event.details.request_digest.is_some())
             });
         let was_settled = event.is_some_and(|event| (event.index as usize) < request.first_version);
         if matches!(result, TransferResult::RetryLater { .. }) || is_row_refusal(transfer, result) {

@@ -342,17 +342,18 @@ impl<'a> EncodedBlock<'a> {
         let mut add_matches =
             |offset, id| matches.extend(ids.find_indexes(id).map(|index| (index, offset)));
         match role {
-            IdRole::Settled | IdRole::Paid => {
+            IdRole::Settled | IdRole::Paid | IdRole::Used => {
                 let mut id_lows = Vec::new();
                 self.id_low.unpack(0..self.length, &mut id_lows);
                 for offset in (0..self.length).filter(|&offset| ids.has_id_low(id_lows[offset])) {
                     let record = self.get_record_with_sequence(offset, 0);
-                    let account = match role {
-                        IdRole::Settled => self.details.get(offset).get_id_owner(record.from),
-                        _ => record.from,
-                    };
+                    let first_payer = self.details.get(offset).first_payer;
                     if record.kind.settles_id() {
-                        add_matches(offset, (account, record.id));
+                        let owner = first_payer.filter(|_| role != IdRole::Paid);
+                        add_matches(offset, (owner.unwrap_or(record.from), record.id));
+                    }
+                    if role == IdRole::Used && first_payer.is_some() && record.kind.uses_id() {
+                        add_matches(offset, (record.from, record.id));
                     }
                 }
             }

@@ -33,7 +33,7 @@ impl History {
             return (first_event, indexes);
         }
         let mut locations = IdLocations::default();
-        self.locate_ids(IdRole::Settled, ids.enumerate(), end, &mut locations);
+        self.locate_ids(IdRole::Used, ids.enumerate(), end, &mut locations);
         let IdLocations { blocks, unordered, unknown } = locations;
         indexes.extend(blocks.into_iter().map(|(index, _)| index).chain(unordered));
         if range.get_last_ms().is_some() || self.merged.get_view().may_contain(range, end) {
@@ -46,7 +46,7 @@ impl History {
 
     /// Plans a search of the written segments for `ids`. `find_settled` can search from its end.
     pub fn plan_search(&self, ids: &[(AccountId, TransferId)]) -> IdSearcher {
-        self.plan_role_search(IdRole::Settled, ids)
+        self.plan_role_search(IdRole::Used, ids)
     }
 
     fn plan_role_search(&self, role: IdRole, ids: &[(AccountId, TransferId)]) -> IdSearcher {
@@ -78,7 +78,8 @@ impl History {
     }
 
     /// Pushes the index of each transfer whose `(from, id)` is settled at or after `first_event`, in
-    /// order, with each payment of that id, oldest first, or else with its first rejection.
+    /// order, with each payment of that id, oldest first, or else with its first rejection. That includes
+    /// the records of a transaction that has `from` as a later payer.
     ///
     /// # Panics
     /// If `first_event` is before the one that [`Self::trim_memory_index`] was told to keep.
@@ -91,8 +92,8 @@ impl History {
         let get_id = |transfer: &Transfer| (transfer.from, transfer.id);
         let (first_segment, ..) = self.view.layout.locate_event(first_event);
         let candidates =
-            self.find_memory_blocks(IdRole::Settled, transfers.iter().map(get_id), first_segment);
-        let events = search_blocks(candidates, IdRole::Settled, |index| get_id(&transfers[index]));
+            self.find_memory_blocks(IdRole::Used, transfers.iter().map(get_id), first_segment);
+        let events = search_blocks(candidates, IdRole::Used, |index| get_id(&transfers[index]));
         found.extend(events.iter().map(|(index, event)| (*index, event.into())));
     }
 

@@ -113,16 +113,17 @@ pub fn get_refunded_ids(
 
 /// Returns the pair `(first_payer, id)` of each record at `indexes` that a later payer of a
 /// transaction has paid. The id indexes list it under that pair too, so one lookup finds all records.
+/// Also returns the pair `(from, id)` of each reservation, which settles no id.
 pub fn get_transaction_ids(
     records: &RecordBatch,
     indexes: Range<usize>,
 ) -> Vec<(AccountId, TransferId)> {
     let get_id = |&(index, ref details): &(usize, Details)| {
-        let first_payer = details.first_payer.filter(|_| records.kind[index].settles_id())?;
-        Some((
-            first_payer,
-            TransferId::from_u64_pair(records.id_high[index], records.id_low[index]),
-        ))
+        let account = match records.kind[index] {
+            RecordKind::IdReserved => records.from[index],
+            kind => details.first_payer.filter(|_| kind.settles_id())?,
+        };
+        Some((account, TransferId::from_u64_pair(records.id_high[index], records.id_low[index])))
     };
     let mut ids = Vec::from_iter(records.details.get_range(indexes).iter().filter_map(get_id));
     ids.dedup();

@@ -11,6 +11,8 @@ pub enum IdRole {
     Settled,
     /// Like `Settled`, but `from` is the payer of the record itself.
     Paid,
+    /// `Settled` or `Paid`, or reserved for a transaction. Deduplication searches for these.
+    Used,
     Refunded,
 }
 

@@ -193,7 +193,7 @@ impl<'a> ShardChecker<'a> {
             RecordKind::AccountCreated => self.accounts.apply_creation(event, violations),
             RecordKind::Frozen => self.accounts.apply_freeze(event, true, violations),
             RecordKind::Unfrozen => self.accounts.apply_freeze(event, false, violations),
-            RecordKind::AccountClosing | RecordKind::AccountClosed => {
+            RecordKind::AccountClosing | RecordKind::AccountClosed | RecordKind::IdReserved => {
                 violations.add(Promise::P1, format_args!("no client requested {event:?}"));
             }
             RecordKind::PairResumed
@@ -214,6 +214,7 @@ fn is_on_correct_shard(record: &Record, owns_payer: bool, owns_payee: bool) -> b
         RecordKind::AccountCreated | RecordKind::Shortfall => owns_payee,
         RecordKind::Rejected(_)
         | RecordKind::Repayment
+        | RecordKind::IdReserved
         | RecordKind::Hold(_)
         | RecordKind::AccountClosing
         | RecordKind::AccountClosed

@@ -181,6 +181,7 @@ pub fn get_kind_name(kind: RecordKind) -> &'static str {
         RecordKind::Rejected(_) => "rejected",
         RecordKind::Shortfall => "shortfall",
         RecordKind::Repayment => "repayment",
+        RecordKind::IdReserved => "id_reserved",
         RecordKind::Recovered => "recovered",
         RecordKind::Hold(state) => state.get_event_name(),
     }

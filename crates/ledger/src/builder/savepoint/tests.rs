@@ -93,7 +93,9 @@ proptest! {
                 prop_assert_eq!(builder.get_spendable_balance(account), balance);
             }
             for Record { from, id, .. } in records.iter() {
-                let expected = committed_records.iter().filter(|it| (0, it.id) == (from, id));
+                // The first payer has all records of its id, and a later one only its own first.
+                let expected = committed_records.iter().filter(|it| it.id == id && (from == 0 || it.from == from));
+                let expected = expected.take(if from == 0 { usize::MAX } else { 1 });
                 let key = builder.create_key(from, id);
                 let found = builder.records.find_records(&key).map(|found| found.record);
                 prop_assert_eq!(Vec::from_iter(found), Vec::from_iter(expected));

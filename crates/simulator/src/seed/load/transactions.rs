@@ -184,8 +184,38 @@ impl TransactionLoad {
             (1 | 2, None | Some(HoldAction::Capture)) => {
                 row.transfer.max_fee = self.rng.random_range(0..100)
             }
+            (3..6, Some(HoldAction::Create)) => row.transfer.max_fee += 1,
+            (3..6, Some(HoldAction::Capture)) if let [.., last] = &mut row.details.legs[..] => {
+                (last.amount, row.transfer.amount) = (last.amount + 1, row.transfer.amount + 1)
+            }
+            (change @ 3..7, None) => row = self.change_postings(&row, change),
             _ => {}
         }
         (action, row)
+    }
+
+    /// Changes what the records of `row` may not show. Its first payer may become another.
+    fn change_postings(&self, row: &DetailedTransfer, change: u32) -> DetailedTransfer {
+        let create_posting =
+            |&Leg { to, amount }| TransactionPosting { sources: Vec::new(), to, amount };
+        let mut postings = Vec::from_iter(row.details.legs.iter().map(create_posting));
+        for (index, source) in row.details.list_sources(row.transfer.from) {
+            postings[usize::from(index)].sources.push(source);
+        }
+        let get_shard = |account| get_shard(account, self.config.shard_count);
+        match (change, &mut postings[..]) {
+            (3, [first, ..]) if first.sources.len() > 1 => _ = first.sources.remove(0),
+            (4, all @ [_, _, ..]) => all.reverse(),
+            (5, [.., previous, last]) => std::mem::swap(&mut previous.amount, &mut last.amount),
+            (_, all) => {
+                let source = all.last_mut().and_then(|last| last.sources.last_mut());
+                source.expect("each posting has a source").max = Some(Amount::MAX);
+            }
+        }
+        let Transfer { id, from, max_fee, .. } = row.transfer;
+        let changed = DetailedTransfer::from_postings(id, &postings, max_fee);
+        // No shard knows of the ids of another.
+        let changed = changed.filter(|it| get_shard(it.transfer.from) == get_shard(from));
+        changed.map_or_else(|| row.clone(), |it| it.with_memo(row.details.get_memo()))
     }
 }

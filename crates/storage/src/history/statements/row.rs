@@ -138,6 +138,7 @@ mod tests {
             shifts in prop::array::uniform9(prop_oneof![Just(0_u32), 0..=64_u32]),
             id: u128,
             has_details: bool,
+            request_digest: Option<u64>,
         ) {
             let [account, index, height, unix_ms, from, to, amount, fee, sequence] =
                 std::array::from_fn(|field| raw_values[field].unbounded_shr(shifts[field]));
@@ -151,7 +152,8 @@ mod tests {
                 first_payer: Some(u64::MAX),
                 is_partial: true,
                 is_capture: true,
-                is_seizure: true,
+                is_seizure: request_digest.is_none(),
+                request_digest,
             };
             let event = Event {
                 index,
