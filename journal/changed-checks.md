@@ -415,3 +415,8 @@ No other model has read these changes yet.
 | `only_committed_savepoints_change_records_ids_and_balances` | It also expects a later payer's first record under that payer. |
 | The simulator's checks of holds and transfers | Another lifetime, and a transfer with the id of a rejected hold, must now conflict. |
 | The simulator's check of transactions | A third to a half of the load's resends, which were unchanged, now change a source, a leg or a lifetime. Their refusals are judged by `changed_resends.rs`. A later payer's cancel may be refused. |
+
+### A payroll row of 0
+
+`a_report_with_its_own_headers_is_paid_and_its_skipped_rows_are_listed` expected a row of 0 for an existing account to be skipped unconfirmed, which was PY16. That row now
+names no account. The tests of the command line also set `BURSA_WITHOUT_TOTAL`, which keeps their earlier behavior.
