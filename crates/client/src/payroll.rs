@@ -6,14 +6,14 @@ use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, ChunkKey, ContentDigest, DebitKey, EncodedRows, Event,
     LedgerOperation, PAYROLL_PAGE_LENGTH_MAX, PayrollAction, PayrollBatch, PayrollOpening,
     PayrollPage, PayrollRequest, PayrollResponse, PayrollReview, RecoveryId, RequestError,
-    Response, RowChunk, ShardId, StatementCursor, Transfer, Wait, get_fee_account,
+    Response, RowChunk, ShardId, StatementCursor, get_fee_account,
 };
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 pub use self::runs::{DraftPages, RunResult};
 use crate::error::match_response;
-use crate::{Client, ClientError, TransferOutcomes};
+use crate::{Client, ClientError};
 
 const CONCURRENT_CHUNK_COUNT: usize = 16;
 
@@ -266,17 +266,6 @@ impl PayrollClient {
             self.execute(PayrollAction::ClaimRestoredDebits { debits: debits.into() }).await?;
         }
         Ok(())
-    }
-
-    /// Pays lost rows with `Wait::Credited`. See [`PayrollAction::Resend`].
-    pub async fn resend_rows(
-        &self,
-        transfers: Vec<Transfer>,
-    ) -> Result<TransferOutcomes, ClientError> {
-        let create_operation = |transfers, _: &[u32], wait| {
-            self.create_operation(PayrollAction::Resend { transfers, wait })
-        };
-        self.client.collect_outcomes(transfers, Wait::Credited, &create_operation).await
     }
 
     /// Marks the batch as fully paid, unless it was since opened with other content.

@@ -4,8 +4,10 @@
 //! Cancelling those ids restores the rule that an id is sent only once all earlier ones are
 //! rejected. Then no concurrent run or `resend` can pay the row a second time.
 
-use bursa_client::{Client, ClientError, PayrollClient};
-use bursa_protocol::{AccountId, TransferId, TransferResult, TransferStatus};
+use bursa_client::{Client, ClientError};
+use bursa_protocol::{
+    AccountId, PayrollPage, ResendKind, TransferId, TransferResult, TransferStatus,
+};
 use compact_str::CompactString;
 use foldhash::HashSet;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,6 +34,8 @@ pub enum LostRowState {
     PayeeClaimed,
     /// Its batch no longer knows every payee that it has paid. A run of its file restores them.
     ClaimsIncomplete,
+    /// Since the loss, another batch has paid its payee, or no longer knows whether it has.
+    PaidByOtherBatch,
     /// The row's ids before the listed one are rejected, and no later one is paid.
     Payable,
 }
@@ -47,21 +51,26 @@ impl RowId {
 }
 
 /// Returns the state of each of `rows`, which are distinct rows of one batch with their payees, and
-/// the client that pays the payable ones. Cancels their earlier ids.
+/// the kind of request that pays the payable ones. Cancels their earlier ids. `may_replace` tells
+/// by its name whether another batch may be a rerun of this one.
 pub async fn prepare_lost_rows(
     client: &Client,
     batch @ (payer, batch_name): (AccountId, &str),
     rows: &[(&RowId, AccountId)],
-) -> Result<(PayrollClient, Vec<LostRowState>), ClientError> {
+    may_replace: impl Fn(&str) -> bool,
+) -> Result<(ResendKind, Vec<LostRowState>), ClientError> {
     let mut batch_client = client.create_payroll_client(payer, batch_name);
-    let records = batch_client.start_session().await?.batches;
-    let lacks_claims = records.iter().any(|batch| batch.paid.count > 0 && !batch.has_all_claims);
+    let page = batch_client.start_session().await?;
+    let lacks_claims =
+        page.batches.iter().any(|batch| batch.paid.count > 0 && !batch.has_all_claims);
     let payees = Vec::from_iter(rows.iter().map(|&(_, payee)| payee));
     // Before the search, so that it finds each row whose own payment has made the claim.
     let claimed = HashSet::from_iter(batch_client.find_claims(&payees, false).await?);
+    let replaced = find_replaced_payees(client, payer, &page, &payees, may_replace).await?;
     let mut states = Vec::from_iter(payees.iter().map(|payee| match claimed.contains(payee) {
         true => LostRowState::PayeeClaimed,
         false if lacks_claims => LostRowState::ClaimsIncomplete,
+        false if replaced.contains(payee) => LostRowState::PaidByOtherBatch,
         false => LostRowState::Payable,
     }));
     for (index, _, status) in find_paid_ids(client, batch, rows, |it| (it.0.key.clone(), 0)).await?
@@ -87,5 +96,37 @@ pub async fn prepare_lost_rows(
         .map(Ok)
         .try_for_each_concurrent(CONCURRENT_CANCELS_MAX, &cancel_row)
         .await?;
-    Ok((batch_client, states))
+    let (batch_name, expected_recovery) = (batch_name.into(), page.last_recovery);
+    Ok((ResendKind::PayrollRows { payer, batch_name, expected_recovery }, states))
+}
+
+/// Returns those of `payees` that a batch which `may_replace` the lost one may have paid. A rerun
+/// under another name passes every guard, since the shard has lost the first batch.
+async fn find_replaced_payees(
+    client: &Client,
+    payer: AccountId,
+    page: &PayrollPage,
+    payees: &[AccountId],
+    may_replace: impl Fn(&str) -> bool,
+) -> Result<HashSet<AccountId>, ClientError> {
+    let mut replaced = HashSet::default();
+    let Some(recovery) = page.last_recovery else { return Ok(replaced) };
+    // These are times of the shard's log, which never decrease. Only the last recovery's is known.
+    let first_unix_ms = match recovery.recovery_count {
+        1 => recovery.reopened_unix_ms,
+        _ => recovery.reopened_unix_ms.min(page.recent_since_unix_ms),
+    };
+    for batch in client.list_payroll_batches(payer).await? {
+        if batch.paid.count > 0
+            && batch.paid.last_unix_ms >= first_unix_ms
+            && may_replace(&batch.name)
+        {
+            let batch_client = client.create_payroll_client(payer, &batch.name);
+            match batch.has_all_claims {
+                true => replaced.extend(batch_client.find_claims(payees, false).await?),
+                false => replaced.extend(payees),
+            }
+        }
+    }
+    Ok(replaced)
 }

@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use crate::support::{TIMEOUT, TestCluster};
-use bursa_backup::resend_transfers;
+use bursa_backup::{ResendOutcome, resend_transfers};
 use bursa_client::{Client, Connection, Connector, create_transfer_id};
 use bursa_protocol::wire::{RequestFrame, ResponseFrame};
 use bursa_protocol::{
-    LedgerOperation, NodeId, NodeInfo, Operation, Request, Response, Transfer, TransferResult, Wait,
+    Hold, HoldAction, LedgerOperation, NodeId, NodeInfo, Operation, RejectReason, Request,
+    Response, Transfer, Wait, create_void_row,
 };
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
@@ -16,23 +17,19 @@ use tokio::sync::mpsc;
 const INIT_FLAGS: &str = "--shards 2 --accounts 8 --initial-balance 100";
 
 #[test]
-fn a_missing_permission_after_a_payment_exits_as_unknown() {
+fn only_an_admin_token_may_resend() {
     let cluster = TestCluster::start(INIT_FLAGS);
     let endpoints = &cluster.nodes.get_client_config().endpoints;
-    // The burn is sent once the first row has funded it. The unfunded row causes an audit.
-    for (name, flags, first_row, second_row) in [
-        ("shop", "transfer", "0,2,1", "2,issuer,2"),
-        ("employer", "transfer --account 4 --account 6", "4,6,1", "6,4,900"),
-    ] {
+    let text = format!("id,from,to,amount\n{},0,2,1\n", create_transfer_id());
+    cluster.directory.write_file("sent.csv", text);
+    for (name, flags) in [("shop", "transfer"), ("employer", "transfer --account 0 --account 2")] {
         let created = cluster.run_json(&format!("token create {name} --scope {flags}"), 0);
         let config = format!("endpoints = {endpoints:?}\ntoken = {}\n", created["token"]);
         cluster.directory.write_file(name, config);
-        let [first_id, second_id] = [create_transfer_id(), create_transfer_id()];
-        let text = format!("id,from,to,amount\n{first_id},{first_row}\n{second_id},{second_row}\n");
-        cluster.directory.write_file("sent.csv", text);
         let output = cluster.run_command(&format!("resend sent.csv --config {name}"));
-        output.assert_code(4).assert_contains("may have taken effect").assert_contains("token");
+        output.assert_code(2).assert_contains("admin scope");
     }
+    assert_eq!(cluster.get_balance(2), 100);
     cluster.run_command("burn --from 2 --amount 1 --config shop").assert_code(2);
 }
 
@@ -72,7 +69,7 @@ fn a_misspelled_optional_column_is_refused() {
     assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
 }
 
-/// Forwards each request, and pays `debit` before any transfer.
+/// Forwards each request, and pays `debit` before any resent row.
 #[derive(Clone)]
 struct DebitingProxy {
     client: Client,
@@ -84,7 +81,7 @@ impl DebitingProxy {
         let Request::Shard { shard, operation, .. } = request else {
             return Response::ClusterMap(self.client.get_map());
         };
-        if matches!(operation, Operation::Ledger(LedgerOperation::Transfer { .. })) {
+        if matches!(operation, Operation::Ledger(LedgerOperation::Resend { .. })) {
             self.client.transfer(vec![self.debit], Wait::Credited).await.unwrap();
         }
         self.client.execute(shard, operation).await.unwrap()
@@ -107,8 +104,7 @@ impl Connector for DebitingProxy {
 }
 
 #[test]
-#[should_panic(expected = "the rejection has settled the id")]
-fn known_issue_a_concurrent_debit_gets_a_resent_transfer_rejected() {
+fn a_concurrent_debit_leaves_the_id_of_a_resent_transfer_unused() {
     let cluster = TestCluster::start(INIT_FLAGS);
     let [lost, debit] = [2, 4].map(|to| Transfer {
         id: create_transfer_id(),
@@ -118,13 +114,39 @@ fn known_issue_a_concurrent_debit_gets_a_resent_transfer_rejected() {
         max_fee: 0,
     });
     let proxy = DebitingProxy { client: cluster.client.clone(), debit };
-    let status = cluster.block_on(async {
-        let client = Client::with_connector(cluster.client.get_map(), Arc::new(proxy));
-        resend_transfers(&client.with_timeout(TIMEOUT), &[lost.into()], &Default::default())
-            .await
-            .unwrap();
-        cluster.client.get_transfer(0, lost.id).await.unwrap()
+    let resend_transfer = |client: &Client| {
+        cluster.block_on(resend_transfers(client, &[lost.into()], &Default::default())).unwrap()
+    };
+    let client = cluster.block_on(async {
+        Client::with_connector(cluster.client.get_map(), Arc::new(proxy)).with_timeout(TIMEOUT)
     });
-    let is_rejected = status.is_some_and(|it| matches!(it.result, TransferResult::Rejected { .. }));
-    assert!(!is_rejected, "the rejection has settled the id");
+    assert_eq!(
+        resend_transfer(&client),
+        [ResendOutcome::Withheld(RejectReason::InsufficientFunds)]
+    );
+    assert_eq!(cluster.block_on(cluster.client.get_transfer(0, lost.id)).unwrap(), None);
+    cluster.run_json("mint --to 0 --amount 1", 0);
+    resend_transfer(&cluster.client);
+    assert_eq!([0, 2, 4].map(|id| cluster.get_balance(id)), [0, 200, 200]);
+}
+
+/// The hold stands for one whose void was lost.
+#[test]
+fn a_later_row_leaves_the_funds_of_a_payment_that_waits_for_a_void() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let [hold_id, payment, repayment, purchase] = [(); 4].map(|()| create_transfer_id());
+    let submit_hold_row = |action, row| {
+        let call = cluster.client.submit_hold_rows(action, vec![row], Wait::Saved);
+        cluster.block_on(call).unwrap()
+    };
+    let hold = Hold { id: hold_id, from: 0, to: 1, amount: 50, expires_in_ms: 3_600_000 };
+    submit_hold_row(HoldAction::Create, hold.to_row());
+    let rows = format!("{payment},0,2,1\n{repayment},2,0,1.50\n{purchase},0,3,0.50\n");
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{rows}"));
+    let report = cluster.run_json("resend sent.csv", 1);
+    let reasons = [0, 1, 2].map(|index| &report["unpaid"][index]["reason"]);
+    assert_eq!(reasons, ["insufficient_funds", "insufficient_funds", "earlier_row_unpaid"]);
+    submit_hold_row(HoldAction::Void, create_void_row(0, hold_id));
+    assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 3);
+    assert_eq!([0, 2, 3].map(|id| cluster.get_balance(id)), [100, 50, 150]);
 }

@@ -1,23 +1,29 @@
+mod accounts;
+mod closed_payees;
 mod files;
 mod payroll_rows;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::bail;
 use bursa_backup::{ResendOutcome, resend_transfers};
-use bursa_client::Client;
+use bursa_client::ClientError;
 use bursa_protocol::{
-    AccountId, AccountKey, DetailedTransfer, NewAccount, RejectReason, Transfer, TransferId,
-    TransferResult, format_account, get_asset,
+    AccountId, ClusterVersion, DetailedTransfer, RejectReason, Transfer, TransferId,
+    TransferResult, format_account,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
+use self::accounts::{RenumberedAccount, recreate_accounts};
+use self::closed_payees::{RedirectedLeg, redirect_lost_legs};
 use self::payroll_rows::RowPlanner;
 use crate::context::{ClientOptions, Context};
 use crate::exit::Exit;
 use crate::table::format_table;
+
+/// That of the operation `Resend`.
+const FIRST_VERSION: ClusterVersion = ClusterVersion(9);
 
 /// Accounts per call, so that the client's timeout does not limit the size of a file.
 const CALL_ACCOUNT_COUNT: usize = 1 << 15;
@@ -28,9 +34,27 @@ const CONCURRENT_LOOKUPS_MAX: usize = 256;
 const PRINTED_ROWS_MAX: usize = 20;
 
 const UNIDENTIFIED_REASON: &str = "possible_payroll_row";
+const HELD_BACK_REASON: &str = "earlier_row_unpaid";
+const OTHER_BATCH_REASON: &str = "paid_by_other_batch";
 
 /// By the reason of a withheld transfer.
-const ADVICE: [(&str, &str); 4] = [
+const ADVICE: [(&str, &str); 7] = [
+    (
+        RejectReason::InsufficientFunds.get_name(),
+        "Add the missing transfers that funded the payer, or repeat the lost voids of its holds and \
+         the lost closures that swept money to it. Then repeat this command.",
+    ),
+    (
+        HELD_BACK_REASON,
+        "The payer's funds are kept for its earlier rows. Have those paid, or remove them from \
+         FILE. Then repeat this command.",
+    ),
+    (
+        OTHER_BATCH_REASON,
+        "Since the loss, a batch that FILE does not list may have paid that payee. If it has \
+         replaced this row, remove the row from FILE. If both payments are meant, pass \
+         --allow-paid-payee.",
+    ),
     (
         UNIDENTIFIED_REASON,
         "It has a version 8 id, and a payroll run may pay that row under another one. Give a row \
@@ -70,6 +94,9 @@ pub struct Arguments {
     /// asset pays up to the same fraction of its fee ceiling
     #[arg(long, value_name = "AMOUNT", default_value = "0")]
     max_fee: String,
+    /// Pay a payroll row although another batch has paid its payee since the loss
+    #[arg(long)]
+    allow_paid_payee: bool,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -81,6 +108,7 @@ struct Report {
     replayed_count: usize,
     unpaid: Vec<UnpaidTransfer>,
     renumbered_accounts: Vec<RenumberedAccount>,
+    redirected_legs: Vec<RedirectedLeg>,
 }
 
 #[derive(Serialize)]
@@ -91,15 +119,10 @@ struct UnpaidTransfer {
     reason: Option<&'static str>,
 }
 
-#[derive(Serialize)]
-struct RenumberedAccount {
-    external_id: String,
-    former_id: AccountId,
-    id: AccountId,
-}
-
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let context = arguments.client.connect().await?;
+    let cluster_version = context.client.get_map().cluster_version;
+    FIRST_VERSION.require_active(cluster_version).map_err(ClientError::Request)?;
     let max_fee = context.parse_amount("--max-fee", &arguments.max_fee)?;
     context.client.fetch_assets().await?;
     let files::ListedTransfers {
@@ -110,7 +133,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     } = files::read_transfers(&context, &arguments.files, max_fee)?;
     let external_ids = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
     let external_ids = external_ids.unwrap_or_default();
-    let renumbered_accounts = recreate_accounts(&context.client, &external_ids).await?;
+    let renumbered_accounts = recreate_accounts(&context.client, &external_ids, &transfers).await?;
     let new_ids = BTreeMap::from_iter(renumbered_accounts.iter().map(|it| (it.former_id, it.id)));
     let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
     for DetailedTransfer { transfer, details } in &mut transfers {
@@ -125,11 +148,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             .for_each(|it| *it = get_new_id(*it));
     }
 
+    let redirected_legs = redirect_lost_legs(&context.client, &mut transfers).await?;
     let declarations = declarations.into_iter();
     let declarations = declarations.map(|((from, id), it)| ((get_new_id(from), id), it)).collect();
-    let planner = RowPlanner::prepare(&context.client, &mut transfers, &declarations).await?;
+    let planner = RowPlanner::prepare(
+        &context.client,
+        &mut transfers,
+        &declarations,
+        arguments.allow_paid_payee,
+    )
+    .await?;
     let outcomes = resend_transfers(&context.client, &transfers, &planner.get_plans()).await?;
-    let mut report = Report { renumbered_accounts, ..Report::default() };
+    let mut report = Report { renumbered_accounts, redirected_legs, ..Report::default() };
     let exits = transfers
         .iter()
         .zip(outcomes)
@@ -159,46 +189,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     Ok(exit)
 }
 
-/// Creates the accounts whose former ids the ledger lacks. A repetition gets the same new ids.
-async fn recreate_accounts(
-    client: &Client,
-    keys: &BTreeMap<AccountId, AccountKey>,
-) -> anyhow::Result<Vec<RenumberedAccount>> {
-    let (rows, mut lost_rows) = (Vec::from_iter(keys), Vec::new());
-    for rows in rows.chunks(CALL_ACCOUNT_COUNT) {
-        let accounts = client.get_accounts(rows.iter().map(|row| *row.0).collect()).await?;
-        for (row @ (id, AccountKey { group, external_id }), account) in rows.iter().zip(accounts) {
-            match account.map(|account| (account.external_id, account.group)) {
-                None => lost_rows.push(row),
-                Some((Some(actual), _)) if actual != *external_id => bail!(
-                    "--accounts gives account {id} the external_id {external_id:?}, but it has \
-                     {actual:?}; nothing was sent"
-                ),
-                Some((Some(_), actual)) if actual != *group => {
-                    bail!(
-                        "--accounts gives account {id} another group than it has; nothing was sent"
-                    )
-                }
-                Some(_) => {}
-            }
-        }
-    }
-    let mut renumbered = Vec::new();
-    for rows in lost_rows.chunks(CALL_ACCOUNT_COUNT) {
-        let accounts =
-            rows.iter().map(|(id, key)| NewAccount { key: (*key).clone(), asset: get_asset(**id) });
-        let created = client.open_accounts(accounts.collect()).await?;
-        renumbered.extend(rows.iter().zip(created).map(|((former_id, key), account)| {
-            RenumberedAccount {
-                external_id: key.external_id.clone(),
-                former_id: **former_id,
-                id: account.id,
-            }
-        }));
-    }
-    Ok(renumbered)
-}
-
 impl Report {
     fn add_outcome(&mut self, transfer: &Transfer, outcome: ResendOutcome) -> Exit {
         use TransferResult::{Credited, Saved};
@@ -212,6 +202,8 @@ impl Report {
                 return Exit::Done;
             }
             ResendOutcome::Unidentified => ("withheld", Some(UNIDENTIFIED_REASON), Exit::Failed),
+            ResendOutcome::HeldBack => ("withheld", Some(HELD_BACK_REASON), Exit::Failed),
+            ResendOutcome::PaidByOtherBatch => ("withheld", Some(OTHER_BATCH_REASON), Exit::Failed),
             ResendOutcome::Sent(result) => {
                 (result.get_status_name(), result.get_reason_name(), Exit::from_result(&result))
             }
@@ -223,10 +215,14 @@ impl Report {
     }
 
     fn print_summary(&self, context: &Context) -> std::io::Result<()> {
-        let Self { paid_count, replayed_count, unpaid, renumbered_accounts } = self;
+        let Self { paid_count, replayed_count, unpaid, renumbered_accounts, redirected_legs } =
+            self;
         context.print_result(self, || {
             let accounts = renumbered_accounts.iter().map(|it| {
                 [it.external_id.escape_debug().to_string(), it.former_id.to_string(), it.id.to_string()]
+            });
+            let legs = redirected_legs.iter().map(|it| {
+                [it.id.to_string(), format_account(it.closed_payee), format_account(it.to)]
             });
             let transfers = unpaid.iter().map(|it| {
                 let reason = it.reason.unwrap_or_default().into();
@@ -236,8 +232,9 @@ impl Report {
             let advice = ADVICE.iter().filter(|(reason, _)| is_reported(reason));
             let advice = String::from_iter(advice.map(|(reason, text)| format!("\n{reason}: {text}")));
             format!(
-                "{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.{advice}",
+                "{}{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.{advice}",
                 format_rows(["external_id", "former id", "new id"], accounts),
+                format_rows(["id", "closed payee", "sweep target"], legs),
                 format_rows(["id", "from", "status", "reason"], transfers),
                 unpaid.len()
             )

@@ -3,13 +3,13 @@
 //! A payroll row has several ids, and an id does not show its row. So an unused id proves a transfer
 //! unpaid only if the list says that it is no row, or which row it is.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bursa_backup::{ResendOutcome, RowPlan};
-use bursa_client::{Client, ClientError, PayrollClient};
+use bursa_client::{Client, ClientError};
 use bursa_payroll::{LostRowState, RowId, prepare_lost_rows};
 use bursa_protocol::{
-    AccountId, DetailedTransfer, RejectReason, Transfer, TransferId, is_payroll_id,
+    AccountId, DetailedTransfer, RejectReason, ResendKind, Transfer, TransferId, is_payroll_id,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -36,7 +36,7 @@ pub type Declarations = HashMap<TransferKey, Declaration>;
 #[derive(Default)]
 pub struct RowPlanner {
     /// Each with the indexes of the rows that it pays.
-    batches: Vec<(PayrollClient, Vec<usize>)>,
+    batches: Vec<(ResendKind, Vec<usize>)>,
     other_plans: BTreeMap<usize, RowPlan<'static>>,
     /// The id that pays a row in place of a listed one.
     replacements: HashMap<TransferKey, TransferId>,
@@ -48,6 +48,7 @@ impl RowPlanner {
         client: &Client,
         transfers: &mut Vec<DetailedTransfer>,
         declarations: &Declarations,
+        allows_paid_payee: bool,
     ) -> Result<Self, ClientError> {
         let mut planner = Self::default();
         let payments = planner.merge_listed_ids(transfers, declarations);
@@ -72,11 +73,17 @@ impl RowPlanner {
                 _ => {}
             }
         }
+        let listed_batches = &BTreeSet::from_iter(batches.keys().copied());
         let preparations = stream::iter(batches).map(|(batch, (indexes, rows))| async move {
-            Ok::<_, ClientError>((indexes, prepare_lost_rows(client, batch, &rows).await?))
+            let may_replace =
+                |name: &str| !allows_paid_payee && !listed_batches.contains(&(batch.0, name));
+            Ok::<_, ClientError>((
+                indexes,
+                prepare_lost_rows(client, batch, &rows, may_replace).await?,
+            ))
         });
         let mut preparations = preparations.buffer_unordered(CONCURRENT_BATCHES_MAX);
-        while let Some((indexes, (batch_client, states))) = preparations.try_next().await? {
+        while let Some((indexes, (kind, states))) = preparations.try_next().await? {
             let rows = indexes.into_iter().zip(states);
             let payable = rows.filter_map(|(index, state)| {
                 let Some(outcome) = planner.get_outcome(&transfers[index].transfer, state) else {
@@ -86,16 +93,17 @@ impl RowPlanner {
                 None
             });
             let payable = payable.collect();
-            planner.batches.push((batch_client, payable));
+            planner.batches.push((kind, payable));
         }
         planner.redirect_refunds(client, transfers).await?;
         Ok(planner)
     }
 
     pub fn get_plans(&self) -> BTreeMap<usize, RowPlan<'_>> {
-        let payments = self.batches.iter().flat_map(|(batch_client, indexes)| {
-            indexes.iter().map(|&index| (index, RowPlan::Pay(batch_client)))
-        });
+        let payments = self
+            .batches
+            .iter()
+            .flat_map(|(kind, indexes)| indexes.iter().map(|&index| (index, RowPlan::Pay(kind))));
         payments.chain(self.other_plans.clone()).collect()
     }
 
@@ -130,6 +138,7 @@ impl RowPlanner {
             LostRowState::ClaimsIncomplete => {
                 return Some(ResendOutcome::Withheld(RejectReason::BatchNotOpen));
             }
+            LostRowState::PaidByOtherBatch => return Some(ResendOutcome::PaidByOtherBatch),
             LostRowState::Payable => return None,
         };
         let record = status.event.record;

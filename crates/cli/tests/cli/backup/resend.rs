@@ -97,9 +97,9 @@ fn resend_uses_no_id_that_the_ledger_would_reject() {
         create_transfer(0, 1, BALANCE + 1),
         create_transfer(2, missing_account, 5),
         create_transfer(4, 5, 5),
-        // The log has these two in the wrong order.
-        create_transfer(6, 7, BALANCE + 5),
+        // Only each payer's own rows have to be in order. The last one funds the one before.
         create_transfer(6, 8, 5),
+        create_transfer(6, 7, BALANCE + 5),
         create_transfer(8, 6, BALANCE + 5),
     ];
     cluster.directory.write_file("sent.csv", format_csv(&transfers));

@@ -1,6 +1,6 @@
 //! Payroll rows whose payments or rejections a recovery has lost: `resend`, and the release.
 
-use bursa_protocol::{PayrollOpening, PayrollPayments};
+use bursa_protocol::{PayrollOpening, PayrollPayments, ResendKind};
 
 use super::retried_rows::{load_payroll, pay_open_batch};
 use super::*;
@@ -164,6 +164,23 @@ fn resend_pays_a_row_once_that_each_of_two_rewinds_has_lost() {
 }
 
 #[test]
+fn resend_withholds_a_row_whose_payee_another_batch_has_paid_since_the_loss() {
+    let rows = "a,2,200\nb,4,300\n";
+    let cluster = recover_after(10_000, |it| pay_and_list_rows(it, "jan", rows, "jan.csv"));
+    run_payroll(&cluster, "run", "again", "x,2,250\n").assert_code(0);
+    for _ in 0..2 {
+        cluster
+            .run_command("resend jan.csv")
+            .assert_code(1)
+            .assert_contains("paid_by_other_batch: ");
+        assert_eq!(get_balances(&cluster), [0, 25_000, 0, 30_000]);
+    }
+    assert_resent(&cluster, "jan.csv --allow-paid-payee", 1);
+    assert_resent(&cluster, "jan.csv", 0);
+    assert_eq!(get_balances(&cluster), [0, 45_000, 0, 30_000]);
+}
+
+#[test]
 fn resend_withholds_a_row_that_is_listed_with_two_amounts() {
     let cluster = recover_after(10_000, |_| {});
     list_rows(&cluster, "sent.csv", &[("a,2,200", 1), ("a,2,250", 0)]);
@@ -191,8 +208,10 @@ fn resend_and_a_run_find_a_row_under_an_id_beyond_the_limit() {
     let cluster = start_cluster("");
     let transfer =
         Transfer { id: derive_row_id("jan", "a", 40), from: 0, to: 2, amount: 100, max_fee: 0 };
-    let batch_client = cluster.client.create_payroll_client(0, "jan");
-    cluster.block_on(batch_client.resend_rows(vec![transfer])).unwrap();
+    let kind =
+        ResendKind::PayrollRows { payer: 0, batch_name: "jan".into(), expected_recovery: None };
+    let rows = [(transfer.into(), Default::default())];
+    cluster.block_on(cluster.client.resend_rows(&kind, &rows)).unwrap();
     list_rows(&cluster, "sent.csv", &[("a,2,1", 0), ("b,4,1", 30)]);
     assert_resent(&cluster, "sent.csv", 1);
     run_payroll(&cluster, "run", "jan", "a,2,1\nb,4,1\n").assert_code(0);

@@ -99,27 +99,63 @@ fn resend_replays_a_refund_that_names_the_lost_id_of_a_row() {
 }
 
 #[test]
-#[should_panic(expected = "the payment and its refund are withheld")]
-fn known_issue_resend_withholds_a_payment_and_its_refund_after_a_restored_debit() {
-    let [payment, refund, debit, mint, burn] = [(); 5].map(|()| create_transfer_id());
-    let rows = format!("{payment},0,2,10,\n{refund},2,0,6,{payment}\n{debit},0,1,6,\n");
+fn resend_pays_a_payment_and_its_refund_after_a_restored_debit() {
+    let [payment, refund, debit] = [(); 3].map(|()| create_transfer_id());
+    let rows = [
+        format!("{payment},0,2,10,\n"),
+        format!("{refund},2,0,6,{payment}\n"),
+        format!("{debit},0,1,6,\n"),
+    ];
     let resend_rows = |cluster: &TestCluster, rows: &str| {
         cluster.directory.write_file("sent.csv", format!("id,from,to,amount,refund_of\n{rows}"));
         cluster.run_command("resend sent.csv")
     };
-    let cluster = recover_after(10, |cluster| _ = resend_rows(cluster, &rows).assert_code(0));
-    let output = resend_rows(&cluster, &rows);
-    // The documented remedy.
-    let rows = format!("{mint},issuer,0,6,\n{rows}{burn},0,issuer,6,\n");
+    let cluster = recover_after(10, |it| _ = resend_rows(it, &rows.concat()).assert_code(0));
+    // Nothing is lent unless the list has both the restored debit and the repayment.
+    for other_row in &rows[1..] {
+        let output = resend_rows(&cluster, &format!("{}{other_row}", rows[0]));
+        output.assert_code(1).assert_contains("insufficient_funds");
+        assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [400, 600, 0]);
+    }
     for _ in 0..2 {
-        resend_rows(&cluster, &rows).assert_code(0);
+        resend_rows(&cluster, &rows.concat()).assert_code(0);
         assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [0, 600, 400]);
+        assert_eq!(cluster.block_on(cluster.client.audit()).unwrap().recovery_adjustment, 0);
     }
     cluster.assert_audit(1000);
-    assert!(
-        !output.stdout.contains("insufficient_funds"),
-        "the payment and its refund are withheld"
-    );
+}
+
+#[test]
+fn resend_pays_the_lost_leg_of_a_closed_payee_to_its_sweep_target() {
+    let id = create_transfer_id();
+    let text = format!("id,from,to,amount,leg_index,leg_count\n{id},0,2,1,0,2\n{id},0,1,9,1,2\n");
+    let cluster = recover_after(10, |cluster| {
+        cluster.directory.write_file("sent.csv", &text);
+        assert_resent(cluster, "sent.csv", 1);
+    });
+    cluster.block_on(cluster.client.close_account(2, 4)).unwrap();
+    for paid_count in [1, 0] {
+        let report = cluster.run_json("resend sent.csv", 0);
+        assert_eq!([&report["paid_count"], &report["redirected_legs"][0]["to"]], [paid_count, 4]);
+        assert_eq!([0, 1, 2, 4].map(|id| cluster.get_balance(id)), [0, 900, 0, 100]);
+    }
+    let status = cluster.block_on(cluster.client.get_transfer(0, id)).unwrap().unwrap();
+    assert_eq!(status.result.get_status_name(), "credited");
+}
+
+/// The new account stands for one that an earlier command created while the former id was missing.
+#[test]
+fn resend_keeps_the_new_id_of_an_account_whose_former_id_has_returned() {
+    let [external_id, _] = list_external_ids();
+    let (cluster, former_account) = drop_external_id(&external_id);
+    let [funding, payment] = [(); 2].map(|()| create_transfer_id());
+    let format_rows = |account| format!("{funding},0,{account},1\n{payment},{account},2,1\n");
+    let account = create_account(&cluster, &external_id);
+    resend_transfers(&cluster, &format_rows(account)).assert_code(0);
+    let text = format!("id,from,to,amount\n{}", format_rows(former_account));
+    cluster.directory.write_file("sent.csv", text);
+    assert_resent(&cluster, "sent.csv --accounts accounts.csv", 0);
+    assert_eq!([former_account, account, 2].map(|id| cluster.get_balance(id)), [100, 0, 100]);
 }
 
 #[test]
