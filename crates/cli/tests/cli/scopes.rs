@@ -320,6 +320,15 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         (create_batch(OWN, get_issuer_account(1)), ADMIN),
         (create_batch(get_asset_fee_account(1, 0), OWN), ADMIN),
         (GetRecoveryDetails, READ_ALL),
+        (
+            Resend {
+                kind: bursa_protocol::ResendKind::Transfers.into(),
+                transfers: create_transfers(OWN, 3),
+                details: vec![TransferDetails::default()],
+                bounds: vec![Default::default()],
+            },
+            ADMIN,
+        ),
         (ResolveAccounts { accounts: vec![OTHER] }, ANY_PAYER),
         (create_lookup("own"), ANY_PAYER),
         (create_lookup("other"), ".xxxx.x."),
