@@ -56,7 +56,25 @@ impl<T: DeserializeOwned + Send + 'static, S: Sync> FromRequest<S> for Json<T> {
 
 impl<T: DeserializeOwned + Send + 'static> Json<T> {
     pub async fn read(body: Body, memory: &Arc<ConnectionMemory>) -> Result<Self, Problem> {
-        let (body, mut reservation) = read_body(body, memory).await?;
+        let (body, reservation) = read_body(body, memory).await?;
+        Self::parse(body, reservation, memory).await
+    }
+
+    /// Returns `None` for an empty body. Over HTTP/2 or in chunks, only its end shows that.
+    pub async fn read_optional(request: Request) -> Result<Option<Self>, Problem> {
+        let memory = get_memory(request.extensions());
+        let (body, reservation) = read_body(request.into_body(), &memory).await?;
+        match body.is_empty() {
+            true => Ok(None),
+            false => Self::parse(body, reservation, &memory).await.map(Some),
+        }
+    }
+
+    async fn parse(
+        body: Vec<u8>,
+        mut reservation: Reservation,
+        memory: &Arc<ConnectionMemory>,
+    ) -> Result<Self, Problem> {
         let value_count = 1 + memchr::memchr_iter(b',', &body).count().min(VALUE_COUNT_MAX);
         reservation
             .merge(reserve_memory(memory, MemoryClass::Request, value_count * VALUE_BYTES).await?);

@@ -96,10 +96,12 @@ pub(crate) async fn refuse_undeclared_input(
         gateway.authenticator.authenticate(request.headers()).await?;
     }
     query_result?;
-    if has_undeclared_body {
-        if !declaration.needs_token {
+    if has_undeclared_body && !declaration.needs_token {
+        // Nothing is read for an anonymous client, and a body of unknown length may be empty.
+        if request.body().size_hint().lower() > 0 {
             return Err(Problem::invalid("body", "this route takes none"));
         }
+    } else if has_undeclared_body {
         // Many HTTP clients send `{}` with every POST.
         let memory = get_memory(request.extensions());
         let (body, _reservation) =

@@ -2,8 +2,7 @@
 
 use std::fmt::Display;
 
-use axum::body::HttpBody;
-use axum::extract::{FromRequest, Request, State};
+use axum::extract::{Request, State};
 use axum::response::Response;
 use bursa_protocol::{
     AccountId, Capture, DetailedHold, DetailedTransfer, Details, HOLD_LIFETIME_MS_MAX,
@@ -312,10 +311,8 @@ pub(super) async fn capture_hold(
     request: Request,
 ) -> Result<axum::Json<ResultView>, Problem> {
     let from = validate_ordinary_account("id", payer.0)?;
-    let capture = match request.body().is_end_stream() {
-        true => SingleCapture::default(),
-        false => Json::from_request(request, &()).await?.0,
-    };
+    let capture: SingleCapture =
+        Json::read_optional(request).await?.map(|it| it.0).unwrap_or_default();
     submit_row(&access, HoldAction::Capture, capture.validate("", from, id)?, wait).await
 }
 

@@ -148,6 +148,28 @@ fn a_paced_connection_completes_a_large_upload_and_its_open_transfers() {
 }
 
 #[test]
+fn a_body_that_ends_with_an_empty_frame_is_no_body() {
+    let (cluster, target) = start_node();
+    let id = create_transfer_id();
+    cluster.run_json(&format!("hold create --from 1 --to 2 --amount 1 --id {id}"), 0);
+    cluster.block_on(async {
+        let connection = Http2Connection::open(&target, &Builder::new()).await;
+        let capture_path = format!("/v1/accounts/1/holds/{id}/capture?wait=credited");
+        for (method, path, text) in [("POST", &*capture_path, "credited"), ("GET", "/healthz", "")]
+        {
+            let head = connection.create_head(method, path).body(()).unwrap();
+            let mut sender = connection.sender.clone().ready().await.unwrap();
+            let (response, mut stream) = sender.send_request(head, false).unwrap();
+            // The node starts streams in order, so it sees this one before its end.
+            connection.get_json("/v1/accounts/1").await;
+            stream.send_data(Bytes::new(), true).unwrap();
+            let (status, body) = read_response(response).await;
+            assert!(status == 200 && body.contains(text), "{path}: {status} {body}");
+        }
+    });
+}
+
+#[test]
 fn an_oversized_head_or_body_fails_only_its_stream() {
     let (cluster, target) = start_node();
     cluster.block_on(async {
