@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use anyhow::bail;
 use bursa_client::Client;
 pub use bursa_protocol::format_account;
 use bursa_protocol::{
@@ -22,18 +23,54 @@ pub enum AccountArgument {
 
 impl AccountArgument {
     pub async fn resolve_id(&self, client: &Client) -> anyhow::Result<AccountId> {
-        let external_id = match self {
-            Self::Id(id) => return Ok(*id),
-            Self::ExternalId(external_id) => external_id,
-            Self::Member(group, external_id) => {
-                let key =
-                    AccountKey { group: Some(group.clone()), external_id: external_id.clone() };
-                let name = format!("account with external id {external_id:?} in that group");
-                return Ok(client.find_account(key).await?.ok_or(NotFound(name))?.id);
+        if let Self::Member(AccountGroup::Named(name), external_id) = self {
+            // A group's name may contain the separator too.
+            for (index, _) in external_id.match_indices("/@") {
+                let group = AccountGroup::Named(format!("{name}/@{}", &external_id[..index]));
+                let other = Self::Member(group, external_id[index + 2..].into());
+                other.refuse_other_reading(&format!("group:{name}/@{external_id}"), client).await?;
             }
+        }
+        let id = self.find_id(client).await?;
+        id.ok_or_else(|| {
+            match self {
+                Self::Id(id) => create_not_found(*id),
+                Self::ExternalId(id) => NotFound(format!("account with external id {id:?}")),
+                Self::Member(_, id) => {
+                    NotFound(format!("account with external id {id:?} in that group"))
+                }
+            }
+            .into()
+        })
+    }
+
+    /// Fails if `self`, which is another way to read the argument `text`, names an account.
+    pub async fn refuse_other_reading(&self, text: &str, client: &Client) -> anyhow::Result<()> {
+        let key = match self.clone() {
+            Self::Id(_) => return Ok(()),
+            Self::ExternalId(external_id) => AccountKey::from(external_id),
+            Self::Member(group, external_id) => AccountKey { group: Some(group), external_id },
         };
-        let account = client.resolve_external_ids(vec![external_id.clone()]).await?.pop().flatten();
-        Ok(account.ok_or_else(|| NotFound(format!("account with external id {external_id:?}")))?)
+        if key.validate(client.get_shard_count()).is_ok()
+            && let Some(id) = self.find_id(client).await?
+        {
+            bail!(
+                "{text:?} is ambiguous, since account {id} has the external id {:?}; name the account by its id",
+                key.external_id
+            );
+        }
+        Ok(())
+    }
+
+    async fn find_id(&self, client: &Client) -> anyhow::Result<Option<AccountId>> {
+        Ok(match self.clone() {
+            Self::Id(id) => Some(id),
+            Self::ExternalId(id) => client.resolve_external_ids(vec![id]).await?.pop().flatten(),
+            Self::Member(group, external_id) => {
+                let key = AccountKey { group: Some(group), external_id };
+                client.find_account(key).await?.map(|account| account.id)
+            }
+        })
     }
 }
 

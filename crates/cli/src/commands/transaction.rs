@@ -49,6 +49,9 @@ async fn resolve_posting(
     let mut context = context.clone();
     let to = AccountArgument::Id(resolve_account(&context, to).await?);
     let (to, context) = (context.select_account(&to).await?, &context);
+    let readings = list_other_readings(sources);
+    try_join_all(readings.iter().map(|it| it.refuse_other_reading(sources, &context.client)))
+        .await?;
     let resolve_source = async |text: &str| {
         // An external id may contain `=`, and an amount cannot.
         let (account, max) = text.rsplit_once('=').map_or((text, None), |it| (it.0, Some(it.1)));
@@ -61,6 +64,20 @@ async fn resolve_posting(
         to,
         amount: parse_positive_amount(context, "--posting", amount)?,
     })
+}
+
+/// An external id may contain `,` and `=`. Returns the accounts that `sources` names if one of them is
+/// no separator.
+fn list_other_readings(sources: &str) -> Vec<AccountArgument> {
+    let parts = Vec::from_iter(sources.split(','));
+    let mut texts =
+        Vec::from_iter(parts.iter().filter(|it| it.contains('=')).map(|it| it.to_string()));
+    for joined in (2..=parts.len()).flat_map(|length| parts.windows(length)) {
+        let text = joined.join(",");
+        texts.extend(text.rsplit_once('=').filter(|it| !it.1.contains(',')).map(|it| it.0.into()));
+        texts.push(text);
+    }
+    texts.iter().filter_map(|text| text.parse().ok()).collect()
 }
 
 async fn resolve_account(context: &Context, text: &str) -> anyhow::Result<AccountId> {

@@ -189,3 +189,22 @@ fn bad_input_names_its_cause_and_changes_nothing() {
     }
     assert_eq!(cluster.block_on(cluster.client.get_events(1, 0, 10)), Ok(Vec::new()));
 }
+
+#[test]
+fn an_account_argument_with_two_readings_is_refused() {
+    let cluster = TestCluster::start(FUNDED);
+    for arguments in ["card card=42 smith smith,1 plain", "b/@c --group a", "c --group a/@b"] {
+        cluster.run_json(&format!("account create {arguments}"), 0);
+    }
+    for name in ["card", "card=42", "smith", "plain"] {
+        cluster.run_json(&format!("transfer --from 0 --to @{name} --amount 10"), 0);
+    }
+    for sources in ["@card=42", "@smith,1", "@smith,1=5", "@plain,@card=42", "group:a/@b/@c"] {
+        let output = cluster.run_command(&format!("transaction --posting {sources} 2 5"));
+        output.assert_code(2).assert_contains("ambiguous");
+    }
+    for sources in ["@card=42=5", "@plain=6", "@card=43"] {
+        cluster.run_json(&format!("transaction --posting {sources} 2 5"), 0);
+    }
+    assert_eq!(cluster.get_balance(2), 11_500);
+}
