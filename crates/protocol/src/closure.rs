@@ -44,6 +44,9 @@ pub struct Closure {
     pub blocked_by: Option<SweepBlocker>,
 }
 
+/// From this version on, a spending limit blocks a sweep, and a restored seizure is no sweep.
+pub const CLOSING_RULES_VERSION: crate::ClusterVersion = crate::ClusterVersion(9);
+
 /// Why a balance cannot be swept until someone acts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -52,6 +55,8 @@ pub enum SweepBlocker {
     AccountFrozen,
     /// Repeat the request with another `sweep_to`.
     SweepTargetClosed,
+    /// Remove the spending limit that the account got after its closure began.
+    AccountLimited,
 }
 
 /// The request has changed nothing.
@@ -86,6 +91,7 @@ impl SweepBlocker {
         match self {
             Self::AccountFrozen => "account_frozen",
             Self::SweepTargetClosed => "sweep_target_closed",
+            Self::AccountLimited => "account_limited",
         }
     }
 }

@@ -1,6 +1,8 @@
 //! The rules that every debit must meet, each function in the order of precedence.
 
-use bursa_protocol::{AccountId, Amount, RejectReason, SUPPLY_MAX, Transfer, have_same_asset};
+use bursa_protocol::{
+    AccountId, AccountStatus, Amount, RejectReason, SUPPLY_MAX, Transfer, have_same_asset,
+};
 
 use super::balance_overlay::BalanceIndex;
 use super::balances::EntryBalances;
@@ -72,10 +74,15 @@ impl<'a> BalanceRules<'a> {
         refunds: &Refunds,
     ) -> Result<(), RejectReason> {
         let transfer = &context.attempt.transfer;
-        // A closing account's holds can still be captured.
+        // A closing account's holds can still be captured, and its money seized until it is swept.
+        let may_pay_while_closing = || {
+            matches!(context.role, Role::Capture { .. })
+                || context.is_seizure()
+                    && self.ledger.closures.get_status(transfer.from) == AccountStatus::Closing
+        };
         if let Some(closed) = self.closed
             && (closed.contains(transfer.to)
-                || closed.contains(transfer.from) && !matches!(context.role, Role::Capture { .. }))
+                || closed.contains(transfer.from) && !may_pay_while_closing())
         {
             return Err(RejectReason::AccountClosed);
         }

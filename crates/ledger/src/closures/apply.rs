@@ -79,8 +79,15 @@ impl Ledger {
 
     /// `account` must be closing.
     pub(crate) fn find_sweep_blocker(&self, account: AccountId) -> Option<SweepBlocker> {
-        if self.accounts.is_frozen(account) && !self.closures.may_sweep_frozen(account) {
+        let is_by_admin = self.closures.may_sweep_frozen(account);
+        let limits = self.spending_limits.get(account).map(|it| it.limits).unwrap_or_default();
+        if self.accounts.is_frozen(account) && !is_by_admin {
             Some(SweepBlocker::AccountFrozen)
+        } else if limits != DebitLimits::default()
+            && !is_by_admin
+            && self.get_cluster_version() >= CLOSING_RULES_VERSION
+        {
+            Some(SweepBlocker::AccountLimited)
         } else {
             let is_closed = self.closures.is_closed(self.get_closed_account(account).sweep_to);
             is_closed.then_some(SweepBlocker::SweepTargetClosed)

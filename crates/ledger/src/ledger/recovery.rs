@@ -512,8 +512,11 @@ impl Ledger {
         let is_capture = details.first_payer.is_none()
             && self.end_open_hold(debit.from, debit.id, HoldState::Captured, records)?;
         let sweep_to = self.closures.get_account(debit.from).map(|account| account.sweep_to);
-        // A closing account pays only captures and sweeps.
-        if !is_capture && details.first_payer.is_none() && sweep_to == Some(debit.to) {
+        let is_seizure =
+            details.is_seizure && self.cluster_version >= bursa_protocol::CLOSING_RULES_VERSION;
+        // A closing account pays only captures, seizures and sweeps.
+        if !is_capture && !is_seizure && details.first_payer.is_none() && sweep_to == Some(debit.to)
+        {
             self.closures.add_sweep(debit.from, debit.amount, Some((destination, sequence)));
         }
         let balance = self.accounts.get_balance_mut(receipt.from).expect("it was prepared");

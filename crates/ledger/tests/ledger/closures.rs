@@ -578,3 +578,64 @@ fn a_closure_takes_4_blocks_at_most_and_one_more_if_its_last_sweep_waits_for_win
         assert_eq!(block_counts.max(), Some(expected), "quota is {quota}");
     }
 }
+
+/// Account 0 closes toward account 1, and holds its whole balance until [`void_hold`].
+fn start_closure_with_hold() -> Cluster {
+    let mut cluster = Cluster::new(3, 100);
+    for shard in &mut cluster.shards {
+        shard.leader.as_mut().unwrap().set_cluster_version(ClusterVersion::LATEST);
+    }
+    cluster.run_blocks(2);
+    let hold = Transfer { max_fee: 3_600_000, ..create_transfer(1, 0, 1, BALANCE) };
+    assert_eq!(execute_hold(&mut cluster, HoldAction::Create, hold), "held");
+    start_closure(&mut cluster, 0, 1);
+    cluster
+}
+
+fn void_hold(cluster: &mut Cluster) {
+    let row = create_void_row(0, create_transfer(1, 0, 1, BALANCE).id);
+    assert_eq!(execute_hold(cluster, HoldAction::Void, row), "voided");
+    cluster.run_blocks(6);
+}
+
+fn seize_money(cluster: &mut Cluster, id: u64, to: AccountId, amount: Amount) -> &'static str {
+    let seizure = DetailedTransfer::from(create_transfer(id, 0, to, amount)).into_seizure();
+    let (transfers, details, wait) =
+        (vec![seizure.transfer], vec![seizure.details], Wait::Credited);
+    let request =
+        cluster.submit(0, LedgerOperation::Movements { action: None, transfers, details, wait });
+    get_outcomes(&cluster.wait_for_results(request))[0]
+}
+
+#[test]
+fn the_money_of_a_closing_account_can_be_seized_until_it_is_swept() {
+    let mut cluster = start_closure_with_hold();
+    set_frozen(&mut cluster, 0);
+    void_hold(&mut cluster);
+    assert_eq!(pay_account(&mut cluster, 2, 0, 2), "account_closed");
+    assert_eq!(seize_money(&mut cluster, 3, 2, BALANCE - 1), "credited");
+    assert_eq!(seize_money(&mut cluster, 4, 3, 1), "credited");
+    wait_until_closed(&mut cluster, 0);
+    assert_eq!(get_closure(&mut cluster, 0).swept, 0);
+    assert_eq!(seize_money(&mut cluster, 5, 2, 1), "account_closed");
+    assert_eq!([1, 2].map(|id| cluster.get_balance(id)), [BALANCE, 2 * BALANCE - 1]);
+    assert!(cluster.run_audit(1).is_ok());
+}
+
+#[test]
+fn a_limit_that_is_set_during_a_closure_blocks_the_sweep_until_it_is_cleared() {
+    let mut cluster = start_closure_with_hold();
+    let set_limit = |cluster: &mut Cluster, version, day| {
+        let limits = DebitLimits([day, None]);
+        let response =
+            cluster.execute(0, LedgerOperation::SetLimits { account: 0, version, limits });
+        assert!(matches!(response, Response::Limits(_)), "{response:?}");
+    };
+    set_limit(&mut cluster, 0, Some(10));
+    void_hold(&mut cluster);
+    let Closure { balance, blocked_by, .. } = get_closure(&mut cluster, 0);
+    assert_eq!((balance, blocked_by), (BALANCE, Some(SweepBlocker::AccountLimited)));
+    set_limit(&mut cluster, 1, None);
+    wait_until_closed(&mut cluster, 0);
+    assert_eq!(cluster.get_balance(1), 2 * BALANCE);
+}

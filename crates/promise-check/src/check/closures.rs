@@ -33,7 +33,9 @@ fn check_event(history: &History, located: LocatedEvent, report: &mut Report) {
         }
         (AccountStatus::Open, kind) => kind != EventKind::AccountClosed && !is_sweep,
         (AccountStatus::Closing, EventKind::Debit) => {
-            is_sweep || history.find_event(EventKind::HoldCaptured, event.key()).is_some()
+            is_sweep
+                || event.is_seizure
+                || history.find_event(EventKind::HoldCaptured, event.key()).is_some()
         }
         // The account's own shard has committed the closure, so only receipts still arrive.
         (AccountStatus::Closing, EventKind::Credit) => event.sequence.is_some(),

@@ -1,4 +1,4 @@
-//! Checks account closures: only a sweep debits a closing account, and a closed one stays empty.
+//! Checks account closures: a closing account makes no new payment, and a closed one stays empty.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -48,8 +48,13 @@ impl Checker {
             && self.closures.is_requested(record)
     }
 
-    /// Checks `record` against the model before it.
-    pub(super) fn check_closure_rules(&mut self, shard: ShardId, record: &Record) -> Verdict {
+    /// Checks `event` against the model before it.
+    pub(super) fn check_closure_rules(
+        &mut self,
+        shard: ShardId,
+        event: &bursa_protocol::Event,
+    ) -> Verdict {
+        let record = &event.record;
         let (payer_status, payee_status) =
             (self.get_status(record.from), self.get_status(record.to));
         let is_allowed = match record.kind {
@@ -57,7 +62,9 @@ impl Checker {
                 let may_pay = match payer_status {
                     AccountStatus::Open => !self.is_sweep(record),
                     AccountStatus::Closing => {
-                        self.is_allowed_sweep(record) || self.is_capture(record)
+                        self.is_allowed_sweep(record)
+                            || self.is_capture(record)
+                            || event.details.is_seizure
                     }
                     AccountStatus::Closed => false,
                 };
@@ -156,7 +163,8 @@ impl Checker {
                 self.model.get_account(account).filter(|it| it.status == AccountStatus::Closing)?;
             let target = self.find_sweep_target(account)?;
             let is_refused = self.may_be_refused(self.model.get_shard(account), target);
-            let is_blocked = state.held > 0 || state.balance > 0 && (state.frozen || is_refused);
+            let is_restricted = state.frozen || self.limits.may_have_limit(account);
+            let is_blocked = state.held > 0 || state.balance > 0 && (is_restricted || is_refused);
             (!is_blocked).then(|| format!("account {account} is still {state:?}"))
         })
     }

@@ -258,7 +258,7 @@ impl Checker {
     }
 
     fn append_event(&mut self, shard: ShardId, event: Event) -> Verdict {
-        self.check_closure_rules(shard, &event.record)?;
+        self.check_closure_rules(shard, &event)?;
         self.freezes.check_record(&event.record)?;
         self.check_spending_limit(shard, &event)?;
         let is_checked =

@@ -75,6 +75,7 @@ fn format_closure(context: &Context, closure: &Closure) -> String {
     }
     lines.push(match closure.blocked_by {
         Some(SweepBlocker::AccountFrozen) => "blocked: the account is frozen; unfreeze it".into(),
+        Some(SweepBlocker::AccountLimited) => "blocked: the account has a spending limit; clear it".into(),
         Some(SweepBlocker::SweepTargetClosed) => format!(
             "blocked: account {sweep_to} is closing or closed; repeat `account close` with another --sweep-to"
         ),
