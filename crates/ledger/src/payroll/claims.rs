@@ -12,7 +12,7 @@ use super::decide::needs_release;
 use crate::entry::AccountUpdate;
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
-use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryUsage};
+use crate::payroll::{BatchDebits, BatchKey, BatchUpdate, MemoryReservation};
 
 /// The encoding of a batch's update without its name and claims, and that of an isolated claim.
 const UPDATE_BYTES_MAX: usize = 64;
@@ -57,7 +57,7 @@ pub struct EntryClaims {
     /// By payer, the key and the amount of each resent row.
     resent_debits: BTreeMap<AccountId, Vec<(DebitKey, Amount)>>,
     /// The memory that the entry's other payroll updates may take.
-    pub reserved: MemoryUsage,
+    pub reserved: MemoryReservation,
     /// An upper bound on the size of the updates for `debits`.
     pub encoded_bytes: usize,
     /// The batches whose draft or run the entry writes, each with whether it only stores pages.
@@ -138,18 +138,18 @@ impl EntryClaims {
         let may_pay = match tag.origin {
             Origin::Resend if is_claimed => return Err(RejectReason::PayeeAlreadyPaid),
             Origin::Resend => return Ok(false),
-            Origin::Client { pays_pending } => pays_pending || !needs_release(ledger),
+            Origin::Client { pays_pending } => {
+                (pays_pending || !needs_release(ledger))
+                    && !ledger.payroll.get_usage().is_exhausted(payer, &self.reserved)
+            }
             // A row may have waited for its destination since before the run was cancelled.
+            // No memory limit stops it: the run was accepted, and frees its payments when it ends.
             Origin::Run { id, .. } => ledger.payroll.runs.is_paying(&tag.key, id),
         };
         let has_all_claims = || {
             ledger.payroll.get_record(&tag.key).is_some_and(|record| record.batch.has_all_claims)
         };
-        if claims.is_none()
-            || !may_pay
-            || self.resent_debits.contains_key(&payer)
-            || ledger.payroll.get_usage().is_exhausted(payer)
-        {
+        if claims.is_none() || !may_pay || self.resent_debits.contains_key(&payer) {
             Err(RejectReason::BatchNotOpen)
         } else if tag.allows_repeated_payee || is_injected(InjectedBug::PayeeClaimIgnored) {
             Ok(!is_claimed)

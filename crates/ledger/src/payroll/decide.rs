@@ -7,7 +7,7 @@ use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::operations::check_range;
 use crate::ledger::Ledger;
 use crate::payroll::{
-    BatchKey, BatchRecord, BatchUpdate, Cutoffs, MemoryUsage, PayeeSet, get_chunk_bytes,
+    BatchKey, BatchRecord, BatchUpdate, Cutoffs, MemoryReservation, PayeeSet, get_chunk_bytes,
 };
 
 /// Claims and rows are checked for expiry once in this many blocks.
@@ -62,7 +62,7 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
 pub fn plan_request(
     ledger: &Ledger,
     header: &mut Header,
-    reserved: &mut MemoryUsage,
+    reserved: &mut MemoryReservation,
     request: PayrollRequest,
 ) -> Result<PayrollResponse, String> {
     if request.is_write() && request.expected_recovery != ledger.get_last_recovery() {
@@ -75,7 +75,7 @@ pub fn plan_request(
     let is_open = batches.get_claims(&key).is_some();
     let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
     let reserve_bytes =
-        |reserved: &mut MemoryUsage, bytes| reserve_memory(ledger, reserved, key.0, bytes);
+        |reserved: &mut MemoryReservation, bytes| reserve_memory(ledger, reserved, key.0, bytes);
     let updates = match request.action {
         PayrollAction::Pay { .. } | PayrollAction::Resend { .. } => {
             unreachable!("payments go with the transfers")
@@ -213,7 +213,7 @@ pub fn plan_request(
 /// Adds `bytes` to the `reserved` memory of the entry, unless that exceeds the limit of `payer`.
 pub(super) fn reserve_memory(
     ledger: &Ledger,
-    reserved: &mut MemoryUsage,
+    reserved: &mut MemoryReservation,
     payer: AccountId,
     bytes: u64,
 ) -> Result<(), String> {

@@ -15,4 +15,4 @@ pub use self::apply::{BatchDebits, BatchUpdate};
 pub use self::rows::get_chunk_bytes;
 pub use self::state::{BatchKey, BatchRecord, PayeeSet, PayrollBatches};
 pub use self::timeline::Cutoffs;
-pub use self::usage::MemoryUsage;
+pub use self::usage::{MemoryReservation, MemoryUsage};

@@ -2,19 +2,22 @@
 //!
 //! A payer's limit grows with its money, since a real row pays at least one minor unit. So a token
 //! for an empty account can take little, and cannot take what funded payers need. No payer takes more
-//! than half of the room that the others leave.
+//! than half of the room that the others leave. The room is the least that the shard or any of its
+//! nodes has, and no rule for a payer exceeds it.
+//!
+//! Only a leader checks the limits, before it accepts a write. So state above them still applies.
 
 use std::collections::BTreeMap;
 
 use bursa_protocol::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
 
-/// What a payer gets whatever the others use.
-const GUARANTEED_BYTES: u64 = 256 << 10;
+/// The last `SMALL_PAYER_RESERVE_BYTES` of the room are only for payers of at most `SMALL_PAYER_BYTES`.
+const SMALL_PAYER_BYTES: u64 = 256 << 10;
+const SMALL_PAYER_RESERVE_BYTES: u64 = 32 << 20;
 
-/// What a payer gets without money, while the shard uses less than `UNFUNDED_SHARD_BYTES_MAX`.
-const UNFUNDED_BYTES_MAX: u64 = 8 << 20;
-const UNFUNDED_SHARD_BYTES_MAX: u64 = 128 << 20;
+/// Pairs of the bytes that a payer gets without money, and the bytes that must then remain free.
+const UNFUNDED_LIMITS: [(u64, u64); 2] = [(8 << 20, 896 << 20), (SMALL_PAYER_BYTES, 512 << 20)];
 
 /// For each minor unit that the payer holds or has paid through batches. It covers a row in a
 /// draft, in its run and in the guards.
@@ -35,40 +38,60 @@ struct PayerUsage {
     paid_total: Amount,
 }
 
+/// The memory that the entry being built may add to a [`MemoryUsage`].
+#[derive(Clone, Default)]
+pub struct MemoryReservation {
+    added: MemoryUsage,
+    /// What the fullest of the shard's nodes has free for batches. `None` is no limit.
+    pub node_free_bytes: Option<u64>,
+}
+
 impl MemoryUsage {
     /// Adds `bytes` to `reserved`, an overlay on `self`, unless that exceeds a limit.
     pub fn reserve_bytes(
         &self,
-        reserved: &mut Self,
+        reserved: &mut MemoryReservation,
         payer: AccountId,
         balance: Amount,
         bytes: u64,
     ) -> Result<(), String> {
         let usage = self.get_payer(payer);
-        let payer_bytes = usage.bytes + reserved.get_payer(payer).bytes + bytes;
+        let used_bytes = usage.bytes + reserved.added.get_payer(payer).bytes;
+        let free_bytes = (SHARD_BYTES_MAX.saturating_sub(self.total_bytes))
+            .min(reserved.node_free_bytes.unwrap_or(u64::MAX))
+            .saturating_sub(reserved.added.total_bytes);
+        let room_bytes = free_bytes + used_bytes;
+        let share_bytes = (room_bytes / 2)
+            .min(room_bytes.saturating_sub(SMALL_PAYER_RESERVE_BYTES))
+            .max(SMALL_PAYER_BYTES.min(room_bytes));
+
         let money = balance.saturating_add(usage.paid_total);
         let funded_bytes = money.saturating_mul(BYTES_PER_MINOR_UNIT).min(PAYER_BYTES_MAX);
-        let shard_bytes = self.total_bytes + reserved.total_bytes + bytes;
-        let own_limit = match shard_bytes < UNFUNDED_SHARD_BYTES_MAX {
-            true => funded_bytes.max(UNFUNDED_BYTES_MAX),
-            false => funded_bytes,
-        };
-        let room_bytes = SHARD_BYTES_MAX.saturating_sub(shard_bytes - payer_bytes);
-        let limit = own_limit.min(room_bytes / 2).max(GUARANTEED_BYTES);
+        let unfunded = UNFUNDED_LIMITS.iter().find(|(_, free_min)| free_bytes >= free_min + bytes);
+        let own_bytes = funded_bytes.max(unfunded.map_or(0, |&(limit, _)| limit));
+
+        let (payer_bytes, limit) = (used_bytes + bytes, own_bytes.min(share_bytes));
         if payer_bytes > limit {
+            let remedy = match own_bytes < share_bytes.min(PAYER_BYTES_MAX) {
+                true => "fund the account, cancel a draft,",
+                false => "cancel a draft,",
+            };
             return Err(format!(
                 "the payroll batches of account {payer} would take {payer_bytes} bytes of its \
-                 shard's memory, but its limit is {limit}; fund the account, cancel a draft, or wait for the rows \
-                 and payees of earlier batches to expire"
+                 shard's memory, but its limit is {limit} while the shard and its nodes have \
+                 {free_bytes} bytes free; {remedy} or wait for the rows and payees of earlier \
+                 batches to expire"
             ));
         }
-        reserved.add_bytes(payer, bytes);
+        reserved.added.add_bytes(payer, bytes);
         Ok(())
     }
 
-    /// Whether the payer's debits may claim no further payee.
-    pub fn is_exhausted(&self, payer: AccountId) -> bool {
+    /// Whether the rows that a client sends itself for `payer` may claim no further payee.
+    pub fn is_exhausted(&self, payer: AccountId, reserved: &MemoryReservation) -> bool {
         self.get_payer(payer).bytes > PAYER_BYTES_MAX
+            || self.total_bytes > SHARD_BYTES_MAX
+            || reserved.node_free_bytes == Some(0)
     }
 
     pub(super) fn add_bytes(&mut self, payer: AccountId, bytes: u64) {
@@ -100,19 +123,28 @@ mod tests {
 
     /// Takes all that `payer` may have, and returns its size.
     fn fill_quota(usage: &mut MemoryUsage, payer: AccountId, balance: Amount) -> u64 {
-        let mut reserved = MemoryUsage::default();
-        while usage.reserve_bytes(&mut reserved, payer, balance, GUARANTEED_BYTES).is_ok() {}
-        usage.add_bytes(payer, reserved.total_bytes);
-        reserved.total_bytes
+        fill_quota_on_node(usage, payer, balance, None)
+    }
+
+    fn fill_quota_on_node(
+        usage: &mut MemoryUsage,
+        payer: AccountId,
+        balance: Amount,
+        node_free_bytes: Option<u64>,
+    ) -> u64 {
+        let mut reserved = MemoryReservation { node_free_bytes, ..Default::default() };
+        while usage.reserve_bytes(&mut reserved, payer, balance, SMALL_PAYER_BYTES).is_ok() {}
+        usage.add_bytes(payer, reserved.added.total_bytes);
+        reserved.added.total_bytes
     }
 
     #[test]
-    fn empty_accounts_leave_a_funded_payer_its_whole_quota() {
+    fn any_number_of_empty_accounts_leaves_a_funded_payer_its_whole_quota() {
         let mut usage = MemoryUsage::default();
-        assert_eq!(fill_quota(&mut usage, 0, 0), UNFUNDED_BYTES_MAX);
-        (1..1000).for_each(|payer| _ = fill_quota(&mut usage, payer, 0));
-        assert!(usage.total_bytes < UNFUNDED_SHARD_BYTES_MAX + 1000 * GUARANTEED_BYTES);
-        assert_eq!(fill_quota(&mut usage, 1000, Amount::MAX), PAYER_BYTES_MAX);
+        assert_eq!(fill_quota(&mut usage, 0, 0), 8 << 20);
+        (1..20_000).for_each(|payer| _ = fill_quota(&mut usage, payer, 0));
+        assert_eq!(usage.total_bytes, SHARD_BYTES_MAX / 2);
+        assert_eq!(fill_quota(&mut usage, 20_000, Amount::MAX), PAYER_BYTES_MAX);
     }
 
     #[test]
@@ -126,7 +158,32 @@ mod tests {
     fn a_full_shard_still_takes_a_small_payroll() {
         let mut usage = MemoryUsage::default();
         (0..16).for_each(|payer| _ = fill_quota(&mut usage, payer, Amount::MAX));
-        assert!(usage.total_bytes <= SHARD_BYTES_MAX + 8 * GUARANTEED_BYTES);
-        assert_eq!(fill_quota(&mut usage, 16, Amount::MAX), GUARANTEED_BYTES);
+        assert_eq!(fill_quota(&mut usage, 16, Amount::MAX), SMALL_PAYER_BYTES);
+    }
+
+    #[test]
+    fn any_number_of_funded_payers_stays_within_the_limit_of_the_shard() {
+        let mut usage = MemoryUsage::default();
+        (0..20_000).for_each(|payer| _ = fill_quota(&mut usage, payer, Amount::MAX));
+        assert_eq!(usage.total_bytes, SHARD_BYTES_MAX);
+    }
+
+    #[test]
+    fn the_shards_of_a_node_share_its_limit() {
+        let (mut shards, mut node_free_bytes) = (vec![MemoryUsage::default(); 8], 1 << 30);
+        for payer in 0..1000 {
+            let usage = &mut shards[payer as usize % 8];
+            node_free_bytes -= fill_quota_on_node(usage, payer, Amount::MAX, Some(node_free_bytes));
+        }
+        assert_eq!(shards.iter().map(|it| it.total_bytes).sum::<u64>(), 1 << 30);
+    }
+
+    #[test]
+    fn a_shard_above_its_limit_refuses_only_until_state_is_removed() {
+        let mut usage = MemoryUsage::default();
+        usage.add_bytes(0, 2 * SHARD_BYTES_MAX);
+        assert_eq!([0, 1].map(|payer| fill_quota(&mut usage, payer, Amount::MAX)), [0, 0]);
+        usage.remove_bytes(0, 2 * SHARD_BYTES_MAX);
+        assert_eq!(fill_quota(&mut usage, 1, Amount::MAX), PAYER_BYTES_MAX);
     }
 }

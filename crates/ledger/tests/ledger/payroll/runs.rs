@@ -1,5 +1,7 @@
 //! Drafts, and the runs that a shard reserves and pays by itself.
 
+mod memory;
+
 use super::*;
 
 const DAY_MS: u64 = PAYROLL_REPEAT_INTERVAL_MS;
