@@ -1,5 +1,6 @@
 //! The state of the whole cluster, assembled from one status request per node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -113,6 +114,17 @@ impl Overview {
         statuses.flat_map(|status| {
             status.history.retained_histories.iter().map(|&id| (status.node, id))
         })
+    }
+
+    /// Returns the witnesses that each shard's leader waits for, where there are any.
+    pub fn get_witness_waits(&self) -> BTreeMap<ShardId, Vec<ShardId>> {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let waits = statuses.flat_map(|status| {
+            status.get_witness_waits().into_iter().filter(|&(shard, _)| {
+                self.leaders[shard as usize].as_ref().is_some_and(|it| it.node == status.node)
+            })
+        });
+        waits.collect()
     }
 
     /// Sums one field of the summary over the shards that have a leader.

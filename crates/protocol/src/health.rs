@@ -46,7 +46,8 @@ pub enum ShardHealth {
     Degraded,
     /// It has a leader, and a damaged file or archived object that is not repaired yet.
     Damaged,
-    /// It has a leader, but is closed, has halted a pair, is stalled, or has no disk space.
+    /// It has a leader, but is closed, has halted a pair, is stalled, has no disk space, or waits for
+    /// a witness.
     Refusing,
     Leaderless,
     /// Its replicas hold conflicting commits, and have stopped until `recover-shard`.
@@ -61,11 +62,12 @@ impl ClusterHealth {
     /// `statuses` are those of the nodes that answered. They need not be of one moment.
     pub fn new<'a>(map: &ClusterMap, statuses: impl IntoIterator<Item = &'a NodeStatus>) -> Self {
         let mut groups = vec![Group::default(); map.placement.len()];
-        let mut fit_node_count = 0;
+        let (mut fit_node_count, mut witness_waits) = (0, Vec::new());
         for status in statuses.into_iter().filter(|status| map.is_member(status.node)) {
             // Without the archive, an id that is as old as archived history cannot be checked.
             fit_node_count +=
                 usize::from(status.is_fit() && status.history.archive_error.is_none());
+            witness_waits.extend(status.get_witness_waits().keys().map(|&it| (status.node, it)));
             for replica in &status.replicas {
                 if let Some(group) = groups.get_mut(replica.shard as usize) {
                     group.0.push((status, replica));
@@ -74,9 +76,15 @@ impl ClusterHealth {
         }
         let replica_count = map.get_replica_count().get();
         let replica_counts = replica_count.min(map.list_active_nodes().count())..=replica_count;
-        let shards: Vec<_> = (groups.iter().zip(&map.placement))
+        let mut shards: Vec<_> = (groups.iter().zip(&map.placement))
             .map(|(group, placement)| group.get_health(placement, &replica_counts))
             .collect();
+        for (node, shard) in witness_waits {
+            let leader = groups.get(shard as usize).and_then(Group::get_leader);
+            if leader.is_some_and(|(status, _)| status.node == node) {
+                shards[shard as usize] = ShardHealth::Refusing;
+            }
+        }
         let node_verdict = match fit_node_count == map.get_members().count() {
             true => HealthVerdict::Healthy,
             false => HealthVerdict::Degraded,

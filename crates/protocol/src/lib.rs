@@ -43,6 +43,7 @@ mod spending_limits;
 mod survey;
 mod transfer;
 pub mod wire;
+mod witness_waits;
 
 pub use access::*;
 pub use account::*;
@@ -83,6 +84,7 @@ pub use shard_status::*;
 pub use spending_limits::*;
 pub use survey::*;
 pub use transfer::*;
+pub use witness_waits::*;
 
 /// Index of a shard, in `0..shard_count`.
 pub type ShardId = u32;

@@ -1,5 +1,6 @@
 //! What a node's replicas may read of it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use crate::bulk::BulkBudget;
 use crate::node_map::NodeMap;
 use crate::peers::Peers;
 use crate::permits::Permits;
+use crate::raft_types::IncarnationDigest;
 use crate::router::Router;
 use crate::state_machine::{StateMachine, StateStore};
 use crate::wal_status::WalStatus;
@@ -63,6 +65,8 @@ pub struct NodeContext {
     pub continuity: Continuity,
     /// Changes at every start that is not [`Continuity::Continued`].
     pub wal_nonce: u64,
+    /// The node file stores them, so that a process restart neither ends nor begins a wait for witnesses.
+    pub checked_incarnations: Arc<BTreeMap<ShardId, Vec<IncarnationDigest>>>,
     pub peers: Peers,
     pub router: Router,
     /// Absent until it has been measured.

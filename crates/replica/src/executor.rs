@@ -56,13 +56,14 @@ impl ShardExecutor {
     fn with_replica(mut replica: LocalReplica, context: &NodeContext) -> Self {
         let retention_log = RetentionLog::new(replica.rng.random());
         let reads = ReadService::new(replica.consensus.query_nonce);
+        let peer_check = PeerCheck::new(replica.shard, context);
         replica.initialize(context);
         Self {
             replica,
             verifier: Verifier::default(),
             leader_checker: LeaderChecker::default(),
             epoch_guard: EpochGuard::default(),
-            peer_check: PeerCheck::default(),
+            peer_check,
             recovery: ShardRecovery::default(),
             retention_log,
             follower_delivery: FollowerDelivery::default(),
@@ -106,7 +107,7 @@ impl ShardExecutor {
 
     fn poll_peer_check(&mut self, context: &NodeContext) {
         self.peer_check.poll(&mut self.replica, context);
-        if !self.peer_check.is_awaiting_peers(&self.replica) {
+        if !self.peer_check.is_holding_requests(&self.replica) {
             self.resubmit_held_requests(context);
         }
     }
@@ -198,7 +199,10 @@ impl ShardExecutor {
                         .for_each(|&peer| pipeline.handle_peer_leader_change(peer, context))
                 });
             }
-            ShardInput::LostNodes(nodes) => self.verifier.declare_lost_nodes(&self.replica, nodes),
+            ShardInput::LostNodes(nodes) => {
+                self.peer_check.declare_lost_nodes(&self.replica, &nodes);
+                self.verifier.declare_lost_nodes(&self.replica, nodes)
+            }
             ShardInput::Abandon => {
                 self.replica.record_evidence(StateLossEvidence::Replaced, context)
             }

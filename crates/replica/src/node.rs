@@ -24,8 +24,8 @@ use std::time::Duration;
 
 use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
-    BackupProgress, ClusterMap, NodeId, NodeStatus, ProcessUsage, Request, RequestError, Response,
-    ShardId, Time,
+    BackupProgress, ClusterMap, Extensions, NodeId, NodeStatus, ProcessUsage, Request,
+    RequestError, Response, ShardId, Time, WitnessWaits,
 };
 use bursa_storage::{HistoryView, StorageError};
 
@@ -376,6 +376,10 @@ impl Node {
         let are_writes_failing = self.file_writer.are_writes_failing()
             || self.map_gossip.write_failures.is_persistent()
             || summaries.iter().any(|summary| summary.are_writes_failing);
+        let waiting_leaders = summaries.iter().filter(|it| !it.awaited_witnesses.is_empty());
+        let waits = waiting_leaders.map(|it| (it.status.shard, it.awaited_witnesses.clone()));
+        let mut extensions = Extensions::default();
+        extensions.insert(&WitnessWaits(waits.collect()));
         NodeStatus {
             node,
             ready: can_serve && !services.health.is_unready(now.monotonic),
@@ -399,7 +403,7 @@ impl Node {
                 .collect(),
             versions: self.get_versions(),
             cluster_version: map.cluster_version,
-            extensions: Default::default(),
+            extensions,
         }
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use bursa_protocol::wire::{encode_value, take_value};
 use bursa_protocol::{ClusterMap, ClusterVersion, NodeId, ShardId};
@@ -13,6 +14,8 @@ use bursa_storage::{
 };
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
+
+use crate::raft_types::IncarnationDigest;
 
 pub const NODE_FILE: &str = "node";
 
@@ -33,6 +36,9 @@ pub struct NodeFile {
     pub owner: Option<(Uuid, NodeId)>,
     /// The other files may be of this version, so a binary that lacks it must not open them.
     pub fence: ClusterVersion,
+    /// For each shard, the members' incarnations at its last peer check. An outdated list only makes
+    /// the shard wait for its witnesses.
+    pub checked_incarnations: Arc<BTreeMap<ShardId, Vec<IncarnationDigest>>>,
 }
 
 /// What the file starts with in every format. The unused fields held watermarks until format 6.
@@ -66,6 +72,7 @@ impl NodeFile {
                         recovery_terms: take_value(&mut input).unwrap_or_default(),
                         owner: take_value(&mut input).unwrap_or_default(),
                         fence: take_value(&mut input).unwrap_or_default(),
+                        checked_incarnations: take_value(&mut input).unwrap_or_default(),
                     },
                 ))
             }
@@ -83,6 +90,7 @@ impl NodeFile {
                 &(prefix, wal_position, &self.recovery_terms, self.owner, self.fence),
                 &mut payload,
             );
+            encode_value(&self.checked_incarnations, &mut payload);
             payload
         })?;
         if self.wal_position.is_none() {

@@ -117,6 +117,9 @@ impl NodeServices {
             Action::Invite { node, hint } => {
                 self.send_via(node, node, RoutedMessage::Leader { shard, hint })
             }
+            Action::RecordCheckedIncarnations(digests) => {
+                Arc::make_mut(&mut self.context.checked_incarnations).insert(shard, digests);
+            }
             Action::RecordRetention(id) => self.retained_ids.extend([id]),
             Action::Count(update) => update(&mut self.counters),
             Action::AddCount(get_counter, amount) => *get_counter(&mut self.counters) += amount,

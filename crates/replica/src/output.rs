@@ -13,6 +13,7 @@ use bursa_storage::StorageError;
 use crate::history_maintainer::{HistoryRead, read_local_first};
 use crate::message::{LeaderHint, ShardMessage};
 use crate::node_map::MapSource;
+use crate::raft_types::IncarnationDigest;
 use crate::raft_types::LogPosition;
 use crate::reads::{ReadAnswer, ReadJob};
 use crate::shard_outcome::ShardOutcome;
@@ -90,6 +91,7 @@ pub enum Action {
     RecordStall,
     /// The retained history is durable.
     RecordRetention(RetainedId),
+    RecordCheckedIncarnations(Vec<IncarnationDigest>),
     RecordTransfers(TransferSample),
 }
 

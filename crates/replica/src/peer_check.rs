@@ -1,19 +1,23 @@
 //! After all its voters have restarted, a shard asks its peers before it serves, because only they
 //! can tell that its disks were rolled back. A leader that has done so tells its followers, so an
 //! ordinary election costs no wait.
+//!
+//! The verification covers a minority of old disks. If a majority has been verified since the last
+//! check, no timeout ends the wait for the shard's witnesses. See journal/waiting-for-witnesses.md.
 
 use std::mem;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Operation, RecoveryPhase, RequestError};
+use bursa_protocol::{NodeId, Operation, RecoveryPhase, RequestError, ShardId};
 
 use crate::context::NodeContext;
 use crate::local_replica::LocalReplica;
 use crate::message::ShardMessage;
-use crate::raft_types::get_node;
+use crate::output::Action;
+use crate::raft_types::{IncarnationDigest, ReplicaId, get_node};
 use crate::shard_input::ShardInput;
 
-/// A peer that is down delays the shard by this much, and does not stop it.
+/// A peer that is down delays the shard by this much. Only a witness can stop it.
 const PEER_TIMEOUT: Duration = Duration::from_secs(5);
 
 const HELD_REQUESTS_MAX: usize = 16_384;
@@ -21,12 +25,47 @@ const HELD_REQUESTS_MAX: usize = 16_384;
 #[derive(Default)]
 pub struct PeerCheck {
     is_complete: bool,
+    /// The members' incarnations when a leader last announced a complete check.
+    checked_incarnations: Vec<IncarnationDigest>,
+    /// The last term in which this replica has led.
+    term: u64,
+    /// Whether that term began with a majority of unchecked incarnations.
+    needs_witnesses: bool,
+    awaited_witnesses: Vec<ShardId>,
+    /// An operator has declared them lost, in that term.
+    lost_nodes: Vec<NodeId>,
+    /// Only a witness or an operator can end the wait, so requests are no longer held.
+    is_overdue: bool,
     held_requests: Vec<ShardInput>,
     /// The last poll at which the leader had further peers to ask. The timeout starts after it.
     last_asking_time: Duration,
 }
 
 impl PeerCheck {
+    pub fn new(shard: ShardId, context: &NodeContext) -> Self {
+        let checked_incarnations =
+            context.checked_incarnations.get(&shard).cloned().unwrap_or_default();
+        Self { checked_incarnations, ..Self::default() }
+    }
+
+    pub fn get_awaited_witnesses(&self, replica: &LocalReplica) -> &[ShardId] {
+        if self.is_awaiting_peers(replica) { &self.awaited_witnesses } else { &[] }
+    }
+
+    /// Ends the current wait for each witness that lacks a majority without `nodes`.
+    pub fn declare_lost_nodes(&mut self, replica: &LocalReplica, nodes: &[NodeId]) {
+        let witnesses = self.get_awaited_witnesses(replica);
+        if !witnesses.is_empty() {
+            tracing::warn!(
+                shard = replica.shard,
+                ?nodes,
+                ?witnesses,
+                "not waiting for the witnesses on the lost nodes"
+            );
+            self.lost_nodes = nodes.to_vec();
+        }
+    }
+
     /// Returns `input`, unless it is a request whose answer could come from a rolled-back state.
     pub fn hold_until_peers_answer(
         &mut self,
@@ -53,6 +92,9 @@ impl PeerCheck {
             return Some(input);
         }
         match self.held_requests.len() {
+            _ if self.is_overdue => {
+                replica.output.fail_request(*id, RequestError::NotLeader { leader: None })
+            }
             HELD_REQUESTS_MAX => replica.output.fail_request(*id, RequestError::Overloaded),
             _ => self.held_requests.push(input),
         }
@@ -64,16 +106,27 @@ impl PeerCheck {
     }
 
     pub fn poll(&mut self, replica: &mut LocalReplica, context: &NodeContext) {
+        let term = replica.consensus.raft.get_term();
+        if replica.is_leading() && mem::replace(&mut self.term, term) != term {
+            (self.awaited_witnesses, self.lost_nodes, self.is_overdue) = Default::default();
+            self.needs_witnesses = self.has_unchecked_majority(replica);
+            self.is_complete &= !self.needs_witnesses;
+        }
         if !self.is_awaiting_peers(replica) {
             return;
         }
         if replica.get_leader().is_some_and(|leader| !leader.has_probed_all_peers()) {
             self.last_asking_time = context.get_time();
         }
-        if has_checked_peers(replica, self.last_asking_time, context) {
+        if self.check_peers(replica, context) {
             self.is_complete = true;
             self.announce_completion(replica);
         }
+    }
+
+    /// Whether requests that arrive now are held.
+    pub fn is_holding_requests(&self, replica: &LocalReplica) -> bool {
+        self.is_awaiting_peers(replica) && !self.is_overdue
     }
 
     pub fn take_held_requests(&mut self) -> Vec<ShardInput> {
@@ -81,7 +134,12 @@ impl PeerCheck {
     }
 
     pub fn announce_completion(&mut self, replica: &mut LocalReplica) {
-        if replica.is_leading() && self.is_complete {
+        // `poll` judges a new term first.
+        if replica.is_leading()
+            && self.is_complete
+            && self.term == replica.consensus.raft.get_term()
+        {
+            self.record_completion(replica);
             let members = replica.consensus.raft.get_membership().get_members();
             for member in members.filter(|&member| member != replica.consensus.raft.get_id()) {
                 replica.output.send(get_node(member), ShardMessage::PeersChecked);
@@ -89,23 +147,55 @@ impl PeerCheck {
         }
     }
 
-    pub fn receive_completion(&mut self, replica: &LocalReplica, peer: NodeId) {
-        self.is_complete |= replica.consensus.get_leader_node() == Some(peer);
+    pub fn receive_completion(&mut self, replica: &mut LocalReplica, peer: NodeId) {
+        if replica.consensus.get_leader_node() == Some(peer) {
+            self.record_completion(replica);
+        }
     }
-}
 
-/// A closed shard refuses requests anyway, and opens only after it has heard from every peer.
-fn has_checked_peers(
-    replica: &LocalReplica,
-    last_asking_time: Duration,
-    context: &NodeContext,
-) -> bool {
-    let (Some(since), Some(leader), Some(machine)) =
-        (replica.consensus.get_leadership_start(), replica.get_leader(), &replica.machine)
-    else {
-        return false;
-    };
-    machine.ledger.get_recovery_phase() != RecoveryPhase::Open
-        || leader.have_peers_confirmed(&machine.ledger)
-        || context.get_time() >= since.max(last_asking_time) + PEER_TIMEOUT
+    fn record_completion(&mut self, replica: &mut LocalReplica) {
+        let members = replica.consensus.raft.get_membership().get_members();
+        let digests = Vec::from_iter(
+            members.map(|member| replica.consensus.incarnations.compute_digest(member)),
+        );
+        if digests != self.checked_incarnations {
+            self.checked_incarnations = digests.clone();
+            replica.output.push(Action::RecordCheckedIncarnations(digests));
+        }
+        self.is_complete = true;
+    }
+
+    /// Each start that cannot prove its disk current takes a new incarnation.
+    fn has_unchecked_majority(&self, replica: &LocalReplica) -> bool {
+        let is_unchecked = |&&voter: &&ReplicaId| {
+            let digest = replica.consensus.incarnations.compute_digest(voter);
+            !self.checked_incarnations.contains(&digest)
+        };
+        let membership = replica.consensus.raft.get_membership();
+        [&membership.voters, &membership.outgoing_voters]
+            .iter()
+            .any(|voters| voters.iter().filter(is_unchecked).count() > voters.len() / 2)
+    }
+
+    /// Returns whether the shard may serve.
+    fn check_peers(&mut self, replica: &LocalReplica, context: &NodeContext) -> bool {
+        let (Some(since), Some(leader), Some(machine)) =
+            (replica.consensus.get_leadership_start(), replica.get_leader(), &replica.machine)
+        else {
+            return false;
+        };
+        // A closed shard refuses requests anyway, and opens only after it has heard from every peer.
+        if machine.ledger.get_recovery_phase() != RecoveryPhase::Open
+            || leader.have_peers_confirmed(&machine.ledger)
+        {
+            return true;
+        }
+        if self.needs_witnesses {
+            self.awaited_witnesses = (leader.list_unconfirmed_witnesses(&machine.ledger))
+                .filter(|&witness| !context.map.lacks_majority_without(witness, &self.lost_nodes))
+                .collect();
+        }
+        self.is_overdue = context.get_time() >= since.max(self.last_asking_time) + PEER_TIMEOUT;
+        self.is_overdue && self.awaited_witnesses.is_empty()
+    }
 }

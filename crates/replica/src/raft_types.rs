@@ -13,7 +13,7 @@ use bytes::Bytes;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-pub use self::incarnation::{Incarnation, IncarnationTable};
+pub use self::incarnation::{Incarnation, IncarnationDigest, IncarnationTable};
 
 /// A Raft id: a random number in the high bits and the node in the low bits. A replica that lost
 /// state takes a new id, so it can never go back on a vote or an acknowledgement.

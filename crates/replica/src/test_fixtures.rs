@@ -52,6 +52,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         wal: Default::default(),
         continuity: bursa_storage::Continuity::Continued,
         wal_nonce: 0,
+        checked_incarnations: Arc::default(),
         peers: Default::default(),
         router: Router::new(0, options.routing, &map),
         disk_free_bytes: Some(u64::MAX),

@@ -123,6 +123,7 @@ fn list_notes(overview: &Overview) -> Vec<String> {
         )
     }));
     notes.extend(list_recovery_notes(overview));
+    notes.extend(describe_witness_waits(overview));
     notes.extend(describe_earlier_histories(overview));
     notes.extend(list_history_notes(overview));
     let closures = overview
@@ -222,6 +223,20 @@ fn list_verification_notes(surveys: &[ShardSurvey]) -> Vec<String> {
         )
     });
     waits.chain(advice).collect()
+}
+
+pub fn describe_witness_waits(overview: &Overview) -> Option<String> {
+    let waits = overview.get_witness_waits();
+    let witnesses = BTreeSet::from_iter(waits.values().flatten());
+    Some(format!(
+        "Stopped, waiting for the witness of a rebooted majority: {}. Bring back {}. If its nodes \
+         will not return, name them in `bursa cluster resume-shard --all --lost-nodes`, which loses \
+         nothing unless the waiting shards were restored from disk images.",
+        format_list(waits.keys().map(|shard| format!("shard {shard}")))?,
+        format_list(witnesses.iter().map(|&&shard| {
+            format!("shard {shard} on nodes {:?}", overview.map.get_replica_nodes(shard))
+        }))?
+    ))
 }
 
 fn describe_earlier_histories(overview: &Overview) -> Option<String> {

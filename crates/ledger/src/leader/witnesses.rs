@@ -2,6 +2,7 @@
 
 use bursa_protocol::{RecordBatch, RecordKind, ShardId};
 
+use super::Leader;
 use super::sender::Sender;
 use crate::closures::ClosureStep;
 use crate::entry::{AccountUpdate, Header};
@@ -26,6 +27,17 @@ struct WitnessLink {
     heard_height: Option<u64>,
     /// Whether the shard may have unwitnessed changes since its last report.
     has_changes: bool,
+}
+
+impl Leader {
+    /// Returns the witnesses that have not confirmed the shard's state in this term.
+    pub fn list_unconfirmed_witnesses(&self, ledger: &Ledger) -> impl Iterator<Item = ShardId> {
+        let is_confirmed = |link: &WitnessLink| {
+            self.sender.is_confirmed(link.peer, 1)
+                && link.heard_height.is_some_and(|it| it <= ledger.get_reported_height(link.peer))
+        };
+        self.witnesses.links.iter().filter(move |link| !is_confirmed(link)).map(|link| link.peer)
+    }
 }
 
 impl Witnesses {

@@ -66,7 +66,9 @@ impl ShardExecutor {
             ShardMessage::RetentionEnded { nonce } => {
                 self.retention_log.log_retention_end(&mut self.replica, peer, nonce)
             }
-            ShardMessage::PeersChecked => self.peer_check.receive_completion(&self.replica, peer),
+            ShardMessage::PeersChecked => {
+                self.peer_check.receive_completion(&mut self.replica, peer)
+            }
             ShardMessage::CommitProbe(probe) => {
                 leader_check::answer_probe(&mut self.replica, probe)
             }

@@ -1,6 +1,6 @@
 //! What the node needs to know about an executor, in a form that outlasts a borrow of it.
 
-use bursa_protocol::{NodeId, ReplicaStatus};
+use bursa_protocol::{NodeId, ReplicaStatus, ShardId};
 
 use super::ShardExecutor;
 use crate::context::NodeContext;
@@ -18,6 +18,8 @@ pub struct ExecutorSummary {
     pub is_ready: bool,
     /// It is not unverified, and has reached its vote floor.
     pub is_verified: bool,
+    /// On a leader that does not serve until they have answered.
+    pub awaited_witnesses: Vec<ShardId>,
     pub is_catching_up: bool,
     pub is_receiving_snapshot: bool,
     pub can_hand_over: bool,
@@ -60,6 +62,7 @@ impl ShardExecutor {
             peer_nodes: replica.get_peer_nodes(context).collect(),
             is_sole_voter: raft.get_membership().is_quorum(|voter| voter == raft.get_id()),
             is_verified: !replica.consensus.state.is_verifying(),
+            awaited_witnesses: self.peer_check.get_awaited_witnesses(replica).to_vec(),
             is_ready: replica.is_ready(),
             is_catching_up: replica.is_catching_up(),
             is_receiving_snapshot: replica.catch_up.receiver.is_some(),

@@ -1,5 +1,6 @@
 //! Keeps the node file current.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::ClusterVersion;
@@ -83,6 +84,10 @@ impl NodeFileWriter {
         let (now, wal_position) = (services.get_time(), services.context.wal.position);
         if self.file.wal_position != Some(wal_position) {
             self.write_at.get_or_insert(now + WRITE_INTERVAL);
+        }
+        let incarnations = &services.context.checked_incarnations;
+        if !Arc::ptr_eq(&self.file.checked_incarnations, incarnations) {
+            (self.file.checked_incarnations, self.write_at) = (incarnations.clone(), Some(now));
         }
         if self.writing_fence.is_none()
             && services.context.wal.is_durable(self.required_sequence)

@@ -149,6 +149,10 @@ impl Node {
             wal: wal.get_status(),
             continuity,
             wal_nonce,
+            checked_incarnations: file
+                .as_ref()
+                .map(|file| file.checked_incarnations.clone())
+                .unwrap_or_default(),
             peers: Peers::default(),
             router: Router::new(node, options.routing, &map),
             disk_free_bytes: None,

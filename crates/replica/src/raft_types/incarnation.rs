@@ -21,6 +21,10 @@ impl Incarnation {
     pub const FENCED: Self = Self { counter: u64::MAX, nonce: 0 };
 }
 
+/// Identifies one incarnation of one replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationDigest(u32);
+
 /// The highest known incarnation of each replica, unless it is the default. Oldest change first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IncarnationTable(Vec<(ReplicaId, Incarnation)>);
@@ -29,6 +33,12 @@ impl IncarnationTable {
     pub fn get(&self, replica: ReplicaId) -> Incarnation {
         let entry = self.0.iter().find(|&&(id, _)| id == replica);
         entry.map_or_else(Incarnation::default, |&(_, incarnation)| incarnation)
+    }
+
+    pub fn compute_digest(&self, replica: ReplicaId) -> IncarnationDigest {
+        let Incarnation { counter, nonce } = self.get(replica);
+        let words = [replica, counter, nonce].map(u64::to_le_bytes);
+        IncarnationDigest(crc32fast::hash(words.as_flattened()))
     }
 
     pub fn get_entries(&self) -> impl Iterator<Item = (ReplicaId, Incarnation)> {

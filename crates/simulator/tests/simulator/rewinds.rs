@@ -5,7 +5,8 @@ use std::time::Duration;
 use bursa_memory_storage::{DiskImage, MemoryDisk, StoreFault};
 use bursa_protocol::{
     AccountId, HistoryQuery, LedgerOperation, NodeId, Operation, RecoveryPhase, RejectReason,
-    Request, Response, Role, ShardId, Transfer, TransferResult, Wait, get_external_id_shard,
+    Request, Response, Role, ShardHealth, ShardId, Transfer, TransferResult, Wait,
+    get_external_id_shard,
 };
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
@@ -13,6 +14,7 @@ use bursa_simulator::{
 
 use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
+use crate::verification::declare_lost_nodes;
 
 /// Erases both `lost` replicas of `shard`, and rebuilds the shard from `survivor`.
 pub fn recover_from_survivor(
@@ -228,6 +230,15 @@ fn create_long_timeout_options() -> ClusterOptions {
     options
 }
 
+/// Rolls shard 0 back while it cannot reach shard 1, which the operator then declares lost.
+fn restore_images_without_witness(scenario: &mut Scenario, images: &[(NodeId, DiskImage)]) {
+    scenario.cluster.network.drops_pair_messages = true;
+    restore_images(scenario, images, MemoryDisk::restore_image);
+    scenario.wait_until(|harness| harness.get_health().shards[0] == ShardHealth::Refusing);
+    let witness_nodes = scenario.cluster.get_map().get_replica_nodes(1).to_vec();
+    declare_lost_nodes(scenario, 0, &witness_nodes);
+}
+
 #[test]
 fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_recovery() {
     let mut scenario = Scenario::with_options(create_long_timeout_options());
@@ -235,8 +246,7 @@ fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_reco
     let images = take_images(&mut scenario, &nodes);
     let mut transfers = scenario.settle_new_transfers(0, 1, 5);
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
-    scenario.cluster.network.drops_pair_messages = true;
-    restore_images(&mut scenario, &images, MemoryDisk::restore_image);
+    restore_images_without_witness(&mut scenario, &images);
     transfers.extend(scenario.create_transfers(0, 1, 20));
     let results = scenario.submit_transfers(&transfers[3..]);
     assert!(results.iter().all(|result| matches!(result, TransferResult::Saved { .. })));
@@ -266,8 +276,7 @@ fn a_restored_debit_outranks_the_cancel_that_a_rolled_back_shard_accepted() {
         let images = take_images(&mut scenario, &nodes);
         let transfers = scenario.settle_new_transfers(0, 1, 1);
         scenario.expect_loss([0], Loss::Unnoticed).unwrap();
-        scenario.cluster.network.drops_pair_messages = true;
-        restore_images(&mut scenario, &images, MemoryDisk::restore_image);
+        restore_images_without_witness(&mut scenario, &images);
         let cancel = |scenario: &mut Scenario| {
             let operation = LedgerOperation::Cancel { from: 0, id: transfers[0].id };
             match scenario.execute(0, Operation::Ledger(operation)) {
@@ -300,8 +309,7 @@ fn reuse_id_across_rewind(scenario: &mut Scenario, later_count: usize) -> [Trans
     let images = take_images(scenario, &nodes);
     let restored = scenario.settle_new_transfers(0, 1, 1)[0];
     scenario.expect_loss([0], Loss::Unnoticed).unwrap();
-    scenario.cluster.network.drops_pair_messages = true;
-    restore_images(scenario, &images, MemoryDisk::restore_image);
+    restore_images_without_witness(scenario, &images);
     let first = Transfer { to: 3, ..restored };
     assert!(matches!(scenario.submit_transfers(&[first])[..], [TransferResult::Saved { .. }]));
     scenario.settle_new_transfers(0, 2, later_count);

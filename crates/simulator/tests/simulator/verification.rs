@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bursa_memory_storage::{CopyMode, DiskImage, MemoryDisk};
-use bursa_protocol::{NodeId, NodeState, Request, Role, ShardId, ShardSurvey, Transfer};
+use bursa_protocol::{
+    NodeId, NodeState, Request, Role, ShardHealth, ShardId, ShardSurvey, Transfer,
+};
 use bursa_simulator::{ClusterOptions, Harness, Stop, create_node_info};
 
 use crate::membership::update_map;
@@ -43,7 +45,7 @@ fn survey_waits(scenario: &Scenario, shard: ShardId) -> (Vec<(NodeId, NodeId)>, 
 }
 
 /// Does what `resume-shard --lost-nodes` does.
-fn declare_lost_nodes(scenario: &mut Scenario, shard: ShardId, lost_nodes: &[NodeId]) {
+pub fn declare_lost_nodes(scenario: &mut Scenario, shard: ShardId, lost_nodes: &[NodeId]) {
     for (node, _) in scenario.get_replicas(shard) {
         let request = Request::VerifyWithoutNodes { shard, lost_nodes: lost_nodes.into() };
         scenario.request_node(node, request).unwrap();
@@ -181,7 +183,7 @@ fn a_reboot_beside_a_stopped_voter_waits_until_that_node_starts_even_empty() {
 }
 
 #[test]
-fn only_the_shards_of_a_dead_node_wait_after_a_power_loss_and_resume_without_a_rewind() {
+fn only_the_shards_of_a_dead_node_need_an_operator_after_a_power_loss_and_none_is_rewound() {
     let (mut scenario, transfers) = create_paid_scenario(4, 7);
     let dead_node = scenario.get_replica_nodes(0)[0];
     let nodes = Vec::from_iter(0..7);
@@ -196,11 +198,15 @@ fn only_the_shards_of_a_dead_node_wait_after_a_power_loss_and_resume_without_a_r
         assert_eq!(survey_waits(&scenario, shard).1, is_waiting, "shard {shard}");
         match is_waiting {
             true => assert_eq!(scenario.cluster.find_leader(shard), None),
-            false => drop(scenario.settle_new_transfers(shard.into(), u64::from(shard) + 4, 1)),
+            // Each of four shards is a witness of the others.
+            false => {
+                assert_eq!(scenario.get_health().shards[shard as usize], ShardHealth::Refusing)
+            }
         }
     }
     waiting_shards.iter().for_each(|&it| declare_lost_nodes(&mut scenario, it, &[dead_node]));
     scenario.assert_replayed(&transfers);
+    (0..4).for_each(|account| drop(scenario.settle_new_transfers(account, account + 4, 1)));
 
     // The replica that was declared lost is fenced, and is rebuilt if it does return.
     let former_ids = scenario.get_replicas(0)[0].1.voter_ids.clone();

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use bursa_memory_storage::{DiskImage, MemoryDisk};
-use bursa_protocol::{LedgerOperation, NodeId, Operation};
+use bursa_protocol::{LedgerOperation, NodeId, Operation, ShardHealth};
 use bursa_simulator::{Call, Loss, Stop};
 
 use crate::scenario::{Scenario, TIMEOUT};
-use crate::verification::{assert_no_leader, move_files, start_nodes, stop_nodes};
+use crate::verification::{
+    assert_no_leader, declare_lost_nodes, move_files, start_nodes, stop_nodes,
+};
 
 const ALL_NODES: [NodeId; 6] = [0, 1, 2, 3, 4, 5];
 
@@ -28,13 +30,97 @@ fn roll_back_voters(restore: fn(&MemoryDisk, DiskImage)) -> (Scenario, [NodeId; 
     (scenario, voters)
 }
 
+#[track_caller]
+fn assert_no_answer(scenario: &mut Scenario) {
+    let operation = Operation::Ledger(LedgerOperation::GetAccounts { accounts: vec![3] });
+    let calls = scenario.execute_all(vec![(1, operation)], TIMEOUT, Call::is_answered);
+    assert_eq!(calls.err().map(|violation| violation.promise), Some("liveness"));
+}
+
+#[test]
+fn a_rolled_back_shard_waits_for_its_witness_through_further_restarts() {
+    let (mut scenario, voters) = roll_back_voters(MemoryDisk::restore_image);
+    for _ in 0..2 {
+        stop_nodes(&mut scenario, &ALL_NODES, Stop::Kill);
+        start_nodes(&mut scenario, &voters);
+        assert_no_answer(&mut scenario);
+        assert_eq!(scenario.get_health().shards[1], ShardHealth::Refusing);
+    }
+    start_nodes(&mut scenario, &ALL_NODES);
+    assert_no_answer(&mut scenario);
+    assert!(scenario.needs_recovery(1));
+}
+
+/// The third voter has kept running, but was cut off before the images were taken.
+#[test]
+fn a_rolled_back_majority_waits_for_its_witness_beside_a_lagging_voter() {
+    let mut scenario = Scenario::new(2, 6);
+    let [leader, follower, lagging] = scenario.get_replica_nodes(1);
+    scenario.advance(REPORT_DURATION);
+    scenario.cluster.set_isolated(lagging, true);
+    let images = [leader, follower].map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(1, 3, 8);
+    scenario.advance(REPORT_DURATION);
+    scenario.expect_loss([1], Loss::Noticed).unwrap();
+    let other_nodes = Vec::from_iter(ALL_NODES.into_iter().filter(|&node| node != lagging));
+    stop_nodes(&mut scenario, &other_nodes, Stop::Reboot);
+    for (node, image) in images {
+        scenario.cluster.get_disk(node).restore_image(image);
+    }
+    scenario.cluster.set_isolated(lagging, false);
+    start_nodes(&mut scenario, &[leader, follower]);
+    assert_no_answer(&mut scenario);
+}
+
+/// Returns the scenario and the voters of shard 1, after the nodes of shard 0 have lost power.
+fn stop_witness() -> (Scenario, [NodeId; 3]) {
+    let mut scenario = Scenario::new(2, 6);
+    let [witness_nodes, voters] = [0, 1].map(|shard| scenario.get_replica_nodes(shard));
+    scenario.advance(REPORT_DURATION);
+    stop_nodes(&mut scenario, &witness_nodes, Stop::PowerLoss);
+    (scenario, voters)
+}
+
+#[test]
+fn process_restarts_and_the_reboots_of_one_voter_at_a_time_need_no_witness() {
+    let (mut scenario, voters) = stop_witness();
+    for node in voters {
+        stop_nodes(&mut scenario, &voters, Stop::Kill);
+        start_nodes(&mut scenario, &voters);
+        scenario.cluster.stop_node(node, Stop::Reboot);
+        scenario.cluster.start_node(node);
+        scenario.settle_new_transfers(1, 3, 1);
+        scenario.advance(REPORT_DURATION);
+    }
+}
+
+#[test]
+fn the_witness_or_the_declaration_of_its_loss_ends_the_wait_for_good() {
+    for is_witness_lost in [false, true] {
+        let (mut scenario, voters) = stop_witness();
+        let witness_nodes = scenario.cluster.get_map().get_replica_nodes(0).to_vec();
+        stop_nodes(&mut scenario, &voters, Stop::PowerLoss);
+        start_nodes(&mut scenario, &voters);
+        assert_no_answer(&mut scenario);
+        declare_lost_nodes(&mut scenario, 1, &witness_nodes[..1]);
+        assert_no_answer(&mut scenario);
+        match is_witness_lost {
+            true => declare_lost_nodes(&mut scenario, 1, &witness_nodes[..2]),
+            false => start_nodes(&mut scenario, &witness_nodes),
+        }
+        let transfers = scenario.settle_new_transfers(1, 3, 8);
+        scenario.advance(REPORT_DURATION);
+        stop_nodes(&mut scenario, &ALL_NODES, Stop::Kill);
+        start_nodes(&mut scenario, &voters[1..]);
+        scenario.assert_replayed(&transfers);
+    }
+}
+
 #[test]
 fn a_rolled_back_shard_answers_no_read_before_its_witness_stops_it() {
     let (mut scenario, voters) = roll_back_voters(MemoryDisk::restore_image);
     start_nodes(&mut scenario, &voters);
-    let operation = Operation::Ledger(LedgerOperation::GetAccounts { accounts: vec![3] });
-    let calls = scenario.execute_all(vec![(1, operation)], TIMEOUT, Call::is_answered);
-    assert_eq!(calls.err().map(|violation| violation.promise), Some("liveness"));
+    assert_no_answer(&mut scenario);
     assert!(scenario.needs_recovery(1));
 }
 

@@ -16,8 +16,9 @@ use serde_json::json;
 
 use super::Refusal;
 use super::key::{KeyOptions, KeySession};
-use super::lost_nodes::resume_without_unreached_nodes;
+use super::lost_nodes::{resume_without_unreached_nodes, resume_without_witnesses};
 use super::recovery_report::{RecoveredShard, report_recoveries};
+use crate::commands::status::describe_witness_waits;
 use crate::context::{ClientOptions, Context, format_time};
 use crate::exit::{Exit, UnfinishedRecovery};
 use crate::overview::Overview;
@@ -128,6 +129,9 @@ pub async fn resume_shards(
 ) -> anyhow::Result<Exit> {
     // Only a witness's leader reports the heights that expose old copies, so every election counts.
     let session = selection.key.connect(options, |_| true).await?;
+    if resume_unwitnessed_shards(&session, options, &selection).await? {
+        return Ok(Exit::Done);
+    }
     let (waiting, others): (Vec<_>, Vec<_>) = select_shards(&session.overview, selection.shard)?
         .into_iter()
         .partition(ShardSurvey::awaits_unreached_nodes);
@@ -138,6 +142,41 @@ pub async fn resume_shards(
     ensure!(!is_last_step || !waiting.is_empty(), Refusal("no shard waits on copied files".into()));
     resume_waiting_shards(&session, options, &waiting, is_last_step).await?;
     run_steps(&session, options, steps?).await
+}
+
+/// Resumes the selected shards that wait for a witness on the lost nodes. Returns whether that
+/// completes the command, because no other shard can be resumed.
+async fn resume_unwitnessed_shards(
+    session: &KeySession,
+    options: &ClientOptions,
+    selection: &ShardSelection,
+) -> anyhow::Result<bool> {
+    let (KeySession { context, overview, .. }, lost_nodes) = (session, &selection.key.lost_nodes);
+    let mut waits = overview.get_witness_waits();
+    waits.retain(|&shard, _| selection.contains(shard));
+    if waits.is_empty() {
+        return Ok(false);
+    }
+    let mut selected = overview.get_shards().filter(|&(shard, _)| selection.contains(shard));
+    let is_last_step = !selected.any(|(shard, _)| {
+        let survey = overview.survey_shard(shard);
+        survey.awaits_unreached_nodes() || survey.get_condition() == ShardCondition::Moved
+    });
+    let is_lost = |&witness: &ShardId| overview.map.lacks_majority_without(witness, lost_nodes);
+    waits.retain(|_, witnesses| witnesses.iter().any(is_lost));
+    if waits.is_empty() {
+        ensure!(!is_last_step, Refusal(describe_witness_waits(overview).unwrap_or_default()));
+        return Ok(false);
+    }
+    let (shards, timeout) =
+        (Vec::from_iter(waits.into_keys()), options.timeout.max(DEFAULT_TIMEOUT));
+    let resume = async |&shard| {
+        let survey = overview.survey_shard(shard);
+        resume_without_witnesses(&context.client, &survey, lost_nodes, timeout).await
+    };
+    collect_results(join_all(shards.iter().map(resume)).await)?;
+    print_resumed_shards(context, &shards, is_last_step)?;
+    Ok(is_last_step)
 }
 
 /// Resumes the shards whose intact majority waits for unreached nodes. With `is_last_step`, that is
@@ -152,6 +191,14 @@ async fn resume_waiting_shards(
     let resume = |survey| resume_without_unreached_nodes(&context.client, survey, timeout);
     collect_results(join_all(waiting.iter().map(resume)).await)?;
     let shards = Vec::from_iter(waiting.iter().map(|survey| survey.shard));
+    print_resumed_shards(context, &shards, is_last_step)
+}
+
+fn print_resumed_shards(
+    context: &Context,
+    shards: &[ShardId],
+    is_last_step: bool,
+) -> anyhow::Result<()> {
     let describe = || format!("resumed shards {shards:?} without the lost nodes; none was rewound");
     if is_last_step {
         context.print_result(&json!({"resumed_shards": shards, "recovered": []}), describe)?;

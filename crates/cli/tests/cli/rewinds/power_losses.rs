@@ -27,3 +27,19 @@ fn a_recovery_keeps_or_names_every_confirmed_transfer_on_the_surviving_disk() {
         cluster.run_command("cluster recovery-report").assert_contains("retained show");
     }
 }
+
+#[test]
+fn a_rebooted_shard_waits_for_its_witness_until_the_operator_declares_that_lost() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let transfers = settle_new_transfer(&cluster, 1, 3, 700);
+    power_off_nodes(&mut cluster, &[0, 1, 2, 3, 4, 5]);
+    start_nodes(&mut cluster, &nodes);
+    let note = "waiting for the witness of a rebooted majority: shard 1";
+    wait_until("the status names the wait", || cluster.run_command("status").stdout.contains(note));
+    cluster.run_command("balance 1 --timeout 8s").assert_code(4);
+
+    cluster.run_command("cluster resume-shard 1").assert_code(1).assert_contains(note);
+    let command = cluster.append_lost_nodes("cluster resume-shard --all");
+    cluster.run_command(&command).assert_code(0).assert_contains("resumed shards [1]");
+    assert_replayed(&cluster, &transfers);
+}
