@@ -4,6 +4,7 @@
 //! has in the archive, so backups share it with each other, and can repair the archive. A backup
 //! exists once its [`Manifest`] does, which is written last.
 
+mod account_ids;
 mod archive_move;
 mod archive_stores;
 mod create;
@@ -16,6 +17,7 @@ mod restore;
 mod store;
 mod verify;
 
+pub use account_ids::reserve_account_ids;
 pub use archive_move::complete_archive_copy;
 pub use create::{create_backup, record_backup};
 pub use cut::UploadFailure;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use bursa_protocol::{Audit, AuditCapture, ClusterMap, NodeId, ShardId};
+use bursa_protocol::{AccountId, Audit, AuditCapture, ClusterMap, NodeId, ShardId};
 use bursa_storage::Disk;
 use rayon::prelude::*;
 
@@ -12,10 +12,13 @@ use crate::store::BackupStore;
 
 /// Writes each shard to the disks of the nodes that `map` places it on, and its archived history to
 /// the archive of `map`, if there is one. Returns the totals at the cut.
+///
+/// Without a reserved `first_account_id`, each shard chooses one as after a recovery.
 pub fn restore_shards(
     store: &BackupStore,
     manifest: &Manifest,
     map: &ClusterMap,
+    first_account_id: Option<AccountId>,
     open_disk: impl Fn(NodeId) -> anyhow::Result<Arc<dyn Disk>> + Sync,
 ) -> anyhow::Result<Audit> {
     let archive = map.archive.as_ref().map(|it| bursa_archive::open_store(&it.url)).transpose()?;
@@ -25,7 +28,7 @@ pub fn restore_shards(
             nodes.map(|&node| Ok((node, open_disk(node)?))).collect::<anyhow::Result<Vec<_>>>()?;
         let checkpoint = store.read_checkpoint(manifest, shard, disks[0].1.clone())?;
         let capture = checkpoint.ledger.capture_audit();
-        checkpoint.restore(map, shard, &disks, archive.as_deref())?;
+        checkpoint.restore(map, shard, &disks, archive.as_deref(), first_account_id)?;
         Ok(capture)
     };
     let results = (0..manifest.ledger.shard_count)

@@ -21,7 +21,7 @@ const DIRECTORY: &str = "backups";
 #[derive(Clone)]
 pub struct BackupStore {
     pub(crate) url: String,
-    store: Arc<dyn ObjectStore>,
+    pub(crate) store: Arc<dyn ObjectStore>,
     /// Reads the history's objects.
     archive: Arc<Archive>,
 }

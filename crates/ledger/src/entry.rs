@@ -8,8 +8,8 @@ use std::ops::Range;
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
-    AccountId, Amount, ClusterVersion, DebitLimits, DetailList, Details, NewAccount, RecordBatch,
-    RecordKind, ShardId, ShardSettings,
+    AccountId, Amount, AssetId, ClusterVersion, DebitLimits, DetailList, Details, NewAccount,
+    RecordBatch, RecordKind, ShardId, ShardSettings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -93,6 +93,12 @@ pub enum PairUpdate {
     },
     /// An earlier leader may have reported the credits of the outgoing receipts below `end`.
     UncertainCredits {
+        end: u64,
+    },
+    /// The peer has the accounts of the later `asset` with the indexes `start..end`.
+    PeerAssetAccounts {
+        asset: AssetId,
+        start: u64,
         end: u64,
     },
 }

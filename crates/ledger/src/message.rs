@@ -40,6 +40,8 @@ pub enum Body {
     Page(Box<StreamPage>),
     /// Replaces `Feedback` once the destination has accounts of later assets, and lists them.
     AssetFeedback(Feedback, Arc<AssetAccountSets>),
+    /// Replaces `StateReport` if the sender has [`PairState::peer_asset_accounts`], and lists them.
+    AssetStateReport(Box<StateReport>, AssetAccountSets),
 }
 
 impl PairMessage {
@@ -52,6 +54,7 @@ impl PairMessage {
             Body::Feedback(_)
             | Body::AssetFeedback(..)
             | Body::StateReport(_)
+            | Body::AssetStateReport(..)
             | Body::PageRequest(_) => 0,
         }
     }
@@ -84,7 +87,9 @@ impl PairMessage {
             Body::Delivery(_) | Body::PageRequest(_) | Body::ClosurePage(_) => true,
             Body::OriginalQuery(_) => true,
             Body::OriginalReply(_) => false,
-            Body::StateReport(report) => report.state.is_halted(),
+            Body::StateReport(report) | Body::AssetStateReport(report, _) => {
+                report.state.is_halted()
+            }
             Body::Feedback(_)
             | Body::AssetFeedback(..)
             | Body::Page(_)
@@ -227,6 +232,9 @@ pub struct PairState {
     pub resume_token: Option<u64>,
     /// The peer's accounts, as far as the shard knows them.
     pub peer_accounts: AccountSet,
+    /// The same for the later assets. [`Body::AssetStateReport`] carries them.
+    #[serde(skip)]
+    pub peer_asset_accounts: AssetAccountSets,
     /// The shard's own accounts. Absent until it has recreated those that it lost.
     pub accounts: Option<AccountSet>,
 }

@@ -15,6 +15,14 @@ pub const RECOVERY_CLOCK_ORIGIN_UNIX_MS: u64 = 1_735_689_600_000;
 /// About 28 years. A clock beyond it is taken to be wrong, since its account ids could reach 16 digits.
 pub const RECOVERY_CLOCK_MS_MAX: u64 = 900_000_000_000;
 
+/// After a recovery, account ids continue from this many per millisecond of the recovery clock.
+/// They have at most 15 digits, which a spreadsheet holds exactly.
+const ACCOUNT_IDS_PER_MS: u64 = 1024;
+
+/// The least that a recovery adds to the first asset's account ids. With that, every asset skips the
+/// ids that the lost state can have issued.
+pub const RECOVERY_ID_STEP: u64 = 1 << 40;
+
 /// The low bits of a term count elections. The rest are its recovery epoch.
 const ELECTION_BITS: u32 = 28;
 
@@ -237,12 +245,12 @@ pub const fn get_replica_node(replica_id: u64) -> NodeId {
 }
 
 impl Time {
-    /// Returns the wall clock in milliseconds since 2025, or zero if it is out of range.
+    /// Returns the account id that the wall clock has reached since 2025, or zero if it is out of range.
     ///
     /// A recovery cannot know which account ids the lost state had used, and two recoveries from
     /// one copy know nothing of each other. Only the clock sets their ids apart.
-    pub fn get_recovery_clock_ms(&self) -> u64 {
+    pub fn get_recovery_account_id(&self) -> AccountId {
         let elapsed_ms = self.unix_ms.saturating_sub(RECOVERY_CLOCK_ORIGIN_UNIX_MS);
-        if elapsed_ms < RECOVERY_CLOCK_MS_MAX { elapsed_ms } else { 0 }
+        if elapsed_ms < RECOVERY_CLOCK_MS_MAX { elapsed_ms * ACCOUNT_IDS_PER_MS } else { 0 }
     }
 }

@@ -25,13 +25,22 @@ pub struct AssetAccountSets(pub Vec<(AssetId, AccountSet)>);
 impl AssetAccountSets {
     /// `account` must be of the sets' shard.
     pub fn contains(&self, account: AccountId, shard_count: u32) -> bool {
-        let asset = get_asset(account);
-        let Ok(position) = self.0.binary_search_by_key(&asset, |&(asset, _)| asset) else {
-            return false;
-        };
-        let set = &self.0[position].1;
+        let Some(set) = self.get_set(get_asset(account)) else { return false };
         find_later_account_index(account, shard_count)
             .is_some_and(|index| index < set.end && !set.gaps.contains(index))
+    }
+
+    /// Returns the lowest range of indexes that `other` has and these sets lack, with its asset.
+    pub fn find_missing_range(&self, other: &Self) -> Option<(AssetId, Range<u64>)> {
+        let empty = AccountSet::default();
+        other.0.iter().find_map(|(asset, set)| {
+            Some((*asset, self.get_set(*asset).unwrap_or(&empty).find_missing_range(set)?))
+        })
+    }
+
+    fn get_set(&self, asset: AssetId) -> Option<&AccountSet> {
+        let position = self.0.binary_search_by_key(&asset, |&(asset, _)| asset).ok()?;
+        Some(&self.0[position].1)
     }
 
     /// It grows with each new account, so it orders the sets of one history.
@@ -56,6 +65,16 @@ impl AccountSet {
     /// Returns the set of `ranges`, which are disjoint, ascending and below `end`.
     pub fn from_ranges(ranges: impl Iterator<Item = Range<u64>>, end: u64) -> Self {
         Self { end, gaps: Gaps(complement_ranges(ranges, end).collect()) }
+    }
+
+    /// Adds `indexes`, which must not be empty.
+    pub fn insert_range(&mut self, indexes: Range<u64>) {
+        let gaps = self.gaps.0.iter().cloned().chain(std::iter::once(self.end..indexes.start));
+        let gaps = gaps.flat_map(|gap| {
+            [gap.start..gap.end.min(indexes.start), gap.start.max(indexes.end)..gap.end]
+        });
+        self.gaps = Gaps(gaps.filter(|gap| !gap.is_empty()).collect());
+        self.end = self.end.max(indexes.end);
     }
 
     /// Returns the lowest range of indexes that `other` has and this set lacks.
@@ -106,6 +125,19 @@ mod tests {
             let expected_start = (0..other.len() as u64).find(|&index| is_missing(index));
             prop_assert_eq!(range.as_ref().map(|range| range.start), expected_start);
             prop_assert!(range.into_iter().flatten().all(is_missing));
+        }
+
+        #[test]
+        fn inserted_ranges_form_their_union(
+            ranges in prop::collection::vec((0..32_usize, 1..8_usize), 0..8),
+        ) {
+            let (mut set, mut flags) = (AccountSet::default(), Vec::new());
+            for (start, length) in ranges {
+                set.insert_range(start as u64..(start + length) as u64);
+                flags.resize(flags.len().max(start + length), false);
+                flags[start..start + length].fill(true);
+            }
+            prop_assert_eq!(set, create_set(&flags));
         }
     }
 }

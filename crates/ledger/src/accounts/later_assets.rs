@@ -14,10 +14,9 @@ use super::account_table::AccountTable;
 /// After a recovery, a later asset continues at the first asset's index divided by this.
 const RECOVERY_INDEX_DIVISOR: u64 = (FIRST_ASSET_ID_END >> ASSET_ID_BITS) * LATER_ASSET_STRIDE;
 
-/// Returns the least that a recovery adds to the first asset's index. With that, every later asset
-/// skips the indexes that the lost state can have issued.
+/// Returns the least that a recovery adds to the first asset's index.
 pub const fn get_recovery_index_step(shard_count: u32) -> u64 {
-    (1 << 40) / shard_count as u64
+    RECOVERY_ID_STEP / shard_count as u64
 }
 
 /// Returns the most accounts of `asset` on one shard.

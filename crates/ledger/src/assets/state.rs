@@ -7,6 +7,7 @@ use bursa_protocol::wire::{DecodeError, encode_value, take_value};
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
+use crate::accounts::PeerAssetAccounts;
 use crate::entry::{AccountUpdate, Header};
 use crate::ledger::Ledger;
 
@@ -16,6 +17,9 @@ pub struct Assets {
     pub fee_ceilings: Vec<Amount>,
     /// What their recovery accounts have paid on this shard.
     pub recovery_adjustments: BTreeMap<AssetId, i128>,
+    /// A snapshot has them in a section of their own.
+    #[serde(skip)]
+    pub peer_accounts: PeerAssetAccounts,
 }
 
 /// The later assets of the newest cluster map that the leader has seen.

@@ -2,7 +2,7 @@
 
 use bursa_protocol::*;
 
-use crate::closures::{ClosedAccount, ClosureStep};
+use crate::closures::{ClosedAccount, ClosureStep, Closures};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::ledger::apply::{Result, create_violation, ensure};
@@ -40,6 +40,13 @@ impl Ledger {
                 let is_foreign = |&id: &AccountId| get_shard(id, self.config.shard_count) != peer;
                 let is_valid = self.is_peer(peer) && !accounts.iter().any(is_foreign);
                 ensure!(is_valid, "the closures of shard {peer} name other accounts");
+                if self.get_cluster_version() >= Closures::REMOVAL_VERSION {
+                    self.closures.track_replaced(
+                        (peer, self.config.shard_count),
+                        accounts,
+                        position,
+                    );
+                }
                 let is_ignored = is_injected(InjectedBug::ClosureIgnoredBySource);
                 self.closures.copy_log(peer, if is_ignored { &[] } else { accounts }, position);
             }
@@ -94,8 +101,8 @@ impl Ledger {
         }
     }
 
-    /// Whether the ordinary `account` of any shard exists, as far as this shard has committed. It
-    /// commits nothing about other shards' accounts of later assets.
+    /// Whether the ordinary `account` of any shard exists, as far as this shard has committed.
+    /// Another shard's account must be of the first asset.
     pub(crate) fn is_known_account(&self, account: AccountId) -> bool {
         let (index, shard) = split_account(account, self.config.shard_count);
         if shard == self.shard {

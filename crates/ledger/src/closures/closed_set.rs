@@ -52,6 +52,15 @@ impl ClosedSet {
         }
     }
 
+    pub fn remove(&mut self, accounts: &PayeeSet) {
+        self.accounts.0 -= &accounts.0;
+        *self = std::mem::take(&mut self.accounts).into();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = AccountId> {
+        self.accounts.0.iter()
+    }
+
     fn set_filter_bit(&mut self, account: AccountId) {
         let index = self.get_word_index(account);
         self.filter[index] |= 1 << (account % 64);

@@ -8,6 +8,7 @@ use crate::closures::{ClosureStep, LogPosition};
 use crate::leader::Output;
 use crate::ledger::Ledger;
 use crate::message::{Body, ClosurePage, ClosureReport};
+use crate::stream::Side;
 
 /// An entry takes no further page once it copies this many accounts.
 const ENTRY_ACCOUNTS_MAX: usize = 1 << 17;
@@ -53,6 +54,8 @@ impl Copier {
         let log = self.peers.entry(peer).or_default();
         log.freshness = match log.freshness {
             _ if position == end => Freshness::Current,
+            // The peer may have lost closures, which the pair must agree on before it resumes.
+            Freshness::Current if is_halted(ledger, peer) => Freshness::Behind(end.count),
             Freshness::Unknown => Freshness::Behind(end.count),
             // The peer's log is shorter only if it was rewound meanwhile.
             Freshness::Behind(count) => Freshness::Behind(count.min(end.count)),
@@ -85,6 +88,10 @@ impl Copier {
                 && let Some(page) = log.page.take()
                 && let old_position = ledger.closures.get_peer_position(peer)
                 && let Some((accounts, position)) = page.read_after(old_position)
+                // A deposed leader's log is shorter too, and a resume would reopen what it lacks.
+                && !(page.replaces == Some(old_position)
+                    && log.freshness == Freshness::Current
+                    && is_halted(ledger, peer))
             {
                 log.freshness = match log.freshness {
                     Freshness::Behind(count) if count <= position.count => Freshness::Current,
@@ -113,6 +120,10 @@ impl Copier {
             }
         }
     }
+}
+
+fn is_halted(ledger: &Ledger, peer: ShardId) -> bool {
+    ledger.is_side_halted(Side::Source, peer)
 }
 
 impl PeerLog {

@@ -44,7 +44,9 @@ impl ClosureCoordinator {
             Body::Feedback(feedback) | Body::AssetFeedback(feedback, _) => {
                 (feedback.confirmed.nonce, feedback.closure_log_end)
             }
-            Body::StateReport(report) => (report.confirmed_nonce, report.closure_log_end),
+            Body::StateReport(report) | Body::AssetStateReport(report, _) => {
+                (report.confirmed_nonce, report.closure_log_end)
+            }
             _ => return,
         };
         if nonce == self.nonce {

@@ -6,10 +6,13 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, AccountStatus, Amount, CloseRequest, ShardId};
+use bursa_protocol::{
+    AccountId, AccountStatus, Amount, CloseRequest, ClusterVersion, ShardId, get_shard,
+};
 use serde::{Deserialize, Serialize};
 
 use super::ClosedSet;
+use crate::payroll::PayeeSet;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Closures {
@@ -22,7 +25,13 @@ pub struct Closures {
     pub confirmed_count: u64,
     /// How much of each peer's log `closed` holds.
     peer_positions: BTreeMap<ShardId, LogPosition>,
+    /// By peer, the accounts of `closed` that are only in a log which the peer has replaced, as far
+    /// as the new one is copied. A snapshot has them in a section of their own.
+    #[serde(skip)]
+    pub replaced: AccountsByPeer,
 }
+
+type AccountsByPeer = BTreeMap<ShardId, PayeeSet>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct OwnClosures {
@@ -93,6 +102,9 @@ impl LogPosition {
 }
 
 impl Closures {
+    /// From this version on, a shard removes the closures that their own shard has lost.
+    pub const REMOVAL_VERSION: ClusterVersion = ClusterVersion(9);
+
     /// Whether this shard has committed the closure of `account`, which may be another shard's.
     pub fn is_closed(&self, account: AccountId) -> bool {
         self.closed.contains(account)
@@ -175,7 +187,31 @@ impl Closures {
         Some(())
     }
 
-    /// Nothing is ever removed, so a peer that has lost part of its log reopens no account here.
+    /// Updates `replaced` for a [`Self::copy_log`] that follows with the same arguments.
+    pub fn track_replaced(
+        &mut self,
+        (peer, shard_count): (ShardId, u32),
+        accounts: &[AccountId],
+        position: LogPosition,
+    ) {
+        let start = self.get_peer_position(peer);
+        if accounts.iter().copied().fold(start, LogPosition::append) != position {
+            let copied = self.closed.iter().filter(|&id| get_shard(id, shard_count) == peer);
+            self.replaced.insert(peer, PayeeSet(copied.collect()));
+        }
+        if let Some(PayeeSet(replaced)) = self.replaced.get_mut(&peer) {
+            accounts.iter().for_each(|&account| _ = replaced.remove(account));
+        }
+    }
+
+    /// Reopens the accounts whose closures `peer` has lost. Its log must have been copied to its end.
+    pub fn remove_replaced(&mut self, peer: ShardId) {
+        if let Some(replaced) = self.replaced.remove(&peer) {
+            Arc::make_mut(&mut self.closed).remove(&replaced);
+        }
+    }
+
+    /// Removes nothing, since a later page may repeat what a replaced log had.
     pub fn copy_log(&mut self, peer: ShardId, accounts: &[AccountId], position: LogPosition) {
         Arc::make_mut(&mut self.closed).insert(accounts);
         self.peer_positions.insert(peer, position);

@@ -58,7 +58,14 @@ impl PendingQuery {
 pub fn has_only_payments(header: &Header, ledger: &Ledger) -> bool {
     use PairUpdate::*;
     let is_counter = |(_, update): &(_, _)| {
-        matches!(update, Outgoing { .. } | Incoming(_) | PeerAccountCount(_) | Enqueue { .. })
+        matches!(
+            update,
+            Outgoing { .. }
+                | Incoming(_)
+                | PeerAccountCount(_)
+                | PeerAssetAccounts { .. }
+                | Enqueue { .. }
+        )
     };
     header.seal.is_none()
         && header.cluster_version.is_none()

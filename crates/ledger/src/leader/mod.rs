@@ -239,6 +239,10 @@ impl Leader {
                 self.refunds.record_totals(Subject::Payments { requester: self.shard }, reply)
             }
             Body::StateReport(report) => self.reconciler.receive_report(ledger, peer, *report),
+            Body::AssetStateReport(mut report, accounts) => {
+                report.state.peer_asset_accounts = accounts;
+                self.reconciler.receive_report(ledger, peer, *report);
+            }
             Body::PageRequest(request) => {
                 self.reconciler.receive_page_request(ledger, peer, request, output);
             }

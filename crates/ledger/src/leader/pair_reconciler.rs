@@ -5,8 +5,9 @@
 //! but the copied records is stored, so a new leader simply compares again.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use bursa_protocol::{RecoveryPhase, ShardId};
+use bursa_protocol::{AssetId, FIRST_ASSET, RecoveryPhase, ShardId};
 
 use super::Output;
 use super::comparison::{Comparison, Difference, Location};
@@ -198,9 +199,14 @@ impl PairReconciler {
             || get_first_missing(Side::Destination).is_some_and(|sequence| sequence < acknowledged)
     }
 
-    /// Returns indexes of accounts that the peer knows of and this shard lacks.
-    pub fn find_lost_accounts(&self, ledger: &Ledger) -> Option<std::ops::Range<u64>> {
-        ledger.accounts.to_set().find_missing_range(&self.peer_state.as_ref()?.peer_accounts)
+    /// Returns indexes of accounts that the peer knows of and this shard lacks, with their asset.
+    pub fn find_lost_accounts(&self, ledger: &Ledger) -> Option<(AssetId, Range<u64>)> {
+        let state = self.peer_state.as_ref()?;
+        let first = ledger.accounts.to_set().find_missing_range(&state.peer_accounts);
+        first.map(|indexes| (FIRST_ASSET, indexes)).or_else(|| {
+            let own = ledger.accounts.later.to_sets().unwrap_or_default();
+            own.find_missing_range(&state.peer_asset_accounts)
+        })
     }
 
     /// Returns the end of this shard's account indexes, as far as the peer knows them.
@@ -291,8 +297,12 @@ impl PairReconciler {
         if self.last_report.as_ref().is_none_or(is_changed) {
             let (confirmed_nonce, state) = self.last_report.insert(report).clone();
             let closure_log_end = ledger.closures.get_log_end();
-            let report = StateReport { serial, confirmed_nonce, closure_log_end, state };
-            let body = Body::StateReport(Box::new(report));
+            let accounts = state.peer_asset_accounts.clone();
+            let report = Box::new(StateReport { serial, confirmed_nonce, closure_log_end, state });
+            let body = match accounts.0.is_empty() {
+                true => Body::StateReport(report),
+                false => Body::AssetStateReport(report, accounts),
+            };
             output.messages.push((self.peer, ledger.create_message(body)));
         }
     }
@@ -316,6 +326,7 @@ fn get_pair_state(ledger: &Ledger, peer: ShardId) -> PairState {
         acknowledged: outgoing.acknowledged,
         resume_token: outgoing.resume_token,
         peer_accounts: ledger.get_peer_accounts(peer),
+        peer_asset_accounts: ledger.assets.peer_accounts.get_sets(peer),
         accounts: can_resume(ledger).then(|| ledger.accounts.to_set()),
     }
 }

@@ -4,13 +4,13 @@ mod held_funds;
 
 use std::collections::BTreeMap;
 
-use bursa_protocol::{HoldState, RecoveryPhase, ShardId, Time};
+use bursa_protocol::{FIRST_ASSET, HoldState, RecoveryPhase, ShardId, Time};
 
 use self::held_funds::HeldFunds;
 use super::Output;
 use super::comparison::Location;
 use super::pair_reconciler::{PairReconciler, SourceVerdict, can_resume};
-use crate::accounts::get_recovery_index_step;
+use crate::accounts::{PeerAssetAccounts, get_recovery_index_step};
 use crate::closures::Copier;
 use crate::entry::{AccountUpdate, Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
@@ -19,10 +19,6 @@ use crate::ledger::{ENTRY_COPIES_MAX, Ledger, RecoveryStep};
 use crate::message::{Body, Serial, StateReport};
 use crate::receipt::{Receipt, fold_checksum};
 use crate::stream::{PageRequest, Side, StreamPage, StreamRead};
-
-/// After a recovery, account ids continue from this many per millisecond of the recovery clock.
-/// They have at most 15 digits, which a spreadsheet holds exactly.
-const ACCOUNT_IDS_PER_MS: u64 = 1024;
 
 #[derive(Clone, Debug)]
 pub struct Reconciler {
@@ -193,9 +189,16 @@ impl Reconciler {
 
     /// Credits come before debits, because the lost credits may be what funded the lost debits.
     fn plan_copying(&mut self, ledger: &Ledger, now: Time) -> Vec<RecoveryStep> {
-        if let Some(lost) = self.pairs.values().find_map(|pair| pair.find_lost_accounts(ledger)) {
+        if let Some((asset, lost)) =
+            self.pairs.values().find_map(|pair| pair.find_lost_accounts(ledger))
+        {
             let indexes = lost.start..lost.end.min(lost.start + ENTRY_COPIES_MAX as u64);
-            return vec![RecoveryStep::RecreateAccounts { indexes }];
+            return match asset {
+                FIRST_ASSET => vec![RecoveryStep::RecreateAccounts { indexes }],
+                // The peer has activated that version, so this shard's barrier is due.
+                _ if ledger.get_cluster_version() < PeerAssetAccounts::FIRST_VERSION => Vec::new(),
+                _ => vec![RecoveryStep::RecreateAssetAccounts { asset, indexes }],
+            };
         }
         if !self.pairs.values_mut().all(|pair| pair.has_all_receipts(Side::Destination)) {
             let credits = self.plan_funded_copies(ledger, Side::Destination, || true);
@@ -206,7 +209,8 @@ impl Reconciler {
         }
         let known_ends = self.pairs.values().map(PairReconciler::get_known_account_end);
         let known_end = known_ends.fold(ledger.accounts.get_index_end(), u64::max);
-        let first_account_index = match is_injected(InjectedBug::AccountIdReissued) {
+        let is_reserved = ledger.has_reserved_account_ids();
+        let first_account_index = match is_reserved || is_injected(InjectedBug::AccountIdReissued) {
             true => known_end,
             false => choose_first_account_index(ledger, known_end, now, self.serial.nonce),
         };
@@ -331,8 +335,7 @@ impl Reconciler {
 /// Returns an index above all that the lost state can have issued. `known_end` is the highest that
 /// any shard knows of, but the lost state may have passed it, or have been recovered itself.
 fn choose_first_account_index(ledger: &Ledger, known_end: u64, now: Time, nonce: u64) -> u64 {
-    let first_id = now.get_recovery_clock_ms() * ACCOUNT_IDS_PER_MS;
-    let clock_index = first_id / u64::from(ledger.config.shard_count);
+    let clock_index = now.get_recovery_account_id() / u64::from(ledger.config.shard_count);
     let index_min = known_end + get_recovery_index_step(ledger.config.shard_count);
     if clock_index > index_min {
         return clock_index;
@@ -380,10 +383,10 @@ mod tests {
         }
     }
 
-    /// Neither restore of one backup knows of the other, so only the clock separates their ids.
+    /// No shard remembers the first recovery, so only the clock separates the ids of the two.
     #[test]
     #[should_panic(expected = "reissued account ids, by account_count 25000")]
-    fn known_issue_a_second_restore_reissues_ids_of_a_later_asset_after_a_bulk_creation() {
+    fn known_issue_a_recovery_reissues_ids_that_a_lost_recovery_created_in_bulk() {
         let create_accounts = |unix_ms, account_count| {
             let mut ledger = Ledger::new(LedgerConfig::new(1, 100), 0);
             let now = Time { unix_ms, ..Time::default() };

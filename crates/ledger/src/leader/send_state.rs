@@ -33,7 +33,7 @@ pub struct SendState {
     pub acknowledged: u64,
     pub window: Window,
     pub account_count: u64,
-    /// Never committed, since every feedback repeats it.
+    /// From this term's feedback, which always repeats them.
     pub asset_accounts: Option<Arc<AssetAccountSets>>,
     pub is_halted: bool,
 

@@ -19,7 +19,7 @@ use super::shard_set::ShardSet;
 use super::waiting_demand::WaitingDemand;
 use super::window_allocator::{AllocationRule, WindowAllocator};
 use super::{LeaderOptions, Output};
-use crate::accounts::AssetAccountSets;
+use crate::accounts::{AssetAccountSets, PeerAssetAccounts};
 use crate::builder::{EntryBuilder, TransferContext};
 use crate::entry::{Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
@@ -140,6 +140,7 @@ impl Sender {
     }
 
     /// Takes the `accounts` that came with `feedback`, unless they are of another history or older.
+    /// After a halt, the peer's recovery recreates only the accounts that were reported to it.
     pub fn receive_asset_accounts(
         &mut self,
         ledger: &Ledger,
@@ -147,8 +148,9 @@ impl Sender {
         feedback: &Feedback,
         accounts: Arc<AssetAccountSets>,
     ) {
-        let known = &mut self.load_link(ledger, peer).asset_accounts;
-        if feedback.resume_count == ledger.outgoing[peer as usize].resume_count
+        let SendState { asset_accounts: known, is_halted, .. } = self.load_link(ledger, peer);
+        if !*is_halted
+            && feedback.resume_count == ledger.outgoing[peer as usize].resume_count
             && known.as_ref().is_none_or(|known| known.count_accounts() < accounts.count_accounts())
         {
             *known = Some(accounts);
@@ -281,6 +283,27 @@ impl Sender {
                 }
             }
             self.changed.insert(peer);
+            self.record_asset_accounts(ledger, peer, header);
+        }
+        // These arrived while the shard could not commit them.
+        if header.cluster_version.is_some() {
+            ledger.get_peers().for_each(|peer| self.record_asset_accounts(ledger, peer, header));
+        }
+    }
+
+    /// Commits the accounts that feedback has listed, no later than any request that relies on them.
+    fn record_asset_accounts(&self, ledger: &Ledger, peer: ShardId, header: &mut Header) {
+        let version = header.cluster_version.unwrap_or(ledger.get_cluster_version());
+        if version >= PeerAssetAccounts::FIRST_VERSION
+            && let Some(accounts) = &self.get_link(ledger, peer).asset_accounts
+        {
+            for (asset, indexes) in ledger.assets.peer_accounts.list_missing_ranges(peer, accounts)
+            {
+                let (start, end) = (indexes.start, indexes.end);
+                header
+                    .pair_updates
+                    .push((peer, PairUpdate::PeerAssetAccounts { asset, start, end }));
+            }
         }
     }
 

@@ -150,6 +150,10 @@ impl Ledger {
             PairUpdate::Outgoing { window, .. } => outgoing[index].window.merge(window),
             PairUpdate::Incoming(window) => incoming[index].window.merge(window),
             PairUpdate::PeerAccountCount(count) => outgoing[index].account_count = count,
+            PairUpdate::PeerAssetAccounts { asset, start, end } => {
+                ensure!(start < end, "{update:?} for shard {peer} is empty");
+                self.assets.peer_accounts.insert_range(peer, asset, start..end);
+            }
             PairUpdate::HaltOutgoing { resume_count, halt } => {
                 self.record_peer_resume_count(peer, resume_count);
                 let outgoing = &mut self.outgoing[peer as usize];

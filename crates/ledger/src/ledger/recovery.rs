@@ -24,7 +24,8 @@ pub const ENTRY_COPIES_MAX: usize = 1 << 15;
 pub struct RecoveryState {
     pub summary: RecoverySummary,
     details: RecoveryDetails,
-    /// The account indexes that recoveries of the peers have skipped.
+    /// The account indexes that recoveries of the peers have skipped. From a restore until
+    /// `FinishCopying`, the shard's own element has those that the restore has skipped.
     peer_gaps: BTreeMap<ShardId, Gaps>,
     /// The latest recovery was lossless, so the operator has not accepted a single copy.
     is_second_voter_required: bool,
@@ -95,6 +96,11 @@ pub enum RecoveryStep {
         state: HoldState,
         holds: Vec<(AccountId, TransferId)>,
     },
+    /// `RecreateAccounts` for a later asset.
+    RecreateAssetAccounts {
+        asset: AssetId,
+        indexes: Range<u64>,
+    },
 }
 
 impl RecoveryStep {
@@ -112,6 +118,7 @@ impl RecoveryStep {
                 (side, peer) == (own_side, own_peer)
             }
             Self::RecreateAccounts { .. }
+            | Self::RecreateAssetAccounts { .. }
             | Self::FinishCopying { .. }
             | Self::ReleaseHolds { .. }
             | Self::Reopen => false,
@@ -136,11 +143,29 @@ impl Ledger {
         self.recovery.summary =
             RecoverySummary { recovery_count: previous.recovery_count + 1, ..summary };
         self.recovery.is_second_voter_required = false;
+        self.recovery.peer_gaps.remove(&self.shard);
         let unix_ms = self.get_stamp().unix_ms;
         Arc::make_mut(&mut self.payroll).cancel_runs_for_recovery(unix_ms);
         if !is_injected(InjectedBug::RecoveryWithoutReconciliation) {
             self.close(RecoveryPhase::Copying);
         }
+    }
+
+    /// Returns an id above those of the shard's accounts of the first asset.
+    pub fn get_account_id_end(&self) -> AccountId {
+        self.accounts.get_index_end() * u64::from(self.config.shard_count)
+    }
+
+    /// Has the recovery that [`Self::mark_recovered`] began continue the account ids at `first_id`,
+    /// which a restore has reserved, instead of choosing them.
+    pub fn use_reserved_account_ids(&mut self, first_id: AccountId) {
+        let skipped = self.accounts.get_index_end()..first_id / u64::from(self.config.shard_count);
+        self.accounts.skip_to(skipped.end);
+        self.recovery.peer_gaps.insert(self.shard, Gaps(vec![skipped]));
+    }
+
+    pub(crate) fn has_reserved_account_ids(&self) -> bool {
+        self.recovery.peer_gaps.contains_key(&self.shard)
     }
 
     /// Undoes a reopening that may never have been committed. Its report then reached nobody, so the
@@ -326,6 +351,16 @@ impl Ledger {
                     self.recreate_account(account, records)?;
                 }
             }
+            (&RecreateAssetAccounts { asset, ref indexes }, Copying) => {
+                let count = indexes.end.saturating_sub(indexes.start);
+                ensure!(count <= ENTRY_COPIES_MAX as u64, "{step:?} has {count} accounts");
+                ensure!(indexes.end >> ASSET_ID_BITS == 0, "{step:?} is beyond the asset's ids");
+                for index in indexes.clone() {
+                    let account =
+                        get_later_account(asset, index, self.shard, self.config.shard_count);
+                    self.recreate_account(account, records)?;
+                }
+            }
             (ReplayCredits { source, receipts }, Open | Copying | Resuming) => {
                 let receipts = receipts.iter().map(|receipt| (receipt, &Details::NONE));
                 self.copy_receipts(Side::Destination, *source, receipts, records)?;
@@ -348,6 +383,7 @@ impl Ledger {
             (&FinishCopying { first_account_index }, Copying) => {
                 self.check_account_index(first_account_index)?;
                 self.accounts.skip_to(first_account_index);
+                self.recovery.peer_gaps.remove(&self.shard);
                 self.recovery.summary.phase = Resuming;
             }
             (&ResumeSource { destination, resume_count, token, ref accounts }, Open | Resuming) => {
@@ -362,6 +398,7 @@ impl Ledger {
                 let sequence = pair.acknowledged.sequence;
                 self.recovery.peer_gaps.insert(destination, accounts.gaps.clone());
                 self.recovery.peer_gaps.retain(|_, gaps| !gaps.0.is_empty());
+                self.closures.remove_replaced(destination);
                 records.push(create_resume_record((self.shard, destination), sequence, 0));
             }
             (&ResumeDestination { source, resume_count, credited }, Open | Resuming) => {

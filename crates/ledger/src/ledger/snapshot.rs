@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::recovery::RecoveryState;
 use super::{AuditState, Ledger, Progress};
+use crate::accounts::PeerAssetAccounts;
+use crate::closures::Closures;
 use crate::holds::Holds;
 use crate::payroll::PayrollBatches;
 use crate::receipt_details::ReceiptDetails;
@@ -36,6 +38,8 @@ enum SnapshotSection {
     SpendingLimits,
     Settings,
     HoldLifetimes,
+    PeerAssetAccounts,
+    ReplacedClosures,
 }
 
 impl SnapshotSection {
@@ -54,6 +58,8 @@ impl SnapshotSection {
         Self::SpendingLimits,
         Self::Settings,
         Self::HoldLifetimes,
+        Self::PeerAssetAccounts,
+        Self::ReplacedClosures,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -69,6 +75,8 @@ impl SnapshotSection {
             | Self::UncertainCredits => ClusterVersion::FIRST,
             Self::Assets | Self::SpendingLimits => ClusterVersion(8),
             Self::Settings => Settings::FIRST_VERSION,
+            Self::PeerAssetAccounts => PeerAssetAccounts::FIRST_VERSION,
+            Self::ReplacedClosures => Closures::REMOVAL_VERSION,
             Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
@@ -167,6 +175,8 @@ impl Ledger {
             SnapshotSection::Heights => encode_value(&self.heights, output),
             SnapshotSection::UncertainCredits => encode_value(&self.uncertain_ends, output),
             SnapshotSection::Settings => encode_value(&self.settings, output),
+            SnapshotSection::PeerAssetAccounts => encode_value(&self.assets.peer_accounts, output),
+            SnapshotSection::ReplacedClosures => encode_value(&self.closures.replaced, output),
             SnapshotSection::Debts => encode_value(&self.debts, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
@@ -204,6 +214,8 @@ impl Ledger {
             SnapshotSection::Heights => self.heights = take_value(input)?,
             SnapshotSection::UncertainCredits => self.uncertain_ends = take_value(input)?,
             SnapshotSection::Settings => self.set_settings(take_value(input)?),
+            SnapshotSection::PeerAssetAccounts => self.assets.peer_accounts = take_value(input)?,
+            SnapshotSection::ReplacedClosures => self.closures.replaced = take_value(input)?,
             SnapshotSection::Debts => self.debts = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,

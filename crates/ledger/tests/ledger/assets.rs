@@ -324,3 +324,60 @@ fn a_sweep_to_a_target_that_a_recovery_has_lost_recreates_it() {
     cluster.assert_reconciled();
     assert_eq!([account, sweep_to].map(|id| cluster.get_balance(id)), [0, 100]);
 }
+
+#[test]
+fn a_recovery_recreates_the_accounts_of_every_asset_that_a_peer_has_heard_of() {
+    for is_upgraded_late in [false, true] {
+        let mut cluster = create_cluster(2, 100);
+        let upgrade = |cluster: &mut Cluster| {
+            for leader in cluster.shards.iter_mut().filter_map(|shard| shard.leader.as_mut()) {
+                leader.set_cluster_version(ClusterVersion(9));
+            }
+            cluster.run_blocks(2);
+        };
+        if !is_upgraded_late {
+            upgrade(&mut cluster);
+        }
+        let payer = open_account(&mut cluster, 0, USD, 100);
+        let backup = cluster.shards[1].clone();
+        let mut lost = Vec::new();
+        // The second round's accounts follow a gap.
+        for round in 0..2 {
+            lost.extend([JPY, USD, USD].map(|asset| open_account(&mut cluster, 1, asset, 0)));
+            let (id, to) = (TransferId::from_u64_pair(7, round), *lost.last().unwrap());
+            let hold = Hold { id, from: payer, to, amount: 5, expires_in_ms: 900_000 };
+            let (action, rows) = (HoldAction::Create, vec![hold.to_row()]);
+            let request =
+                cluster.submit(0, LedgerOperation::Hold { action, rows, wait: Wait::Saved });
+            assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
+            upgrade(&mut cluster);
+            cluster.start_leader(0);
+            cluster.shards[1] = backup.clone();
+            cluster.recover_shard(1);
+            upgrade(&mut cluster);
+            cluster.run_blocks(10);
+            cluster.assert_reconciled();
+            let ledger = cluster.get_ledger(1);
+            assert!(lost.iter().all(|&id| ledger.get_account(id).is_some()), "round {round}");
+        }
+        assert_eq!(pay(&mut cluster, 9, payer, lost[1], 1), "credited");
+    }
+}
+
+#[test]
+fn a_restored_shard_continues_at_its_reserved_ids_until_its_next_recovery() {
+    const FIRST_ID: AccountId = 4 * RECOVERY_ID_STEP;
+    let mut cluster = create_cluster(2, 100);
+    let ledger = &mut cluster.shards[1].ledger;
+    ledger.mark_recovered(None);
+    ledger.use_reserved_account_ids(FIRST_ID);
+    let restored = cluster.shards[1].clone();
+    cluster.start_leader(1);
+    cluster.run_blocks(10);
+    assert_eq!(open_account(&mut cluster, 1, FIRST_ASSET, 0), FIRST_ID + 1);
+
+    cluster.shards[1] = restored;
+    cluster.recover_shard(1);
+    cluster.run_blocks(10);
+    assert!(open_account(&mut cluster, 1, FIRST_ASSET, 0) > FIRST_ID + RECOVERY_ID_STEP);
+}

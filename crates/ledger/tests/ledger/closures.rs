@@ -639,3 +639,48 @@ fn a_limit_that_is_set_during_a_closure_blocks_the_sweep_until_it_is_cleared() {
     wait_until_closed(&mut cluster, 0);
     assert_eq!(cluster.get_balance(1), 2 * BALANCE);
 }
+
+#[test]
+fn the_peers_reopen_exactly_the_accounts_whose_closures_a_recovery_has_lost() {
+    // The longer log has two pages.
+    for (kept_count, has_new_leader) in [(0, false), (3, false), (3, true), (17_000, false)] {
+        let config = LedgerConfig { account_count: 60_000, ..create_config(3, 100) };
+        let mut cluster = Cluster::with_options(config, Default::default());
+        for leader in cluster.shards.iter_mut().filter_map(|shard| shard.leader.as_mut()) {
+            leader.set_cluster_version(ClusterVersion(9));
+        }
+        cluster.run_blocks(2);
+        let kept = Vec::from_iter((0..kept_count).map(|index| 6 + 3 * index));
+        for accounts in kept.chunks(2000) {
+            accounts.iter().for_each(|&id| _ = submit_close(&mut cluster, create_request(id, 0)));
+            cluster.run_blocks(1);
+        }
+        start_closure(&mut cluster, 5, 2);
+        kept.iter().chain(&[5]).for_each(|&account| wait_until_closed(&mut cluster, account));
+        let backup = cluster.shards[0].clone();
+        start_closure(&mut cluster, 3, 0);
+        wait_until_closed(&mut cluster, 3);
+        cluster.shards[0] = backup;
+        cluster.recover_shard(0);
+        for _ in 0..40 * TICKS_PER_BLOCK {
+            cluster.run_tick();
+            if cluster.get_ledger(0).get_recovery_phase() == RecoveryPhase::Open {
+                break;
+            }
+            if has_new_leader && cluster.get_time().unix_ms.is_multiple_of(2000) {
+                cluster.start_leader(1);
+            }
+        }
+        cluster.assert_reconciled();
+        for payer in [1, 2, 0] {
+            let expected = if payer == 0 { "credited" } else { "saved" };
+            assert_eq!(pay_account(&mut cluster, 0, payer, 3), expected, "payer {payer}");
+            for &payee in [kept.first(), kept.last(), Some(&5)].into_iter().flatten() {
+                assert_eq!(pay_account(&mut cluster, payee, payer, payee), "account_closed");
+            }
+        }
+        start_closure(&mut cluster, 3, 0);
+        wait_until_closed(&mut cluster, 3);
+        assert_eq!(pay_account(&mut cluster, 1, 1, 3), "account_closed");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bursa_protocol::{ClusterMap, HistoryPoint, NodeId, ShardId};
+use bursa_protocol::{AccountId, ClusterMap, HistoryPoint, NodeId, ShardId};
 use bursa_storage::{Disk, ObjectStore, StorageError, read_file, write_file};
 
 use super::open::write_first_snapshot;
@@ -20,6 +20,7 @@ impl Checkpoint {
         shard: ShardId,
         disks: &[(NodeId, Arc<dyn Disk>)],
         archive: Option<&dyn ObjectStore>,
+        first_account_id: Option<AccountId>,
     ) -> Result<(), StorageError> {
         let history = match archive {
             Some(archive) => self.history.download_unarchived_segments(archive)?,
@@ -33,6 +34,9 @@ impl Checkpoint {
         // The cluster that was backed up may have issued further account ids.
         let (last_entry, event_count) = (self.ledger.get_stamp(), history.get_event_count());
         self.ledger.mark_recovered(Some(HistoryPoint { last_entry, event_count }));
+        if let Some(first_id) = first_account_id {
+            self.ledger.use_reserved_account_ids(first_id);
+        }
         let mut state = Vec::new();
         StateCopy { ledger: self.ledger, history, map: None, retaining_nodes: Default::default() }
             .encode(&mut state);

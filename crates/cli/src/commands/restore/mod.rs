@@ -1,11 +1,12 @@
 mod later_history;
 
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context as _, ensure};
-use bursa_backup::{BackupStore, LaterHistory, Manifest, restore_shards};
+use bursa_backup::{BackupStore, LaterHistory, Manifest, reserve_account_ids, restore_shards};
 use bursa_client::Currency;
-use bursa_protocol::{Audit, TokenInfo};
+use bursa_protocol::{Audit, Time, TokenInfo};
 use bursa_server::{
     ADMIN_TOKEN_NAME, InitOptions, get_client_config_path, get_node_directory, holds_cluster,
     init_cluster_with,
@@ -38,6 +39,10 @@ pub struct Arguments {
     /// another cluster's
     #[arg(long, requires = "export")]
     allow_incomplete: bool,
+    /// Write nothing to the backup's store, as for a drill. The cluster may then issue the account ids
+    /// of another restore
+    #[arg(long)]
+    without_reservation: bool,
     /// Only report and export, and write no cluster
     #[arg(long)]
     dry_run: bool,
@@ -120,7 +125,11 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     } else {
         // The export precedes the directories, since a repetition only completes their renames.
         init_cluster_with(&options, &kept_tokens, manifest.settings, |map, open_disk| {
-            let audit = restore_shards(&store, &manifest, map, open_disk)?;
+            let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+            let now = Time { unix_ms, ..Time::default() };
+            let reserve_ids = || reserve_account_ids(&store, &manifest, now);
+            let first_id = (!arguments.without_reservation).then(reserve_ids).transpose()?;
+            let audit = restore_shards(&store, &manifest, map, first_id, open_disk)?;
             persist_export().map(|()| Some(audit))
         })
     };

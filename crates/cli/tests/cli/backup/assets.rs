@@ -41,3 +41,30 @@ fn assets_survive_an_export_a_restore_and_a_resend() {
     assert_eq!(restored.get_balance(house), 200_000_000);
     assert_eq!(restored.run_json("audit", 0)["assets"][1]["supply"], "300000000");
 }
+
+#[test]
+fn two_restores_of_one_backup_issue_different_account_ids() {
+    let store = Store::create();
+    let cluster = TestCluster::start("--shards 2");
+    cluster.run_json("asset create BTC --decimals 8", 0);
+    create_backup(&cluster, &store);
+    drop(cluster);
+    let create_account = |flags| {
+        let (restored, _) = restore_cluster(&store, 1, flags);
+        let report = restored.run_json("account create coins --asset BTC --shard 1", 0);
+        bursa_protocol::find_later_account_index(report["accounts"][0]["id"].as_u64().unwrap(), 2)
+    };
+    let [first, second] = [""; 2].map(|flags| create_account(flags).unwrap());
+    assert!(
+        second > first + bursa_protocol::ACCOUNTS_PER_SHARD_MAX,
+        "indexes {first} and {second}"
+    );
+
+    fs::write(store.0.path().join("restores/2"), "").unwrap();
+    let refusal = TestDirectory::create().run_command(&format!("restore {}", store.get_url()));
+    refusal
+        .assert_code(2)
+        .assert_contains("restores/2 is damaged")
+        .assert_contains("--without-reservation");
+    assert!(create_account("--without-reservation").is_some());
+}

@@ -20,7 +20,7 @@ pub struct UnloadedLinks {
     /// The highest number of those deliveries. A link continues after it, so no number repeats.
     confirmed_end: u64,
     pub demand: DemandEstimator,
-    /// The ledger does not hold these.
+    /// See [`SendState::asset_accounts`].
     asset_accounts: SparseTable<Option<Arc<AssetAccountSets>>>,
 }
 
