@@ -101,6 +101,7 @@ impl ShardPipeline {
             return Err(RequestError::VersionConflict);
         }
         map.validate_change(current).map_err(RequestError::Invalid)?;
+        check_new_ids(map, current, context.machine.ledger.get_recovery_phase())?;
         if request.is_some() && map.cluster_version != current.cluster_version {
             let message = "cluster_version cannot be set; raise target_cluster_version";
             return Err(RequestError::Invalid(message.into()));
@@ -112,5 +113,21 @@ impl ShardPipeline {
         }
         self.map_proposal = Some((context.propose_map(map).ok_or(not_serving)?, request));
         Ok(())
+    }
+}
+
+/// Fails if `map` issues an id that `current` may only have lost. The nodes of the other shards bring
+/// such ids back, so the shard has to reconcile with those first.
+fn check_new_ids(
+    map: &ClusterMap,
+    current: &ClusterMap,
+    phase: RecoveryPhase,
+) -> Result<(), RequestError> {
+    let has_new_asset = map.get_asset_list() != current.get_asset_list();
+    // A shard that has heard from every peer may need a new node as its second voter, before it opens.
+    let has_new_node = map.nodes.len() > current.nodes.len() && phase != RecoveryPhase::Resuming;
+    match phase.describe_closure(CLUSTER_MAP_SHARD) {
+        Some(message) if has_new_asset || has_new_node => Err(RequestError::Unavailable(message)),
+        _ => Ok(()),
     }
 }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use bursa_memory_storage::MemoryDisk;
-use bursa_protocol::{ClusterMap, ClusterVersion};
+use bursa_protocol::{Asset, ClusterMap, ClusterVersion, NodeInfo};
 
 use super::*;
 use crate::node_map::{MapState, NodeMap};
@@ -140,4 +140,36 @@ fn an_operation_of_a_later_version_is_refused_until_the_barrier_is_applied() {
     assert!(!leader.pipeline.get_leader().unwrap().can_build_entry(&leader.machine.ledger));
     leader.apply_next_entry();
     assert_eq!(check(&mut leader), Ok(()));
+}
+
+#[test]
+fn a_recovered_shard_issues_no_asset_or_node_id_before_it_has_reconciled() {
+    let add_asset: fn(&mut ClusterMap) = |map| {
+        map.add_asset(&Asset { code: "USD".into(), decimals: 2, fee_ceiling: 1 }).unwrap();
+    };
+    let add_node: fn(&mut ClusterMap) = |map| {
+        map.nodes.push(NodeInfo { host: "new".into(), ..map.nodes[0].clone() });
+    };
+    for (change, has_new_id) in [(add_asset, true), (add_node, true), (|_| {}, false)] {
+        for is_recovered in [false, true] {
+            let mut leader = TestLeader::new();
+            let mut map = (*leader.node.map).clone();
+            (map.cluster_version, map.target_cluster_version) =
+                (ClusterVersion::LATEST, ClusterVersion::LATEST);
+            leader.machine.map = Some(Arc::new(map.clone()));
+            if is_recovered {
+                leader.machine.ledger.mark_recovered(None);
+            }
+            leader.call_pipeline(ShardPipeline::start_serving);
+            map.version += 1;
+            change(&mut map);
+            let result = leader.call_pipeline(|pipeline, context| {
+                pipeline.propose_next_map(&map, Some(1), context)
+            });
+            match is_recovered && has_new_id {
+                true => assert!(matches!(result, Err(RequestError::Unavailable(_))), "{result:?}"),
+                false => assert_eq!(result, Ok(())),
+            }
+        }
+    }
 }
