@@ -432,3 +432,8 @@ No second model has read these yet.
 | `assert_drill_map_ignored` | If the clone held shard 0, a recovered map may have the drill's revocation. Its token and archive stay forbidden. | [LS16](bugs/LS16-second-recovery-revives-token.md): the promise about revocations requires that |
 | `an_unverified_map_keeps_its_revocation_only_if_a_recovery_can_have_lost_it` | Two rows now keep the revocation | The same |
 | The format number of a new or rebuilt WAL | 7 instead of 6. The pinned checksum is the same, and is compared with the number set back. | [LS26](bugs/LS26-old-binary-writes-to-rebuilt-node.md) |
+
+### Snapshots with parity
+
+`a_damaged_snapshot_costs_only_its_own_shard` changed two bits, which parity now repairs (LS23). It overwrites the whole file instead.
+`a_flipped_bit_in_the_only_snapshot_loses_nothing` takes its offset from the payload's length, since three quarters of the file now lie in the parity. The assertions of both are unchanged.

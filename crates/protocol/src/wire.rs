@@ -5,10 +5,13 @@
 //! The payload of a large response is split into fragments, between which other frames may pass.
 //! Long lists of transfers, results and events are bit-packed columns within the payload.
 
+mod rope;
+
 use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::rope::{Rope, RopeBuilder};
 use crate::{Request, Response};
 
 pub const UPGRADE_PATH: &str = "/v1/binary";

@@ -1,7 +1,7 @@
 //! Both ends of a snapshot transfer: what a leader offers and serves, and what a follower requests.
 
 use bursa_ledger::{InjectedBug, is_injected};
-use bursa_protocol::wire::encode_value;
+use bursa_protocol::wire::{Rope, encode_value};
 use bursa_protocol::{NodeId, ShardId};
 use bursa_storage::{
     Disk, HistoryView, RepairReport, Segment, StorageError, get_segment_name, read_file,
@@ -55,14 +55,10 @@ impl CatchUp {
             state.history.get_local_segments().collect(),
             context.get_time(),
         ));
-        Some(move || {
-            let mut encoded = Vec::new();
-            state.encode(&mut encoded);
-            FileOutcome::Export { last_entry, state: encoded.into() }
-        })
+        Some(move || FileOutcome::Export { last_entry, state: state.encode_rope() })
     }
 
-    pub fn complete_export(&mut self, raft: &mut RaftGroup, last_entry: LogPosition, state: Bytes) {
+    pub fn complete_export(&mut self, raft: &mut RaftGroup, last_entry: LogPosition, state: Rope) {
         if let Some(sender) = &mut self.sender
             && sender.last_entry == last_entry
         {

@@ -2,6 +2,7 @@
 
 mod pipeline;
 
+use bursa_protocol::wire::Rope;
 use bursa_protocol::{NodeId, RetainedId};
 use bursa_storage::{RepairReport, Segment, StorageError};
 use bytes::Bytes;
@@ -31,7 +32,7 @@ pub enum FileOutcome {
     History(HistoryFileOutcome),
     Checkpoint(Result<SnapshotHeader, StorageError>),
     Download(DownloadOutcome),
-    Export { last_entry: LogPosition, state: Bytes },
+    Export { last_entry: LogPosition, state: Rope },
     Install(Result<(SnapshotHeader, Box<StateMachine>), StorageError>),
     Recovery(Result<SnapshotHeader, StorageError>),
     Retention(Result<RetainedId, StorageError>),

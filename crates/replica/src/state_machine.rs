@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bursa_ledger::{IdIndex, Ledger};
-use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
+use bursa_protocol::wire::{
+    DecodeError, Rope, RopeBuilder, decode_value, encode_value, take_value,
+};
 use bursa_protocol::{
     ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, NodeId, RecordBatch, ShardId, Transfer,
     VersionRange,
@@ -194,6 +196,12 @@ impl StateMachine {
 
 impl StateCopy {
     pub fn encode(&self, output: &mut Vec<u8>) {
+        self.encode_rope().append_to(output);
+    }
+
+    pub fn encode_rope(&self) -> Rope {
+        let mut builder = RopeBuilder::default();
+        let output = &mut builder.buffer;
         if !self.retaining_nodes.is_empty() {
             encode_value(&(RETAINING_NODES_TAG, &self.retaining_nodes), output);
         }
@@ -201,6 +209,7 @@ impl StateCopy {
         self.history.encode_snapshot(&mut history);
         encode_value(&(StoredMap::new(self.map.clone()), bytes::Bytes::from(history)), output);
         self.ledger.encode_snapshot(output);
+        builder.build()
     }
 }
 

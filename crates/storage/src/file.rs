@@ -1,12 +1,17 @@
 //! Whole files that are replaced atomically and carry a format version and a checksum.
 
+mod parity;
+mod reader;
+
 use std::cell::RefCell;
 use std::io;
 
-use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use ring::digest::{Context, SHA256, SHA256_OUTPUT_LEN, digest};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
+use self::parity::ParityBuilder;
+pub use self::reader::{stream_file, verify_file};
 use crate::checksum::{Checksummed, compute_checksum, correct_bit};
 use crate::disk::{AlignedBuffer, WRITE_PART_BYTES};
 use crate::{BLOCK_BYTES, Disk, DiskFile, FORMAT_VERSION, OpenMode, StorageError};
@@ -58,16 +63,28 @@ pub fn write_file(disk: &dyn Disk, name: &str, payload: &[u8]) -> Result<(), Sto
     Ok(replace_file(disk, name, &[FileHeader::for_payload(payload).as_bytes(), payload])?)
 }
 
-/// Like [`write_file`], but [`read_file_with_correction`] corrects a flipped bit anywhere in it.
+/// Like [`write_file`] with the concatenation of `parts`, but [`read_file_with_correction`] corrects
+/// a flipped bit anywhere in it. If it `has_parity`, [`stream_file`] also reconstructs whole blocks,
+/// and [`verify_file`] takes the place of [`read_file`].
 pub fn write_file_with_digest(
     disk: &dyn Disk,
     name: &str,
-    payload: &[u8],
+    parts: &[&[u8]],
+    has_parity: bool,
 ) -> Result<(), StorageError> {
-    let digest = digest(&SHA256, payload);
-    let header = FileHeader::for_parts(DIGEST_VERSION, &[payload, digest.as_ref()]);
-    let parts = [header.as_bytes(), payload, digest.as_ref()];
-    Ok(replace_file_with(disk, name, |_, file| write_parts(file, &parts))?)
+    let mut context = Context::new(&SHA256);
+    parts.iter().for_each(|part| context.update(part));
+    let digest = context.finish();
+    let mut parts = [parts, &[digest.as_ref()]].concat();
+    let header = FileHeader::for_parts(DIGEST_VERSION, &parts);
+    parts.insert(0, header.as_bytes());
+    let trailer = has_parity.then(|| {
+        let mut parity = ParityBuilder::default();
+        parts.iter().for_each(|part| parity.add_bytes(part));
+        parity.build()
+    });
+    parts.extend(trailer.as_deref());
+    Ok(replace_file(disk, name, &parts)?)
 }
 
 /// A reusable buffer that holds a payload where direct I/O can write it without a copy.

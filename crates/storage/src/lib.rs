@@ -27,7 +27,7 @@ pub use disk::{BLOCK_BYTES, Disk, DiskFile, OpenMode, OsDisk};
 pub use error::StorageError;
 pub use file::{
     read_file, read_file_with_correction, remove_file_if_present, remove_temporary_files,
-    write_file, write_file_with_digest, write_file_with_identity,
+    stream_file, verify_file, write_file, write_file_with_digest, write_file_with_identity,
 };
 pub use history::{
     Archive, CopyReport, EndBalances, History, HistoryCache, HistoryOptions, HistoryView,

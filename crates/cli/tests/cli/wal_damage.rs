@@ -251,8 +251,8 @@ fn a_flipped_bit_in_the_only_snapshot_loses_nothing() {
     for name in ["snapshot-0", "snapshot-1"] {
         let path = paid.get_path(0, name);
         let mut bytes = fs::read(&path).unwrap();
-        let unpadded_length = bytes.iter().rposition(|&byte| byte != 0).unwrap();
-        bytes[unpadded_length * 3 / 4] ^= 8;
+        let payload_length = u64::from_le_bytes(bytes[8..16].try_into().unwrap()) as usize;
+        bytes[payload_length * 3 / 4] ^= 8;
         fs::write(path, bytes).unwrap();
     }
     paid.assert_resumes_without_loss();

@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use bursa_storage::{Disk, IdScrubJob, IdScrubPosition, Segment, StorageError, read_file};
+use bursa_storage::{Disk, IdScrubJob, IdScrubPosition, Segment, StorageError, verify_file};
 use rand::Rng;
 
 use super::output::{MaintenanceOutcome, MaintenanceOutput};
@@ -132,8 +132,8 @@ fn scrub_files(
     id_jobs: Vec<IdScrubJob>,
 ) -> ScrubOutcome {
     let mut outcome = ScrubOutcome::default();
-    match snapshot.map(|name| read_file(disk, &name)).transpose() {
-        Ok(payload) => outcome.byte_count = payload.map_or(0, |payload| payload.len()),
+    match snapshot.map(|name| verify_file(disk, &name)).transpose() {
+        Ok(byte_count) => outcome.byte_count = byte_count.unwrap_or(0),
         Err(error) => outcome.snapshot_error = Some(error),
     }
     for segment in segments {

@@ -10,7 +10,7 @@ use crate::context::NodeContext;
 use crate::message::{Part, ShardMessage};
 use crate::raft_types::SnapshotOffer;
 use crate::shard_outcome::{DownloadOutcome, FileOutcome, SegmentRead};
-use crate::snapshot::{ReceiverJob, SnapshotHeader, write_snapshot};
+use crate::snapshot::{ReceiverJob, SnapshotHeader, write_state_snapshot};
 use crate::state_machine::StateMachine;
 use crate::wal_record::ReplicaValidity;
 
@@ -88,9 +88,7 @@ impl LocalReplica {
         self.run_file_job(move || {
             let state = chunks.concat();
             FileOutcome::Install(StateMachine::open(&store, shard, &state).and_then(|machine| {
-                write_snapshot(&*store.disk, shard, &header, |output| {
-                    output.extend_from_slice(&state)
-                })?;
+                write_state_snapshot(&*store.disk, shard, &header, machine.copy_state())?;
                 Ok((header, Box::new(machine)))
             }))
         });

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bursa_protocol::wire::Rope;
 use bursa_storage::Segment;
 use bytes::Bytes;
 
@@ -18,7 +19,7 @@ pub struct SnapshotSender {
     /// Consecutive.
     segments: Vec<Segment>,
     /// Absent while it is being encoded.
-    state: Option<Bytes>,
+    state: Option<Rope>,
     last_offered: Duration,
 }
 
@@ -32,7 +33,7 @@ impl SnapshotSender {
         Self { last_entry, membership, segments, state: None, last_offered: now }
     }
 
-    pub fn set_state(&mut self, state: Bytes) {
+    pub fn set_state(&mut self, state: Rope) {
         self.state = Some(state);
     }
 
@@ -60,7 +61,7 @@ impl SnapshotSender {
             term,
             last_entry: self.last_entry,
             membership: self.membership.clone(),
-            state_length: self.state.as_ref()?.len() as u64,
+            state_length: self.state.as_ref()?.get_length() as u64,
             segments: first_segment..first_segment + self.segments.len() as u64,
         })
     }
@@ -76,8 +77,10 @@ impl SnapshotSender {
     /// Returns the chunk at `offset` of the state that was offered at log index `index`.
     pub fn get_chunk(&self, index: u64, offset: u64) -> Option<Bytes> {
         let state = self.state.as_ref().filter(|_| self.has_state(index))?;
-        let rest = state.get(offset as usize..)?;
-        Some(state.slice_ref(&rest[..rest.len().min(STATE_CHUNK_BYTES)]))
+        let start = Some(offset as usize).filter(|&start| start <= state.get_length())?;
+        let mut chunk = Vec::new();
+        state.copy_range(start..start + STATE_CHUNK_BYTES, &mut chunk);
+        Some(chunk.into())
     }
 }
 
@@ -94,7 +97,7 @@ mod tests {
     fn only_chunks_of_the_offered_state_are_served() {
         let mut sender = create_sender();
         assert_eq!(sender.get_chunk(9, 0), None);
-        sender.set_state(vec![0; STATE_CHUNK_BYTES + 5].into());
+        sender.set_state(Rope::from_iter([vec![0; STATE_CHUNK_BYTES + 5].into()]));
         let get_length = |index, offset| sender.get_chunk(index, offset).map(|chunk| chunk.len());
         assert_eq!(get_length(9, 0), Some(STATE_CHUNK_BYTES));
         assert_eq!(get_length(9, STATE_CHUNK_BYTES as u64), Some(5));
@@ -106,7 +109,7 @@ mod tests {
     fn each_offer_postpones_the_expiry() {
         let mut sender = create_sender();
         assert!(!sender.is_expired(OFFER_TIMEOUT));
-        sender.set_state(Bytes::new());
+        sender.set_state(Rope::default());
         assert!(sender.create_offer(1, 2, 3, OFFER_TIMEOUT / 2).is_some());
         assert!(!sender.is_expired(OFFER_TIMEOUT));
         assert!(sender.is_expired(2 * OFFER_TIMEOUT));

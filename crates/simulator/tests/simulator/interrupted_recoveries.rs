@@ -6,7 +6,7 @@ use std::time::Duration;
 use bursa_protocol::{NodeId, RecoveryCommand, RequestError, Response, Role, Transfer};
 use bursa_replica::get_recovery_epoch;
 use bursa_simulator::{Harness, Loss, Stop};
-use bursa_storage::read_file;
+use bursa_storage::read_file_with_correction;
 
 use crate::forks::{CLOCK_OFFSETS_MS, assert_divergence, keep_history, set_epoch};
 use crate::rewinds::assert_recovery;
@@ -90,8 +90,9 @@ impl Outage {
     /// Returns when the job has replaced the snapshot file, and before it reports.
     fn write_recovery_snapshot(&mut self) {
         let (command, survivor) = (self.fence_survivor(), self.survivor);
-        let read_snapshot =
-            |it: &Harness| read_file(it.cluster.get_disk(survivor), SNAPSHOT).unwrap();
+        let read_snapshot = |it: &Harness| {
+            read_file_with_correction(it.cluster.get_disk(survivor), SNAPSHOT).unwrap()
+        };
         let former_snapshot = read_snapshot(&self.scenario);
         self.send_plan(&command);
         self.scenario.step_until(|it| read_snapshot(it) != former_snapshot);

@@ -642,11 +642,29 @@ fn a_damaged_snapshot_costs_only_its_own_shard() {
     // Until the WAL has dropped its start, it can replace a snapshot.
     scenario.advance(Duration::from_secs(5));
     scenario.cluster.stop_node(2, Stop::Kill);
-    scenario.cluster.get_disk(2).corrupt_file("snapshot-1", |bytes| bytes[200] ^= 3).unwrap();
+    scenario.cluster.get_disk(2).corrupt_file("snapshot-1", |bytes| bytes.fill(3)).unwrap();
     scenario.cluster.start_node(2);
     assert_eq!(scenario.get_replica(2, 0).role, Role::Follower);
     assert_eq!(scenario.get_replica(2, 1).role, Role::Recovering);
     scenario.assert_convergence();
+}
+
+#[test]
+fn a_damaged_block_in_the_snapshot_of_every_replica_loses_nothing() {
+    let mut scenario = Scenario::new(1, 3);
+    scenario.settle_new_transfers(0, 1, 100);
+    // Until the WAL has dropped its start, it can replace a snapshot.
+    scenario.advance(Duration::from_secs(5));
+    let expected_balance = scenario.get_balance(1);
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    for node in 0..3 {
+        let erase_block = |bytes: &mut [u8]| bytes[..bursa_storage::BLOCK_BYTES].fill(0);
+        scenario.cluster.get_disk(node).corrupt_file("snapshot-0", erase_block).unwrap();
+        scenario.cluster.start_node(node);
+        assert_eq!(scenario.get_replica(node, 0).role, Role::Follower);
+    }
+    scenario.assert_convergence();
+    assert_eq!(scenario.get_balance(1), expected_balance);
 }
 
 #[test]

@@ -1,4 +1,5 @@
 use std::io;
+use std::ops::Range;
 
 use super::{BLOCK_BYTES, DiskFile};
 use crate::StorageError;
@@ -52,11 +53,22 @@ impl AlignedBuffer {
         file: &dyn DiskFile,
         length: u64,
     ) -> io::Result<(&[u8], bool)> {
-        let try_read = |offset: usize, bytes: &mut [u8]| match file.read_at(offset as u64, bytes) {
+        let range = 0..length as usize / BLOCK_BYTES * BLOCK_BYTES;
+        self.read_available_range(file, range).map(|(blocks, is_complete)| (&*blocks, is_complete))
+    }
+
+    /// Like [`Self::read_available_blocks`], for a `range` of whole blocks.
+    pub fn read_available_range(
+        &mut self,
+        file: &dyn DiskFile,
+        range: Range<usize>,
+    ) -> io::Result<(&mut [u8], bool)> {
+        let read_at = |offset, bytes: &mut [u8]| file.read_at((range.start + offset) as u64, bytes);
+        let try_read = |offset: usize, bytes: &mut [u8]| match read_at(offset, bytes) {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(false),
             result => result.map(|()| true),
         };
-        let blocks = self.get_blocks(length as usize / BLOCK_BYTES * BLOCK_BYTES);
+        let blocks = self.get_blocks(range.len());
         let mut failure_count = 0;
         if !try_read(0, blocks)? {
             for (index, block) in blocks.chunks_mut(BLOCK_BYTES).enumerate() {

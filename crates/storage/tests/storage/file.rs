@@ -1,3 +1,5 @@
+mod parity;
+
 use std::sync::Arc;
 
 use bursa_memory_storage::MemoryDisk;
@@ -89,7 +91,7 @@ fn a_newer_format_is_refused_and_is_not_damage() {
 fn a_file_with_a_digest_survives_any_flipped_bit() {
     let (disk, payload) = (MemoryDisk::new(), [9; 1000]);
     for offset in 0..4096 {
-        write_file_with_digest(&disk, "file", &payload).unwrap();
+        write_file_with_digest(&disk, "file", &[&payload], false).unwrap();
         assert_eq!(read_file(&disk, "file").unwrap(), payload);
         disk.corrupt_file("file", |bytes| bytes[offset] ^= 1 << (offset % 8)).unwrap();
         assert!(read_file(&disk, "file").unwrap_err().is_damage(), "offset {offset}");
@@ -102,7 +104,7 @@ fn a_digest_rejects_damage_that_has_the_checksum_of_one_flipped_bit() {
     // The generator polynomial of CRC-32 leaves the checksum unchanged at any offset.
     const GENERATOR: [u8; 5] = [0x41, 0x06, 0x71, 0xDB, 0x01];
     let disk = MemoryDisk::new();
-    write_file_with_digest(&disk, "file", &[9; 1000]).unwrap();
+    write_file_with_digest(&disk, "file", &[&[9; 1000]], false).unwrap();
     let add_generator = |bytes: &mut [u8]| {
         bytes[500..].iter_mut().zip(GENERATOR).for_each(|(byte, mask)| *byte ^= mask)
     };
