@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     AccountId, Amount, ShardId, ShardStatus, TransferId, TransferResult, TransferStatus,
-    have_same_asset,
+    combine_results, have_same_asset,
 };
 use futures::future::try_join_all;
 
@@ -51,7 +51,7 @@ pub enum TraceStage {
         receipts_ahead: u64,
         blocks_left_max: u64,
     },
-    /// The receipt is in the destination's queue.
+    /// The receipt is in the destination's queue, or the source has not heard of its credit yet.
     Queued {
         receipts_ahead: u64,
         blocks_left_max: u64,
@@ -97,7 +97,7 @@ impl Client {
         from: AccountId,
         id: TransferId,
     ) -> Result<Option<Trace>, ClientError> {
-        let Some(status) = self.get_transfer(from, id).await? else { return Ok(None) };
+        let Some(mut status) = self.get_transfer(from, id).await? else { return Ok(None) };
         if status.event.details.leg.is_none() || status.event.record.is_rejection() {
             return match status.result {
                 // An open hold.
@@ -111,6 +111,10 @@ impl Client {
         let stages = legs.iter().map(|leg| leg.stage).filter(|_| legs.len() == statuses.len());
         let stage =
             stages.max_by_key(|stage| stage.get_distance()).unwrap_or(TraceStage::Incomplete);
+        if stage != TraceStage::Incomplete {
+            // The legs are the later read.
+            status.result = combine_results(legs.iter().map(|leg| leg.status.result), false);
+        }
         let [source_shard, destination_shard] =
             [from, status.event.record.to].map(|id| self.get_shard(id));
         Ok(Some(Trace { status, source_shard, destination_shard, stage, legs }))
@@ -144,13 +148,14 @@ impl Client {
     }
 }
 
+/// Never returns `Credited`: only the source may say that, or its next answer could be `saved`.
 fn locate_receipt(destination: &ShardStatus, source_shard: ShardId, sequence: u64) -> TraceStage {
     let pair = destination.pairs.iter().find(|pair| pair.peer == source_shard);
     let pair = pair.copied().unwrap_or_default();
     let blocks_left_max = destination.summary.delay_bound_blocks;
     match sequence.checked_sub(pair.next_expected) {
         _ if pair.halted => TraceStage::PairHalted,
-        None => TraceStage::Credited,
+        None => TraceStage::Queued { receipts_ahead: 0, blocks_left_max },
         Some(receipts_ahead) if receipts_ahead < pair.backlog => {
             TraceStage::Queued { receipts_ahead, blocks_left_max }
         }

@@ -45,6 +45,8 @@ struct Shards {
     /// Statement pages end after `SHORT_PAGE_LENGTH` lines, as archived ones can.
     has_short_pages: bool,
     closed_shard: Option<ShardId>,
+    /// In the status of every shard.
+    pairs: Vec<PairStatus>,
     /// It does not answer a read of its first event.
     shard_with_hung_archive: Option<ShardId>,
     /// Added to the latency of each `GetStatementBefore`.
@@ -110,7 +112,7 @@ impl Shards {
                 event_count: self.events.len() as u64,
                 summary: ShardSummary::default(),
                 members: Vec::new(),
-                pairs: Vec::new(),
+                pairs: self.pairs.clone(),
             })),
             Operation::History(HistoryQuery::GetEvents { first_index: 0, .. })
                 if self.shard_with_hung_archive == Some(shard) =>
@@ -849,6 +851,16 @@ async fn trace_tells_a_slow_destination_from_one_without_a_leader() {
     let (stage, duration) = trace_payment(NO_RESPONSE_MS, vec![1]).await;
     assert_eq!(stage, TraceStage::DestinationUnavailable);
     assert!(duration < Duration::from_millis(2100), "duration is {duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn trace_is_not_credited_while_the_source_says_saved() {
+    let events = create_events(1, 1);
+    let (id, peer) = (events[0].record.id, get_shard(PAYER, SHARD_COUNT));
+    let pairs = vec![PairStatus { peer, next_expected: 1, ..Default::default() }];
+    let (_, client) = Shards { events, pairs, ..Shards::with_latency(2) }.start_cluster();
+    let trace = client.trace(PAYER, id).await.unwrap().unwrap();
+    assert_eq!(trace.stage, TraceStage::Queued { receipts_ahead: 0, blocks_left_max: 0 });
 }
 
 #[tokio::test(start_paused = true)]

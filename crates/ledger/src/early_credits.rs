@@ -9,14 +9,15 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    AccountId, DetailedHold, Event, Record, RecordKind, ShardId, TransferResult, TransferStatus,
-    get_shard,
+    DetailedHold, Event, PayrollStatus, Record, RecordKind, RunState, ShardId, TransferResult,
+    TransferStatus, get_shard,
 };
 
 use crate::entry::{Header, PairUpdate};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::Leader;
 use crate::ledger::Ledger;
+use crate::payroll::BatchKey;
 
 /// What one leader knows of the early reports of its shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -155,6 +156,18 @@ impl<'a> ResultReader<'a> {
         Ok(hold)
     }
 
+    /// Only a complete run waits for an uncertain credit, so that any other can still be cancelled.
+    pub fn get_payroll_status(&self, key: &BatchKey) -> Result<PayrollStatus, UncertainCredit> {
+        let mut status = self.ledger.get_payroll_status(key);
+        if let Some(run) = &mut status.run {
+            run.is_credited = match self.are_credited(self.ledger.list_last_receipts(key)) {
+                Err(_) if run.state != RunState::Complete => false,
+                result => result?,
+            };
+        }
+        Ok(status)
+    }
+
     /// Takes the `result` that the applied state gives to the payment of `records`.
     pub(crate) fn revise_result<'r>(
         &self,
@@ -165,17 +178,29 @@ impl<'a> ResultReader<'a> {
             return Ok(result);
         }
         let debits = records.into_iter().filter(|record| record.kind == RecordKind::Debit);
-        match debits.map(|record| self.get_state(record.to, record.sequence)).max() {
-            Some((CreditState::Credited, _)) => Ok(result.into_credited()),
+        let shard_count = self.ledger.config.shard_count;
+        let receipts = debits.map(|record| (get_shard(record.to, shard_count), record.sequence));
+        Ok(if self.are_credited(receipts)? { result.into_credited() } else { result })
+    }
+
+    /// Whether a client may be told that all `receipts`, each a destination and a sequence, are
+    /// credited. Every status of a payment rests on this.
+    pub(crate) fn are_credited(
+        &self,
+        receipts: impl IntoIterator<Item = (ShardId, u64)>,
+    ) -> Result<bool, UncertainCredit> {
+        let get_state =
+            |(destination, sequence)| (self.get_state(destination, sequence), destination);
+        match receipts.into_iter().map(get_state).max() {
+            Some((CreditState::Credited, _)) | None => Ok(true),
             Some((CreditState::Uncertain, destination)) => Err(UncertainCredit { destination }),
-            Some((CreditState::Pending, _)) | None => Ok(result),
+            Some((CreditState::Pending, _)) => Ok(false),
         }
     }
 
-    fn get_state(&self, payee: AccountId, sequence: u64) -> (CreditState, ShardId) {
+    fn get_state(&self, destination: ShardId, sequence: u64) -> CreditState {
         let ledger = self.ledger;
-        let destination = get_shard(payee, ledger.config.shard_count);
-        let state = match self.credits {
+        match self.credits {
             _ if sequence < ledger.outgoing[destination as usize].acknowledged.sequence => {
                 CreditState::Credited
             }
@@ -183,7 +208,6 @@ impl<'a> ResultReader<'a> {
             None if is_injected(InjectedBug::EarlyCreditIgnoredByFollower) => CreditState::Pending,
             None if sequence < ledger.get_uncertain_end(destination) => CreditState::Uncertain,
             None => CreditState::Pending,
-        };
-        (state, destination)
+        }
     }
 }

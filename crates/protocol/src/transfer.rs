@@ -40,6 +40,25 @@ pub enum TransferResult {
     Unknown { reason: UnknownReason },
 }
 
+/// A transaction has the sum of its payments' fees and the first of their sequences, and is credited
+/// once every payment is.
+pub fn combine_results(
+    payments: impl Iterator<Item = TransferResult>,
+    replayed: bool,
+) -> TransferResult {
+    let (mut total_fee, mut first_sequence, mut is_credited) = (0, None, true);
+    for result in payments {
+        is_credited &= !matches!(result, TransferResult::Saved { .. });
+        if let TransferResult::Credited { fee, sequence, .. } = result.into_credited() {
+            (total_fee, first_sequence) = (total_fee + fee, first_sequence.or(sequence));
+        }
+    }
+    match first_sequence.filter(|_| !is_credited) {
+        Some(sequence) => TransferResult::Saved { fee: total_fee, sequence, replayed },
+        None => TransferResult::Credited { fee: total_fee, sequence: first_sequence, replayed },
+    }
+}
+
 impl TransferResult {
     /// Returns the result that follows `Saved` once its credit is committed. Others are unchanged.
     #[inline]

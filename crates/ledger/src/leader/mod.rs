@@ -44,7 +44,7 @@ use crate::builder::{
     EntryBuilder, EntryEffects, EntrySpending, IdIndex, PrefetchedIds, SpeculativeState,
 };
 use crate::closures::decide::{BLOCK_STEPS_MAX, ClosureCoordinator};
-use crate::early_credits::EarlyCredits;
+use crate::early_credits::{EarlyCredits, ResultReader};
 use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
 use crate::holds::decide::{EntryHolds, expire_holds};
 use crate::ledger::Ledger;
@@ -266,11 +266,24 @@ impl Leader {
             && self.sender.accept_early_credits(ledger, peer, feedback)
         {
             self.requests.early_credits.record_report(peer, feedback.next_expected);
-            self.requests.report_credits(peer, feedback.next_expected);
+            self.requests.report_transfer_credits(peer, feedback.next_expected);
+            if self.are_acknowledgements_readable(ledger) {
+                self.requests.report_transaction_credits(peer, feedback.next_expected);
+            }
             let held_responses = self.in_flight.iter().flat_map(|entry| &entry.responses);
             let has_held_response = |id| held_responses.clone().any(|&(held, _)| held == id);
             self.requests.take_early_responses(has_held_response, &mut output.responses);
         }
+    }
+
+    /// Whether lookups already show the credits that the entries in flight acknowledge. Those may be
+    /// other legs of a transaction, whose response otherwise has to wait for the next entry.
+    fn are_acknowledgements_readable(&self, ledger: &Ledger) -> bool {
+        let peers = self.in_flight.iter().flat_map(|entry| &entry.acknowledged_peers);
+        let get_last_receipt =
+            |&peer| Some((peer, self.sender.get_acknowledged(peer).checked_sub(1)?));
+        ResultReader::new(ledger, Some(self)).are_credited(peers.filter_map(get_last_receipt))
+            == Ok(true)
     }
 
     pub(crate) fn get_early_credits(&self) -> &EarlyCredits {
@@ -495,7 +508,9 @@ impl Leader {
     fn collect_responses(&mut self, peers: &[ShardId], height: u64) -> Vec<(RequestId, Response)> {
         let earlier_peers = self.in_flight.iter().flat_map(|entry| &entry.acknowledged_peers);
         for &peer in earlier_peers.chain(peers) {
-            self.requests.report_credits(peer, self.sender.get_acknowledged(peer));
+            let acknowledged = self.sender.get_acknowledged(peer);
+            self.requests.report_transfer_credits(peer, acknowledged);
+            self.requests.report_transaction_credits(peer, acknowledged);
         }
         self.requests.expire(height);
         self.requests.take_responses()

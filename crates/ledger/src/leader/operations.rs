@@ -295,6 +295,10 @@ impl Query {
             Self::Cancel { ref records, replayed } => {
                 Some(get_cancel_result(ledger, credits, records, replayed).err()?.destination)
             }
+            Self::PayrollStatus(ref key) => {
+                let reader = ResultReader::for_leader(ledger, credits);
+                Some(reader.get_payroll_status(key).err()?.destination)
+            }
             Self::GetQuote { destination: peer, .. } | Self::ResumePair { peer, .. } => Some(peer),
             Self::VerifySweepTarget { request, .. } => {
                 Some(get_shard(request.sweep_to, ledger.config.shard_count))
@@ -348,7 +352,8 @@ impl Query {
             }
             Self::Payroll(ref response) => Response::Payroll(response.clone()),
             Self::PayrollStatus(ref key) => {
-                Response::Payroll(PayrollResponse::Status(ledger.get_payroll_status(key).into()))
+                let status = ResultReader::for_leader(ledger, credits).get_payroll_status(key);
+                Response::Payroll(PayrollResponse::Status(status.ok()?.into()))
             }
             Self::Deferred(_) => unreachable!("it is always submitted again"),
             Self::Read(ref operation) => ledger.answer_read(operation),

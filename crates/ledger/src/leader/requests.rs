@@ -308,7 +308,7 @@ impl OpenRequests {
     }
 
     /// Reports the credit of every watched transfer to `destination` below `acknowledged`.
-    pub fn report_credits(&mut self, destination: ShardId, acknowledged: u64) {
+    pub fn report_transfer_credits(&mut self, destination: ShardId, acknowledged: u64) {
         let Watchers { mut queue, mut replayed } =
             std::mem::take(self.watchers.get_or_insert_with(destination, Watchers::default));
         let count = queue.iter().take_while(|&&(sequence, _)| sequence < acknowledged).count();
@@ -322,6 +322,10 @@ impl OpenRequests {
         }
         trim_capacity(&mut queue);
         self.watchers[destination as usize] = Watchers { queue, replayed };
+    }
+
+    /// Does the same for legs, and reports each transaction that has no other leg left.
+    pub fn report_transaction_credits(&mut self, destination: ShardId, acknowledged: u64) {
         for slot in self.transaction_watchers.take_credited(destination, acknowledged) {
             let withheld = self.withheld_results.remove(&slot);
             let request = self.get_for_update(slot.get_serial());

@@ -3,7 +3,7 @@
 use bursa_protocol::*;
 
 use super::Ledger;
-use crate::transactions::records::{combine_results, find_leg_payments};
+use crate::transactions::records::find_leg_payments;
 
 impl Ledger {
     /// Returns the status of the transfer that an id's `events` settled, or of their hold's payment.

@@ -1,6 +1,6 @@
 //! What the records of an id say of its transaction, without the request.
 
-use bursa_protocol::{DetailedRecord, LegPosition, TransferResult};
+use bursa_protocol::{DetailedRecord, LegPosition};
 
 /// Returns the position in `records` of each payment, in the order of the legs, and `None` after
 /// those of a leg that is not paid in full. Returns nothing unless the first record pays a leg.
@@ -21,23 +21,4 @@ pub fn find_leg_payments(records: &[DetailedRecord]) -> Vec<Option<usize>> {
         positions.extend(last.is_none().then_some(None));
     }
     positions
-}
-
-/// A transaction has the sum of its payments' fees and the first of their sequences, and is credited
-/// once every payment is.
-pub fn combine_results(
-    payments: impl Iterator<Item = TransferResult>,
-    replayed: bool,
-) -> TransferResult {
-    let (mut total_fee, mut first_sequence, mut is_credited) = (0, None, true);
-    for result in payments {
-        is_credited &= !matches!(result, TransferResult::Saved { .. });
-        if let TransferResult::Credited { fee, sequence, .. } = result.into_credited() {
-            (total_fee, first_sequence) = (total_fee + fee, first_sequence.or(sequence));
-        }
-    }
-    match first_sequence.filter(|_| !is_credited) {
-        Some(sequence) => TransferResult::Saved { fee: total_fee, sequence, replayed },
-        None => TransferResult::Credited { fee: total_fee, sequence: first_sequence, replayed },
-    }
 }

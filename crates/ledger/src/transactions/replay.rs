@@ -5,7 +5,6 @@
 
 use bursa_protocol::*;
 
-use super::records::combine_results;
 use crate::builder::{Attempt, EntryBuilder, PrefetchedId};
 
 /// What the records of a transaction's id say of it.

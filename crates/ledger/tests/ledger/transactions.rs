@@ -6,6 +6,7 @@ use bursa_protocol::*;
 use crate::harness::*;
 
 mod changed_resends;
+mod statuses;
 
 const NO_MAX: Option<Amount> = None;
 

@@ -216,17 +216,22 @@ pub fn get_draft_page_bytes(page: &DraftPage) -> u64 {
 }
 
 impl Ledger {
+    /// Returns each destination of the batch's paid rows, with the highest of their sequences.
+    pub(crate) fn list_last_receipts(
+        &self,
+        key: &BatchKey,
+    ) -> impl Iterator<Item = (ShardId, u64)> {
+        let receipts =
+            self.payroll.runs.get_run(key).into_iter().flat_map(|run| &run.last_sequences);
+        receipts.map(|(&destination, &sequence)| (destination, sequence))
+    }
+
+    /// Leaves `is_credited` to [`crate::ResultReader::get_payroll_status`].
     pub fn get_payroll_status(&self, key: &BatchKey) -> PayrollStatus {
         let payout = self.payroll.runs.payouts.get(key);
-        let is_credited = |(&destination, &sequence): (&ShardId, &u64)| {
-            sequence < self.outgoing[destination as usize].acknowledged.sequence
-        };
         PayrollStatus {
             draft: payout.and_then(|payout| payout.draft.as_ref()).map(Draft::get_summary),
-            run: self.payroll.runs.get_run(key).map(|run| RunSummary {
-                is_credited: run.last_sequences.iter().all(is_credited),
-                ..run.summary.clone()
-            }),
+            run: self.payroll.runs.get_run(key).map(|run| run.summary.clone()),
             batch: self.payroll.get_record(key).map(|record| record.batch.clone()),
         }
     }

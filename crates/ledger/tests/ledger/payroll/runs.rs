@@ -471,3 +471,31 @@ fn a_later_run_is_credited_only_once_the_rows_of_the_earlier_one_are() {
     cluster.run_blocks(20);
     assert!(cluster.get_run("jan").is_credited);
 }
+
+#[test]
+fn a_new_leader_does_not_deny_the_credit_of_a_complete_run() {
+    let config = LedgerConfig { block_interval_ms: 5000, ..create_config(2, 1000) };
+    let mut cluster = activate_runs(Cluster::with_options(config, Default::default()));
+    cluster.store_run("jan", 1, &[1], 10);
+    cluster.start_run("jan", create_start(1)).unwrap();
+    let is_row_credited = |Shard { ledger, history, leader, .. }: &Shard| {
+        let events = history.iter_events(0..history.records.len() as u64);
+        let debits = Vec::from_iter(events.filter(|it| it.record.kind == RecordKind::Debit));
+        let status = bursa_ledger::ResultReader::new(ledger, leader.as_ref())
+            .get_transfer_status(&debits)
+            .unwrap();
+        status.is_some_and(|it| matches!(it.result, TransferResult::Credited { .. }))
+    };
+    while !is_row_credited(&cluster.shards[0]) {
+        cluster.run_tick();
+    }
+    cluster.stop_leader(1, false);
+    cluster.network.blocked.insert((1, 0));
+    cluster.start_leader(0);
+    assert!(!cluster.get_ledger(0).get_undelivered_messages().is_empty(), "the report was early");
+    let request = cluster.submit(0, create_run_operation("jan", RunAction::GetStatus));
+    cluster.run_blocks(2);
+    cluster.network.blocked.clear();
+    cluster.start_leader(1);
+    assert!(parse_status(cluster.wait_for_request(request)).unwrap().run.unwrap().is_credited);
+}
