@@ -28,12 +28,12 @@ impl Row<'_> {
         )
     }
 
-    fn is_replayed(&self) -> bool {
+    /// Also if this command has paid it, since a recovery may have restored some of its legs.
+    fn is_paid(&self) -> bool {
         use TransferResult::{Credited, Saved};
         matches!(
             self.outcome,
-            ResendOutcome::Sent(Saved { replayed: true, .. } | Credited { replayed: true, .. })
-                | ResendOutcome::Replayed
+            ResendOutcome::Sent(Saved { .. } | Credited { .. }) | ResendOutcome::Replayed
         )
     }
 }
@@ -73,7 +73,7 @@ pub(super) fn plan_loans(rows: &[Row], restored_legs: &RestoredLegs) -> Vec<Atte
         (PayerTotals::new(), PayerTotals::new(), Vec::new());
     for (index, row) in rows.iter().enumerate().rev() {
         let Some(&borrower) = borrowers.last() else { break };
-        if row.is_replayed() {
+        if row.is_paid() {
             let own = row.list_payments().filter(|payment| payers.contains(&payment.from));
             own.for_each(|payment| add_amount(&mut debits, payment.from, payment.amount));
         } else if let Some(records) = restored_legs.get(&index) {

@@ -1,5 +1,8 @@
 //! What `resend` refuses, and how it reports that.
 
+mod histories;
+mod wallet;
+
 use std::io;
 use std::sync::Arc;
 

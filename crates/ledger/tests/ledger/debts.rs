@@ -7,18 +7,22 @@ use crate::harness::*;
 
 const DEBT: Amount = 70;
 
-fn execute_transfers(cluster: &mut Cluster, transfers: &[Transfer]) -> Vec<&'static str> {
+pub fn execute_transfers(cluster: &mut Cluster, transfers: &[Transfer]) -> Vec<&'static str> {
     get_outcomes(&cluster.execute_transfers(transfers, Wait::Credited))
 }
 
-fn execute_hold_row(cluster: &mut Cluster, action: HoldAction, row: Transfer) -> TransferResult {
+pub fn execute_hold_row(
+    cluster: &mut Cluster,
+    action: HoldAction,
+    row: Transfer,
+) -> TransferResult {
     let operation = LedgerOperation::Hold { action, rows: vec![row], wait: Wait::Credited };
     let request = cluster.submit(0, operation);
     cluster.wait_for_results(request)[0]
 }
 
 /// Recovers shard 0 from its state before `run_lost_work`.
-fn lose_work(cluster: &mut Cluster, run_lost_work: impl FnOnce(&mut Cluster)) {
+pub fn lose_work(cluster: &mut Cluster, run_lost_work: impl FnOnce(&mut Cluster)) {
     cluster.run_blocks(2);
     let backup = cluster.shards[0].clone();
     run_lost_work(cluster);
@@ -41,7 +45,7 @@ fn create_indebted_cluster() -> Cluster {
 
 /// Checks account 0 after the next seals. It is the only debtor.
 #[track_caller]
-fn assert_state(cluster: &mut Cluster, expected_balance: Amount, expected_debt: Amount) {
+pub fn assert_state(cluster: &mut Cluster, expected_balance: Amount, expected_debt: Amount) {
     cluster.run_blocks(2);
     let account = cluster.get_ledger(0).get_account(0).unwrap();
     assert_eq!((account.balance, account.debt), (expected_balance, expected_debt));

@@ -19,6 +19,7 @@ mod random_faults;
 mod random_rewinds;
 mod receipts;
 mod recording;
+mod resend;
 mod rewinds;
 mod settings;
 mod sparse_links;
