@@ -63,6 +63,8 @@ impl Ledger {
     pub fn skip_open_holds(&self, operation: &LedgerOperation, indexes: &mut Vec<usize>) {
         let is_open = |from, id| self.holds.find_hold(from, id).is_some();
         match *operation {
+            // The hold may end before the request is decided, and only its creation has the lifetime.
+            _ if operation.get_hold_action() == Some(HoldAction::Create) => {}
             LedgerOperation::Hold { ref rows, .. }
             | LedgerOperation::Movements { action: Some(_), transfers: ref rows, .. } => {
                 indexes.retain(|&index| !is_open(rows[index].from, rows[index].id));

@@ -232,3 +232,16 @@ fn the_stored_digests_are_pinned() {
         cluster.shards[0].history.iter_detailed().filter_map(|it| it.details.request_digest);
     assert_eq!(Vec::from_iter(digests), [0x51507882ffb5758e, 0x3ad5812515785eff]);
 }
+
+#[test]
+fn a_resent_creation_looks_up_the_lifetime_although_its_hold_is_still_open() {
+    let mut cluster = create_cluster(100);
+    let row = create_hold_with_lifetime(5, 60_000);
+    assert_eq!(execute_row(&mut cluster, Create, &row), "credited");
+    for (action, expected) in [(Create, &[0][..]), (Void, &[])] {
+        let (rows, mut indexes) = (vec![row.transfer], vec![0]);
+        let operation = LedgerOperation::Hold { action, rows, wait: Wait::Saved };
+        cluster.get_ledger(0).skip_open_holds(&operation, &mut indexes);
+        assert_eq!(indexes, expected, "{action:?}");
+    }
+}
