@@ -56,7 +56,7 @@ pub(super) struct ClosureView {
     held: Decimal,
     /// The shards that may still pay the account.
     pending_shards: Vec<u32>,
-    /// `account_frozen` or `sweep_target_closed`, while the balance cannot be swept.
+    /// `account_frozen`, `account_limited` or `sweep_target_closed`, while no sweep is possible.
     blocked_by: Option<&'static str>,
 }
 
