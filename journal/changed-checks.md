@@ -437,3 +437,10 @@ No second model has read these yet.
 
 `a_damaged_snapshot_costs_only_its_own_shard` changed two bits, which parity now repairs (LS23). It overwrites the whole file instead.
 `a_flipped_bit_in_the_only_snapshot_loses_nothing` takes its offset from the payload's length, since three quarters of the file now lie in the parity. The assertions of both are unchanged.
+
+## Clocks and closing accounts
+
+| Check | Change | Reason |
+|---|---|---|
+| Two tests in `simulator/tests/simulator/retention.rs`, and one in `checker.rs`, in which timestamps stand still | The setup moves every clock, and waits 200 ms for the reports. The checks are the same. | [AN6](bugs/AN6-one-clock-moves-shard-time.md): one clock no longer moves a shard's time |
+| The closure rules of the simulator and of the promise check | A closing account may be seized, and a limit may block its sweep | [AN7](bugs/AN7-closing-account-cannot-be-seized.md) |

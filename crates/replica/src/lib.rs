@@ -9,6 +9,7 @@ mod bulk;
 mod catch_up;
 mod checkpoint;
 mod cleanup;
+mod clocks;
 mod consensus_replica;
 mod context;
 mod controller;

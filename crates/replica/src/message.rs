@@ -85,6 +85,10 @@ pub enum Message {
         is_verified: bool,
     },
     Archive(ArchiveMessage),
+    /// The sender's wall clock. It precedes each health message to a peer that shares a shard.
+    Clock {
+        unix_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -39,6 +39,8 @@ pub struct Peer {
     pub is_avoided: bool,
     /// See [`crate::message::Delays::sync`].
     pub sync_delay: Duration,
+    /// Its wall clock at its last report.
+    pub clock_unix_ms: Option<u64>,
     pub shortest_round_trip: Duration,
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,

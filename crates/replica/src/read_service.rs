@@ -8,6 +8,7 @@ use bursa_protocol::{RequestError, Response};
 use bursa_storage::StorageError;
 
 use crate::JobClass;
+use crate::clocks::get_shard_time;
 use crate::context::NodeContext;
 use crate::local_replica::LocalReplica;
 use crate::message::{ReadIndexKind, ReadIndexMessage, ReadRoundId, ShardMessage};
@@ -354,7 +355,13 @@ impl ReadService {
                 Evaluation::Wait(_) if self.waiting_reads.len() >= WAITING_READS_MAX => {
                     RequestError::Overloaded
                 }
-                Evaluation::Wait(wait) => {
+                Evaluation::Wait(mut wait) => {
+                    // No entry would reach a clock that is ahead of the other voters'.
+                    if let Wait::NewEntry { unix_ms } = &mut wait
+                        && let Some(time) = get_shard_time(consensus.raft.get_membership(), context)
+                    {
+                        *unix_ms = time.unix_ms.min(*unix_ms);
+                    }
                     needs_entry |= deadline.is_none() && matches!(wait, Wait::NewEntry { .. });
                     let deadline = deadline.unwrap_or(match wait {
                         Wait::NewEvents { timeout, .. } => now + timeout,

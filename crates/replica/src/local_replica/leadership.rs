@@ -5,6 +5,7 @@ use std::time::Duration;
 use bursa_ledger::{Leader, RequestId};
 
 use super::LocalReplica;
+use crate::clocks::get_shard_time;
 use crate::context::NodeContext;
 use crate::raft_types::EntryKind;
 use crate::shard_outcome::PipelineOutcome;
@@ -117,7 +118,8 @@ impl LocalReplica {
     /// Returns the earliest time of the leader's next entry, which may be in the past.
     pub fn get_next_entry_time(&self, context: &NodeContext) -> Option<Duration> {
         let pipeline = self.pipeline.as_ref().filter(|_| !self.consensus.raft.is_handing_over())?;
-        pipeline.get_next_entry_time(&self.machine.as_ref()?.ledger, context)
+        let time = pipeline.get_next_entry_time(&self.machine.as_ref()?.ledger, context)?;
+        get_shard_time(self.consensus.raft.get_membership(), context).map(|_| time)
     }
 
     pub fn has_full_entry(&self) -> bool {

@@ -8,6 +8,7 @@ use rand::seq::IteratorRandom;
 
 use super::Node;
 use crate::JobClass;
+use crate::clocks::CLOCK_REPORT_VERSION;
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
@@ -166,6 +167,9 @@ impl Node {
             self.next_data_probe = sent_at + DATA_PROBE_INTERVAL;
         }
         for &peer in &self.raft_peers {
+            if services.context.map.cluster_version >= CLOCK_REPORT_VERSION {
+                services.send(peer, Message::Clock { unix_ms: services.context.now.unix_ms });
+            }
             let link = services.health.create_link_report(peer, &services.context);
             services.send(peer, Message::Health(Box::new(Health { link, ..health.clone() })));
             if is_probe_due {

@@ -66,6 +66,9 @@ impl Node {
                 services.enqueue_message(hop, message, false);
             }
             Message::Health(health) => self.receive_health(peer, *health),
+            Message::Clock { unix_ms } => {
+                services.context.peers.get_mut(peer).clock_unix_ms = Some(unix_ms)
+            }
             Message::DataProbe { process_nonce, sent_at } => {
                 services.health.receive_probe(peer, process_nonce, sent_at)
             }

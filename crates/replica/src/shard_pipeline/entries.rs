@@ -8,6 +8,7 @@ use bursa_protocol::{Response, TransferResult};
 
 use super::reads::Read;
 use super::{PipelineContext, ShardPipeline};
+use crate::clocks::get_shard_time;
 use crate::consensus_replica::CommitNotice;
 use crate::context::NodeContext;
 use crate::output::Action;
@@ -57,12 +58,10 @@ impl ShardPipeline {
     pub fn propose_entry(&mut self, context: &mut PipelineContext) {
         let leader = self.leader.as_mut().expect("only a serving leader has an entry due");
         self.is_entry_requested = false;
+        let now = get_shard_time(context.raft.get_membership(), context.node)
+            .expect("no entry is due without the clocks of a majority");
         let machine = &mut *context.machine;
-        let data = leader.build_entry(
-            &machine.ledger,
-            &mut RecentIds(&mut machine.history),
-            context.node.now,
-        );
+        let data = leader.build_entry(&machine.ledger, &mut RecentIds(&mut machine.history), now);
         let index =
             context.raft.propose_ledger_entry(data).expect("the leader is not handing over");
         if !self.in_flight.is_empty() {

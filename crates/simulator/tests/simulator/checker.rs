@@ -11,6 +11,7 @@ use bursa_replica::{get_recovery_epoch, list_retained_histories};
 use bursa_simulator::{Harness, Loss, Stop, Verdict, create_node_info};
 use bursa_storage::{Disk, get_segment_name};
 
+use crate::clocks::jump_all_clocks;
 use crate::forks::set_epoch;
 use crate::membership::update_map;
 use crate::rewinds::recover_from_survivor;
@@ -126,12 +127,12 @@ fn a_retained_history_may_lack_a_segment_that_was_evicted_after_its_snapshot() {
     let mut options = create_options(1, 3);
     options.local_history_mib = Some(0);
     let mut scenario = Scenario::with_options(options);
-    let [leader, follower, _] = scenario.get_replica_nodes(0);
+    let [_, follower, _] = scenario.get_replica_nodes(0);
     let get_counters =
         move |harness: &Harness| harness.cluster.get_node_status(follower).unwrap().counters;
-    scenario.cluster.jump_clocks(leader, 3_600_000, Duration::ZERO);
+    jump_all_clocks(&mut scenario, 3_600_000);
     scenario.advance(Duration::from_secs(1));
-    scenario.cluster.jump_clocks(leader, -3_600_000, Duration::ZERO);
+    jump_all_clocks(&mut scenario, -3_600_000);
     scenario.cluster.store.set_fault(Some(StoreFault::Down));
     scenario.settle_new_transfers(0, 1, 200);
     scenario.advance(Duration::from_secs(1));

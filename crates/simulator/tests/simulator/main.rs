@@ -8,6 +8,7 @@ mod backup;
 mod bulk_load;
 mod catch_up;
 mod checker;
+mod clocks;
 mod disks;
 mod drill_receipts;
 mod drills;

@@ -10,6 +10,7 @@ use bursa_protocol::{
 use bursa_replica::{RetainedHistory, list_retained_histories};
 use bursa_simulator::{Cluster, Harness, Loss, Stop, create_transfer_operation};
 
+use crate::clocks::jump_all_clocks;
 use crate::rewinds::{assert_recovery, recover_from_survivor, recover_stopped_shards};
 use crate::scenario::{INITIAL_BALANCE, Scenario, create_options};
 
@@ -108,9 +109,9 @@ fn a_lost_entry_is_retained_although_the_recovery_repeats_its_event() {
     options.ledger.block_interval_ms = 3_600_000;
     let mut scenario = Scenario::with_options(options);
     let [leader, follower, survivor] = scenario.get_replica_nodes(0);
-    scenario.cluster.jump_clocks(leader, 3_600_000, Duration::ZERO);
+    jump_all_clocks(&mut scenario, 3_600_000);
     scenario.settle_new_transfers(0, 2, 1);
-    scenario.cluster.jump_clocks(leader, -3_600_000, Duration::ZERO);
+    jump_all_clocks(&mut scenario, -3_600_000);
     scenario.advance(Duration::from_secs(1));
     scenario.cluster.stop_node(survivor, Stop::Kill);
     scenario.settle_new_transfers(1, 0, 1);
@@ -223,9 +224,9 @@ fn a_losing_history_is_retained_although_the_winner_has_its_last_event() {
     options.ledger.block_interval_ms = 10_000;
     let mut scenario = Scenario::with_options(options);
     let [survivor, follower, other_follower] = scenario.get_replica_nodes(0);
-    scenario.cluster.jump_clocks(survivor, 86_400_000, Duration::ZERO);
+    jump_all_clocks(&mut scenario, 86_400_000);
     scenario.settle_new_transfers(0, 1, 1);
-    scenario.cluster.jump_clocks(survivor, -86_400_000, Duration::ZERO);
+    jump_all_clocks(&mut scenario, -86_400_000);
     scenario.advance(Duration::from_millis(100));
 
     scenario.cluster.set_isolated(survivor, true);

@@ -1,0 +1,70 @@
+//! One wall clock that is wrong.
+
+use std::time::Duration;
+
+use bursa_protocol::{HistoryQuery, Operation, PastState, Response};
+use bursa_simulator::Stop;
+
+use crate::scenario::Scenario;
+
+const MONTH_MS: i64 = 30 * 86_400_000;
+
+/// Moves the time of every shard, once the nodes have reported their clocks.
+pub fn jump_all_clocks(scenario: &mut Scenario, offset_ms: i64) {
+    for node in scenario.cluster.get_node_ids() {
+        scenario.cluster.jump_clocks(node, offset_ms, Duration::ZERO);
+    }
+    scenario.advance(Duration::from_millis(200));
+}
+
+fn read_shard_time(scenario: &mut Scenario) -> u64 {
+    let query = HistoryQuery::CountEventsBefore { unix_ms: u64::MAX };
+    match scenario.execute(0, Operation::History(query)) {
+        Response::EventCount(PastState::NotReached { clock_unix_ms }) => clock_unix_ms,
+        response => panic!("{response:?}"),
+    }
+}
+
+/// Requires that the time of shard 0 follows the real time through `inject_fault` and a minute after it.
+fn assert_time_is_kept(inject_fault: impl Fn(&mut Scenario, i64)) {
+    for offset_ms in [MONTH_MS, -MONTH_MS] {
+        let mut scenario = Scenario::new(1, 3);
+        let (start_ms, start) = (read_shard_time(&mut scenario), scenario.get_time());
+        inject_fault(&mut scenario, offset_ms);
+        scenario.advance(Duration::from_secs(60));
+        scenario.settle_new_transfers(0, 1, 1);
+        let expected_ms = start_ms + (scenario.get_time() - start).as_millis() as u64;
+        let error_ms = read_shard_time(&mut scenario).abs_diff(expected_ms);
+        assert!(error_ms < 5000, "an offset of {offset_ms} ms moved the time by {error_ms} ms");
+    }
+}
+
+#[test]
+fn the_clock_of_its_leader_does_not_move_the_time_of_a_shard() {
+    for monotonic in [Duration::ZERO, Duration::from_secs(3600)] {
+        assert_time_is_kept(|scenario, offset_ms| {
+            let [leader, ..] = scenario.get_replica_nodes(0);
+            scenario.cluster.jump_clocks(leader, offset_ms, monotonic);
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_node_that_restarts_with_a_wrong_clock() {
+    for node in 0..3 {
+        assert_time_is_kept(|scenario, offset_ms| {
+            (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+            scenario.cluster.jump_clocks(node, offset_ms, Duration::ZERO);
+            (0..3).for_each(|node| scenario.cluster.start_node(node));
+        });
+    }
+}
+
+#[test]
+fn nor_does_a_clock_that_is_ahead_beside_a_dead_voter() {
+    assert_time_is_kept(|scenario, offset_ms| {
+        let [leader, follower, _] = scenario.get_replica_nodes(0);
+        scenario.cluster.stop_node(follower, Stop::Kill);
+        scenario.cluster.jump_clocks(leader, offset_ms.abs(), Duration::ZERO);
+    });
+}

@@ -1,0 +1,10 @@
+# AN6. One node's clock moved the time of its shards
+
+- **Found by:** a model tester of the spending limits. Early expiries and payrolls were known before.
+- **Showed as:** A clock that was 30 days ahead for 4 s let a daily limit be spent twice, and stopped its resets for a month. Holds expired and payrolls started early.
+- **Cause:** An entry had its leader's time, and a shard's time never goes back.
+- **Fix:** From cluster version 9, a node reports its clock at every tick. A leader keeps an entry's time within 2 s of the time that a majority of the shard's voters has reported, and builds no entry before it has those reports.
+- **Rejected on reading:** One corrected clock per node stalls a shard whose voters run while most of the node's other peers are dead. Extrapolating a report by the monotonic clock fails if that clock has jumped too.
+- **Cost:** A few bytes per tick and peer. The first entry after a start can wait for one tick.
+- **Remains:** A sole voter, or a majority with wrong clocks, cannot be told from the passing of time. Beside a dead voter, a clock that is behind holds the shard's time until it is corrected.
+- **Tests:** `crates/simulator/tests/simulator/clocks.rs`. Three tests that stopped a shard's time with one clock now move all clocks, and keep their checks.
