@@ -120,15 +120,25 @@ impl Client {
     }
 
     /// Like [`Self::cancel`], for a caller that knows `from` to be the payer. It takes one commit
-    /// of that shard, and its result says nothing about a payment to `from` with the same id.
+    /// of that shard, and its result says nothing about a payment to `from` with the same id. It fails
+    /// with [`ClientError::NotFirstPayer`] if `from` is a later payer of a transaction with `id`.
     pub async fn cancel_as_payer(
         &self,
         from: AccountId,
         id: TransferId,
     ) -> Result<TransferResult, ClientError> {
         let operation = LedgerOperation::Cancel { from, id };
-        let response = self.execute_ledger(self.get_shard(from), operation).await?;
-        match_response!(response, Response::Cancelled(result) => result)
+        match self.execute_ledger(self.get_shard(from), operation).await {
+            Err(
+                ClientError::Request(RequestError::NotFirstPayer { account, first_payer, id })
+                | ClientError::OutcomeUnknown(RequestError::NotFirstPayer {
+                    account,
+                    first_payer,
+                    id,
+                }),
+            ) => Err(ClientError::NotFirstPayer { account, first_payer, id }),
+            response => match_response!(response?, Response::Cancelled(result) => result),
+        }
     }
 
     /// Returns whether the search of a cancel finds a payment with `id` to the issuer of `asset`.

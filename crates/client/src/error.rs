@@ -32,11 +32,8 @@ pub enum ClientError {
         payee = format_account(.0.to)
     )]
     NotPayer(Record),
-    /// Like `NotPayer`, for an account that has paid a posting of another account's transaction.
-    #[error(
-        "the id {id} of account {account} is cancelled, but the account has paid a posting of \
-         transaction {id}, which stays paid; to cancel that one, name its first payer, {first_payer}"
-    )]
+    /// A cancel named a later payer of a transaction, which it has not changed.
+    #[error("{}", RequestError::NotFirstPayer { account: *account, first_payer: *first_payer, id: *id })]
     NotFirstPayer { account: AccountId, first_payer: AccountId, id: TransferId },
     /// Like `NotPayer`, for a `mint` token, which may not read the burn.
     #[error(

@@ -200,6 +200,12 @@ pub enum RequestError {
     VersionInactive { required: ClusterVersion, active: ClusterVersion },
     #[error("the limits of account {0} have changed since that version")]
     LimitsVersionConflict(AccountId),
+    /// From [`crate::Details::DIGEST_VERSION`] on. The request changed nothing.
+    #[error(
+        "account {account} is a later payer of transaction {id}; to get its outcome, name its \
+         first payer, {first_payer}"
+    )]
+    NotFirstPayer { account: AccountId, first_payer: AccountId, id: TransferId },
 }
 
 impl LedgerOperation {

@@ -23,6 +23,7 @@ impl Call {
                 matches!(
                     error,
                     RequestError::Invalid(_)
+                        | RequestError::NotFirstPayer { .. }
                         | RequestError::VersionConflict
                         | RequestError::FreezeVersionConflict(_)
                 )
