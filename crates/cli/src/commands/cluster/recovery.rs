@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::Refusal;
 use super::key::{KeyOptions, KeySession};
-use super::lost_nodes::{resume_without_unreached_nodes, resume_without_witnesses};
+use super::lost_nodes::resume_without_lost_nodes;
 use super::recovery_report::{RecoveredShard, report_recoveries};
 use crate::commands::status::describe_witness_waits;
 use crate::context::{ClientOptions, Context, format_time};
@@ -90,7 +90,7 @@ pub async fn recover_shards(
             .into_iter()
             .partition(|survey| arguments.selection.all && survey.awaits_unreached_nodes());
     let steps = plan_recoveries(&session, others, &waiting, &arguments)?;
-    resume_waiting_shards(&session, options, &waiting, steps.is_empty()).await?;
+    resume_waiting_shards(&session, options, &waiting, &[], steps.is_empty()).await?;
     run_steps(&session, options, steps).await
 }
 
@@ -140,7 +140,8 @@ pub async fn resume_shards(
     let steps = plan_resumptions(&session, others, &selection);
     let is_last_step = steps.as_ref().is_ok_and(Vec::is_empty);
     ensure!(!is_last_step || !waiting.is_empty(), Refusal("no shard waits on copied files".into()));
-    resume_waiting_shards(&session, options, &waiting, is_last_step).await?;
+    resume_waiting_shards(&session, options, &waiting, &selection.key.lost_nodes, is_last_step)
+        .await?;
     run_steps(&session, options, steps?).await
 }
 
@@ -172,7 +173,7 @@ async fn resume_unwitnessed_shards(
         (Vec::from_iter(waits.into_keys()), options.timeout.max(DEFAULT_TIMEOUT));
     let resume = async |&shard| {
         let survey = overview.survey_shard(shard);
-        resume_without_witnesses(&context.client, &survey, lost_nodes, timeout).await
+        resume_without_lost_nodes(&context.client, &survey, lost_nodes, timeout).await
     };
     collect_results(join_all(shards.iter().map(resume)).await)?;
     print_resumed_shards(context, &shards, is_last_step)?;
@@ -185,10 +186,12 @@ async fn resume_waiting_shards(
     session: &KeySession,
     options: &ClientOptions,
     waiting: &[ShardSurvey<'_>],
+    declared_nodes: &[NodeId],
     is_last_step: bool,
 ) -> anyhow::Result<()> {
     let (context, timeout) = (&session.context, options.timeout.max(DEFAULT_TIMEOUT));
-    let resume = |survey| resume_without_unreached_nodes(&context.client, survey, timeout);
+    let resume =
+        |survey| resume_without_lost_nodes(&context.client, survey, declared_nodes, timeout);
     collect_results(join_all(waiting.iter().map(resume)).await)?;
     let shards = Vec::from_iter(waiting.iter().map(|survey| survey.shard));
     print_resumed_shards(context, &shards, is_last_step)

@@ -427,6 +427,8 @@ fn a_rolled_back_shard_stops_at_first_contact_and_pays_everything_after_its_reco
 
     stop_nodes(&mut cluster, &other_nodes);
     restore_images(&mut cluster, &nodes);
+    let command = cluster.append_lost_nodes("cluster resume-shard 1");
+    wait_until("the witness is declared lost", || cluster.run_command(&command).code == 0);
     transfers.extend(create_transfers(1, 0, 1, 20));
     let results =
         cluster.block_on(cluster.client.transfer(transfers[3..].to_vec(), Wait::Saved)).unwrap();
