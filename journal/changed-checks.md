@@ -428,7 +428,7 @@ No second model has read these yet.
 | Check | Change | Reason |
 |---|---|---|
 | `only_the_shards_of_a_dead_node_wait_after_a_power_loss_and_resume_without_a_rewind` | The other shards must be `refusing`, and must pay once the dead node's shards are resumed. They had to pay before that. | [LS13](bugs/LS13-shard-serves-without-its-witness.md): they wait for their witnesses |
-| Four tests in `simulator/tests/simulator/rewinds.rs` in which a rolled-back shard serves | The setup declares the witness lost. The checks are the same. | The shard no longer serves otherwise |
+| Four tests in `simulator/tests/simulator/rewinds.rs` in which a rolled-back shard serves, and one in `cli/tests/cli/rewinds/mod.rs` | The setup declares the witness lost. The checks are the same. | The shard no longer serves otherwise |
 | `assert_drill_map_ignored` | If the clone held shard 0, a recovered map may have the drill's revocation. Its token and archive stay forbidden. | [LS16](bugs/LS16-second-recovery-revives-token.md): the promise about revocations requires that |
 | `an_unverified_map_keeps_its_revocation_only_if_a_recovery_can_have_lost_it` | Two rows now keep the revocation | The same |
 | The format number of a new or rebuilt WAL | 7 instead of 6. The pinned checksum is the same, and is compared with the number set back. | [LS26](bugs/LS26-old-binary-writes-to-rebuilt-node.md) |
