@@ -149,10 +149,12 @@ pub fn cancel_transfer(
     if !records.is_empty() {
         Ok((records, true))
     } else if let Some(first_payer) = builder.find_first_payer(&key, &applied) {
-        Err(RequestError::Invalid(format!(
-            "account {from} is a later payer of transaction {id}; to get its outcome, name its first \
-             payer, {first_payer}"
-        )))
+        let error = RequestError::NotFirstPayer { account: from, first_payer, id };
+        // Nodes and clients of an earlier version cannot decode that variant.
+        match builder.has_request_digests() {
+            true => Err(error),
+            false => Err(RequestError::Invalid(error.to_string())),
+        }
     } else if builder.ledger.accounts.get_balance(from).is_none() {
         Err(RequestError::UnknownAccount(from))
     } else if builder.is_disk_full {

@@ -80,8 +80,8 @@ fn a_cancel_by_a_later_payer_stops_the_transaction_or_names_its_first_payer() {
     assert_eq!(cancel(&mut cluster, 3, 1), "cancelled");
     assert_eq!(execute_rows(&mut cluster, None, &[late, paid]), ["cancelled", "credited"]);
     let response = cluster.execute(0, LedgerOperation::Cancel { from: 3, id: get_id(2) });
-    let Response::Failed(RequestError::Invalid(message)) = response else { panic!("{response:?}") };
-    assert!(message.ends_with("first payer, 0"), "{message}");
+    let expected = RequestError::NotFirstPayer { account: 3, first_payer: 0, id: get_id(2) };
+    assert_eq!(response, Response::Failed(expected));
 }
 
 #[test]
