@@ -13,7 +13,7 @@ use std::ops::Range;
 use self::frame::Frame;
 use self::packing::{GROUP_LENGTH, pack_groups, read_packed, unpack_groups};
 use crate::RecordKind;
-use crate::wire::DecodeError;
+use crate::wire::{DecodeError, StreamInput};
 
 /// This many values stay in the L1 cache while they are converted and packed.
 const CHUNK_LENGTH: usize = 128 * GROUP_LENGTH;
@@ -84,6 +84,13 @@ impl<'a> Column<'a> {
             .checked_mul(frame.width)
             .and_then(|bits| bytes.get(bits.div_ceil(8)..))
             .ok_or_else(|| DecodeError(format!("column of {length} values is truncated")))?;
+        Ok(Self { bytes, frame })
+    }
+
+    /// Like [`Self::take`], from a stream.
+    pub fn read(input: &mut StreamInput<'a>, length: usize) -> Result<Self, DecodeError> {
+        let frame = Frame::take(input)?;
+        let bytes = input.take_slice(length.saturating_mul(frame.width).div_ceil(8))?;
         Ok(Self { bytes, frame })
     }
 

@@ -6,12 +6,14 @@
 //! Long lists of transfers, results and events are bit-packed columns within the payload.
 
 mod rope;
+mod stream;
 
 use postcard::ser_flavors::Flavor;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::rope::{Rope, RopeBuilder};
+pub use self::stream::{StreamInput, decode_slice, decode_stream};
 use crate::{Request, Response};
 
 pub const UPGRADE_PATH: &str = "/v1/binary";
@@ -107,12 +109,23 @@ pub fn decode_fragment(mut payload: &[u8]) -> Option<(&[u8], bool)> {
     take_value(&mut payload).ok().map(|(is_last, fragment)| (fragment, is_last))
 }
 
+/// Encoded values that may borrow from memory of the lifetime `'a`.
+pub trait Input<'a> {
+    fn take_value<T: Deserialize<'a>>(&mut self) -> postcard::Result<T>;
+}
+
+impl<'a> Input<'a> for &'a [u8] {
+    #[inline]
+    fn take_value<T: Deserialize<'a>>(&mut self) -> postcard::Result<T> {
+        let (value, rest) = postcard::take_from_bytes(self)?;
+        *self = rest;
+        Ok(value)
+    }
+}
+
 /// Decodes one value from the start of `input` and advances `input` past it.
-pub fn take_value<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, DecodeError> {
-    let (value, rest) =
-        postcard::take_from_bytes(input).map_err(|error| DecodeError(error.to_string()))?;
-    *input = rest;
-    Ok(value)
+pub fn take_value<'a, T: Deserialize<'a>>(input: &mut impl Input<'a>) -> Result<T, DecodeError> {
+    input.take_value().map_err(|error| DecodeError(error.to_string()))
 }
 
 /// Decodes a value that fills `payload` exactly.

@@ -23,7 +23,7 @@ use crate::local_replica::{LocalReplica, StoredReplica};
 use crate::raft_types::{LogPosition, Membership, get_first_term, get_recovery_epoch};
 use crate::recovery::Rewind;
 use crate::shard_outcome::FileOutcome;
-use crate::snapshot::{SnapshotHeader, write_state_snapshot};
+use crate::snapshot::{SnapshotHeader, write_snapshot};
 use crate::state_machine::StateMachine;
 use crate::verification::VerificationRecord;
 use crate::wal_record::{DurableState, ReplicaValidity};
@@ -210,7 +210,7 @@ impl ShardRecovery {
         let write_state = move || -> Result<SnapshotHeader, StorageError> {
             let mut machine = StateMachine::from_copy(&store, shard, state)?;
             rewind.apply(&mut machine).map_err(io::Error::other)?;
-            write_state_snapshot(&*store.disk, shard, &header, machine.copy_state())?;
+            write_snapshot(&*store.disk, shard, &header, Some(&machine.copy_state()))?;
             Ok(header)
         };
         replica.run_file_job(move || FileOutcome::Recovery(write_state()));

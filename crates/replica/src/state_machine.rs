@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use bursa_ledger::{IdIndex, Ledger};
 use bursa_protocol::wire::{
-    DecodeError, Rope, RopeBuilder, decode_value, encode_value, take_value,
+    DecodeError, Rope, RopeBuilder, StreamInput, decode_slice, decode_stream, decode_value,
+    encode_value, take_value,
 };
 use bursa_protocol::{
     ClusterMap, DetailedRecord, HistoryPoint, LedgerConfig, NodeId, RecordBatch, ShardId, Transfer,
@@ -71,10 +72,25 @@ pub struct StateCopy {
 
 impl StateMachine {
     /// Decodes the output of [`StateCopy::encode`]. No bytes stand for the genesis state.
-    pub fn open(
+    pub fn open(store: &StateStore, shard: ShardId, encoded: &[u8]) -> Result<Self, StorageError> {
+        decode_slice(encoded, |input| Self::read(store, shard, input))
+    }
+
+    /// Like [`Self::open`], but frees each part of `encoded` once it is decoded.
+    pub fn from_rope(
         store: &StateStore,
         shard: ShardId,
-        mut encoded: &[u8],
+        encoded: Rope,
+    ) -> Result<Self, StorageError> {
+        let length = encoded.get_length();
+        decode_stream(encoded.into_parts(), length, |input| Self::read(store, shard, input))
+    }
+
+    /// Like [`Self::open`], from the rest of a stream.
+    pub fn read(
+        store: &StateStore,
+        shard: ShardId,
+        input: &mut StreamInput,
     ) -> Result<Self, StorageError> {
         let open_history = |snapshot| {
             History::open(
@@ -86,7 +102,7 @@ impl StateMachine {
                 snapshot,
             )
         };
-        if encoded.is_empty() {
+        if input.get_remaining_bytes() == 0 {
             let ledger = Ledger::new(store.ledger_config, shard);
             return Ok(Self {
                 ledger,
@@ -98,13 +114,12 @@ impl StateMachine {
         }
         let to_damage = |error: DecodeError| create_damage_error(shard, &error);
         let mut retaining_nodes = BTreeSet::new();
-        if encoded[0] == RETAINING_NODES_TAG {
-            (_, retaining_nodes) = take_value::<(u8, _)>(&mut encoded).map_err(to_damage)?;
+        if input.peek_byte() == Some(RETAINING_NODES_TAG) {
+            (_, retaining_nodes) = take_value::<(u8, _)>(input).map_err(to_damage)?;
         }
-        let (map, history): (StoredMap, &[u8]) = take_value(&mut encoded).map_err(to_damage)?;
-        store.versions.check_floor(Ledger::peek_snapshot_version(encoded))?;
-        let ledger =
-            Ledger::decode_snapshot(store.ledger_config, shard, encoded).map_err(to_damage)?;
+        let (map, history): (StoredMap, &[u8]) = take_value(input).map_err(to_damage)?;
+        store.versions.check_floor(Ledger::peek_snapshot_version(input.peek_byte().as_slice()))?;
+        let ledger = Ledger::read_snapshot(store.ledger_config, shard, input).map_err(to_damage)?;
         Ok(Self {
             ledger,
             history: open_history(Some(history))?,
@@ -120,10 +135,9 @@ impl StateMachine {
         shard: ShardId,
         copy: StateCopy,
     ) -> Result<Self, StorageError> {
-        let mut encoded = Vec::new();
-        copy.encode(&mut encoded);
+        let encoded = copy.encode_rope();
         drop(copy);
-        Self::open(store, shard, &encoded)
+        Self::from_rope(store, shard, encoded)
     }
 
     /// Applies anything but a membership change.
@@ -208,7 +222,7 @@ impl StateCopy {
         let mut history = Vec::new();
         self.history.encode_snapshot(&mut history);
         encode_value(&(StoredMap::new(self.map.clone()), bytes::Bytes::from(history)), output);
-        self.ledger.encode_snapshot(output);
+        self.ledger.build_snapshot(&mut builder);
         builder.build()
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bursa_protocol::columns::{Column, ColumnWriter};
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, StreamInput, encode_value, take_value};
 use bursa_protocol::*;
 
 use super::AssetAccountSets;
@@ -164,7 +164,7 @@ impl LaterAssets {
     }
 
     /// Replaces the empty state with what [`Self::encode`] wrote.
-    pub fn restore(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+    pub fn restore(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
         let asset_count: AssetId;
         (self.system_balances, asset_count) = take_value(input)?;
         for asset in 0..asset_count {
@@ -181,7 +181,7 @@ impl LaterAssets {
                 accounts.insert(index);
             }
             let count = accounts.balances.len();
-            Column::take(input, count)?.unpack(0..count, &mut accounts.balances);
+            Column::read(input, count)?.unpack(0..count, &mut accounts.balances);
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::columns::{Column, ColumnWriter};
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, StreamInput, encode_value, take_value};
 use bursa_protocol::*;
 use prefetch_index::prefetch_index;
 
@@ -316,7 +316,7 @@ impl Accounts {
     }
 
     /// Replaces the genesis state with what [`Self::encode`] wrote in format `version`.
-    pub fn restore(&mut self, input: &mut &[u8], version: u8) -> Result<(), DecodeError> {
+    pub fn restore(&mut self, input: &mut StreamInput, version: u8) -> Result<(), DecodeError> {
         let external_ids: Vec<Option<&str>>;
         (self.fee_balance, self.issuer_balance, self.frozen, external_ids) = take_value(input)?;
         let (ranges, index_end): (Vec<Range<u64>>, u64) = match version {
@@ -335,7 +335,7 @@ impl Accounts {
         }
         self.skip_to(index_end.min(index_limit));
         let count = self.balances.len();
-        Column::take(input, count)?.unpack(0..count, &mut self.balances);
+        Column::read(input, count)?.unpack(0..count, &mut self.balances);
         self.balances.shrink_to_fit();
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, StreamInput, encode_value, take_value};
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +75,7 @@ impl Ledger {
         encode_value(&(&self.assets, &self.accounts.groups, capture), output);
     }
 
-    pub(crate) fn decode_assets(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+    pub(crate) fn decode_assets(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
         self.accounts.later.restore(input)?;
         let capture = &mut Arc::make_mut(&mut self.audit.capture).later_assets;
         (self.assets, self.accounts.groups, *capture) = take_value(input)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
 
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, StreamInput, encode_value, take_value};
 use bursa_protocol::{
     AccountId, Amount, HoldState, Memo, Record, RecordBatch, RecordKind, Transfer, TransferId,
 };
@@ -214,7 +214,7 @@ impl Holds {
         self.open.as_slice().iter().for_each(|entry| encode_value(entry, output));
     }
 
-    pub fn decode(input: &mut &[u8]) -> Result<Self, DecodeError> {
+    pub fn decode(input: &mut StreamInput) -> Result<Self, DecodeError> {
         let (created_count, length): (u64, usize) = take_value(input)?;
         let mut holds = Self::default();
         for _ in 0..length {
@@ -231,7 +231,7 @@ impl Holds {
         encode_value(&self.memos.as_slice(), output);
     }
 
-    pub fn decode_memos(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+    pub fn decode_memos(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
         for (key, memo) in take_value::<Vec<(HoldKey, Memo)>>(input)? {
             self.memos.get_or_insert(key, memo);
         }
@@ -243,7 +243,7 @@ impl Holds {
     }
 
     /// Follows [`Self::decode`].
-    pub fn decode_lifetimes(&mut self, input: &mut &[u8]) -> Result<(), DecodeError> {
+    pub fn decode_lifetimes(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
         for index in 0..self.get_count() {
             let (key, hold) = self.open.as_slice()[index];
             self.open.get_or_insert(key, hold).lifetime_ms = take_value(input)?;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, take_value};
+use bursa_protocol::wire::{DecodeError, StreamInput, take_value};
 use bursa_protocol::*;
 
 use super::{AuditState, Ledger};
@@ -10,7 +10,7 @@ use crate::entry::decode_entry;
 
 impl AuditState {
     /// Formats 1 and 2 had no `closed_balances`.
-    pub(super) fn take_format_2(input: &mut &[u8]) -> Result<Self, DecodeError> {
+    pub(super) fn take_format_2(input: &mut StreamInput) -> Result<Self, DecodeError> {
         let (epoch, previous_epoch) = take_value(input)?;
         let (balances, fees, supply, recovery_adjustment, next_expected, outboxes) =
             take_value(input)?;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, take_value};
+use bursa_protocol::wire::{DecodeError, StreamInput, take_value};
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ pub struct RecoveryState {
 
 impl RecoveryState {
     /// Format 2 had no `intact_event_count`.
-    pub fn take_format_2(input: &mut &[u8]) -> std::result::Result<Self, DecodeError> {
+    pub fn take_format_2(input: &mut StreamInput) -> std::result::Result<Self, DecodeError> {
         let mut state = Self::default();
         let summary = &mut state.summary;
         (summary.phase, summary.recovery_count, summary.last_intact_entry) = take_value(input)?;

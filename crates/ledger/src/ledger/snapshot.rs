@@ -8,7 +8,9 @@
 
 use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{
+    DecodeError, RopeBuilder, StreamInput, decode_slice, encode_value, take_value,
+};
 use bursa_protocol::{ClusterVersion, LedgerConfig, Settings, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +97,14 @@ impl SnapshotSection {
 
 impl Ledger {
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
+        let mut builder = RopeBuilder::default();
+        self.build_snapshot(&mut builder);
+        builder.build().append_to(output);
+    }
+
+    /// Like [`Self::encode_snapshot`], without a copy of the rows of payrolls.
+    pub fn build_snapshot(&self, builder: &mut RopeBuilder) {
+        let output = &mut builder.buffer;
         encode_value(&(self.cluster_version, self.config, self.shard), output);
         self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
@@ -103,8 +113,8 @@ impl Ledger {
         let sections = sections.filter(|it| it.get_first_version() <= self.cluster_version);
         encode_value(&sections.clone().count(), output);
         for section in sections {
-            encode_value(section, output);
-            self.encode_section(*section, output);
+            encode_value(section, &mut builder.buffer);
+            self.encode_section(*section, builder);
         }
     }
 
@@ -117,51 +127,63 @@ impl Ledger {
     pub fn decode_snapshot(
         config: LedgerConfig,
         shard: ShardId,
-        mut input: &[u8],
+        input: &[u8],
     ) -> Result<Self, DecodeError> {
-        let cluster_version = Self::peek_snapshot_version(input);
-        let version: u8 = take_value(&mut input)?;
+        decode_slice(input, |input| Self::read_snapshot(config, shard, input))
+    }
+
+    /// Like [`Self::decode_snapshot`], from a stream.
+    pub fn read_snapshot(
+        config: LedgerConfig,
+        shard: ShardId,
+        input: &mut StreamInput,
+    ) -> Result<Self, DecodeError> {
+        let version: u8 = take_value(input)?;
+        let cluster_version = Self::peek_snapshot_version(&[version]);
         if matches!(version, 0 | 3..=5) {
             return Err(DecodeError(format!("format {version}, which no release has written")));
         }
-        let owner: (LedgerConfig, ShardId) = take_value(&mut input)?;
+        let owner: (LedgerConfig, ShardId) = take_value(input)?;
         if owner != (config, shard) {
             return Err(DecodeError(format!("snapshot of {owner:?}, not {:?}", (config, shard))));
         }
         let mut ledger = Self { cluster_version, ..Self::new(config, shard) };
-        ledger.accounts.restore(&mut input, version)?;
+        ledger.accounts.restore(input, version)?;
         ledger.accounts.later.has_system_accounts = cluster_version > ClusterVersion::FIRST;
-        ledger.outgoing.restore(take_value(&mut input)?)?;
-        ledger.incoming.restore(take_value(&mut input)?)?;
-        ledger.progress = take_value(&mut input)?;
+        ledger.outgoing.restore(take_value(input)?)?;
+        ledger.incoming.restore(take_value(input)?)?;
+        ledger.progress = take_value(input)?;
         ledger.audit = match version {
-            ..=2 => AuditState::take_format_2(&mut input)?,
-            _ => take_value(&mut input)?,
+            ..=2 => AuditState::take_format_2(input)?,
+            _ => take_value(input)?,
         };
         if version >= 2 {
-            ledger.backlogs = take_value(&mut input)?;
+            ledger.backlogs = take_value(input)?;
             ledger.recovery = match version {
-                2 => RecoveryState::take_format_2(&mut input)?,
-                _ => take_value(&mut input)?,
+                2 => RecoveryState::take_format_2(input)?,
+                _ => take_value(input)?,
             };
         }
         for &section in SnapshotSection::list_untagged(version) {
-            ledger.decode_section(section, version, &mut input)?;
+            ledger.decode_section(section, version, input)?;
         }
-        let tagged_count: usize = if version >= 7 { take_value(&mut input)? } else { 0 };
+        let tagged_count: usize = if version >= 7 { take_value(input)? } else { 0 };
         for _ in 0..tagged_count {
-            ledger.decode_section(take_value(&mut input)?, version, &mut input)?;
+            ledger.decode_section(take_value(input)?, version, input)?;
         }
-        if !input.is_empty() {
-            return Err(DecodeError(format!("{} trailing bytes", input.len())));
+        match input.get_remaining_bytes() {
+            0 => Ok(ledger),
+            length => Err(DecodeError(format!("{length} trailing bytes"))),
         }
-        Ok(ledger)
     }
 
-    fn encode_section(&self, section: SnapshotSection, output: &mut Vec<u8>) {
+    fn encode_section(&self, section: SnapshotSection, builder: &mut RopeBuilder) {
+        let output = &mut builder.buffer;
         match section {
-            SnapshotSection::Payroll => self.payroll.encode(output),
-            SnapshotSection::PayrollRuns => encode_value(&self.payroll.runs, output),
+            SnapshotSection::Payroll => self.payroll.encode(builder),
+            SnapshotSection::PayrollRuns => {
+                builder.encode_value(&self.payroll.runs, self.payroll.runs.iter_buffers())
+            }
             SnapshotSection::Assets => self.encode_assets(output),
             SnapshotSection::SpendingLimits => encode_value(&self.spending_limits, output),
             SnapshotSection::Holds => self.holds.encode(output),
@@ -187,7 +209,7 @@ impl Ledger {
         &mut self,
         section: SnapshotSection,
         version: u8,
-        input: &mut &[u8],
+        input: &mut StreamInput,
     ) -> Result<(), DecodeError> {
         match section {
             SnapshotSection::Payroll => {

@@ -48,6 +48,10 @@ impl StoredRows {
         self.files.get(&(key.clone(), digest)).is_some_and(|file| file.revision > 0)
     }
 
+    pub(super) fn iter_chunks(&self) -> impl Iterator<Item = &EncodedRows> {
+        self.files.values().flat_map(|file| file.chunks.values())
+    }
+
     pub fn get_chunk_count(&self, key: &BatchKey, digest: ContentDigest) -> usize {
         self.files.get(&(key.clone(), digest)).map_or(0, |file| file.chunks.len())
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
-use bursa_protocol::wire::{DecodeError, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, RopeBuilder, StreamInput, encode_value, take_value};
 use bursa_protocol::*;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
@@ -79,8 +79,10 @@ pub(super) struct Claims {
 pub struct PayeeSet(pub RoaringTreemap);
 
 impl PayrollBatches {
-    pub fn encode(&self, output: &mut Vec<u8>) {
-        encode_value(&(self, &self.timeline, &self.batchless_debits), output);
+    pub fn encode(&self, builder: &mut RopeBuilder) {
+        builder.encode_value(self, self.rows.iter_chunks());
+        let output = &mut builder.buffer;
+        encode_value(&(&self.timeline, &self.batchless_debits), output);
         encode_value(&(self.released_recovery_count, &self.rewinds), output);
         self.restored_debits.values().for_each(|restored| encode_value(&restored.debits, output));
     }
@@ -88,7 +90,7 @@ impl PayrollBatches {
     /// Reads its part of a ledger snapshot of format `version`. Those before 3 do not say which
     /// payers have debits without stored rows, so all may, up to `last_debit_unix_ms`.
     pub fn decode(
-        input: &mut &[u8],
+        input: &mut StreamInput,
         version: u8,
         last_debit_unix_ms: Option<u64>,
     ) -> Result<Self, DecodeError> {

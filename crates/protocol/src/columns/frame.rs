@@ -2,7 +2,7 @@
 
 use multiversion::multiversion;
 
-use crate::wire::{DecodeError, encode_value, take_value};
+use crate::wire::{DecodeError, Input, encode_value, take_value};
 
 /// Set in the stored width if a gap follows it.
 const GAP_FLAG: u8 = 0x80;
@@ -48,7 +48,7 @@ impl Frame {
         }
     }
 
-    pub fn take(input: &mut &[u8]) -> Result<Self, DecodeError> {
+    pub fn take<'a>(input: &mut impl Input<'a>) -> Result<Self, DecodeError> {
         let (base, flagged_width): (u64, u8) = take_value(input)?;
         let (start, length) =
             if flagged_width & GAP_FLAG == 0 { (0, 0) } else { take_value(input)? };

@@ -13,7 +13,7 @@ use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
 use crate::raft_types::{LogPosition, Membership};
 use crate::segment_stagger::SegmentStagger;
 use crate::shard_outcome::{FileOutcome, ShardOutcome};
-use crate::snapshot::{SnapshotHeader, write_state_snapshot};
+use crate::snapshot::{SnapshotHeader, write_snapshot};
 use crate::snapshot_name::get_snapshot_name;
 
 /// A replica writes no segment while another has over this many times its unwritten events. See
@@ -207,7 +207,7 @@ impl LocalReplica {
         let (disk, shard) = (context.store.disk.clone(), self.shard);
         self.run_file_job(move || {
             FileOutcome::Checkpoint(
-                write_state_snapshot(&*disk, shard, &header, state).map(|()| header),
+                write_snapshot(&*disk, shard, &header, Some(&state)).map(|()| header),
             )
         });
     }

@@ -10,7 +10,7 @@ use crate::context::NodeContext;
 use crate::message::{Part, ShardMessage};
 use crate::raft_types::SnapshotOffer;
 use crate::shard_outcome::{DownloadOutcome, FileOutcome, SegmentRead};
-use crate::snapshot::{ReceiverJob, SnapshotHeader, write_state_snapshot};
+use crate::snapshot::{ReceiverJob, SnapshotHeader, write_snapshot};
 use crate::state_machine::StateMachine;
 use crate::wal_record::ReplicaValidity;
 
@@ -86,9 +86,9 @@ impl LocalReplica {
     fn start_install(&mut self, header: SnapshotHeader, chunks: Vec<Bytes>, context: &NodeContext) {
         let (store, shard) = (context.store.clone(), self.shard);
         self.run_file_job(move || {
-            let state = chunks.concat();
-            FileOutcome::Install(StateMachine::open(&store, shard, &state).and_then(|machine| {
-                write_state_snapshot(&*store.disk, shard, &header, machine.copy_state())?;
+            let result = StateMachine::from_rope(&store, shard, chunks.into_iter().collect());
+            FileOutcome::Install(result.and_then(|machine| {
+                write_snapshot(&*store.disk, shard, &header, Some(&machine.copy_state()))?;
                 Ok((header, Box::new(machine)))
             }))
         });

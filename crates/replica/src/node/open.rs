@@ -35,7 +35,7 @@ use crate::retained::list_retained_histories;
 use crate::router::Router;
 use crate::snapshot::{SnapshotHeader, write_snapshot};
 use crate::snapshot_name::parse_snapshot_name;
-use crate::state_machine::StateStore;
+use crate::state_machine::{StateCopy, StateStore};
 use crate::stored_map::{MapFile, decode_map_file, encode_map_file};
 use crate::wal_queue::WalQueue;
 use crate::wal_record::{
@@ -60,7 +60,7 @@ pub fn create_state(
     let mut records = Vec::new();
     for shard in map.get_assigned_shards(node) {
         if !restored_shards.contains(&shard) {
-            write_first_snapshot(&*disk, node, map, shard, &[])?;
+            write_first_snapshot(&*disk, node, map, shard, None)?;
             records.push(encode_genesis(shard, get_first_membership(map, shard)));
         }
         records.push(encode_state(shard, DurableState::for_genesis(replica), Bytes::new()));
@@ -79,13 +79,13 @@ pub fn write_map(
     write_file(disk, MAP_FILE, &encode_map_file(map, verified_nonce))
 }
 
-/// `state` is an encoded state machine, or empty for the genesis state.
+/// `None` is the genesis state.
 pub fn write_first_snapshot(
     disk: &dyn Disk,
     node: NodeId,
     map: &ClusterMap,
     shard: ShardId,
-    state: &[u8],
+    state: Option<&StateCopy>,
 ) -> Result<(), StorageError> {
     let header = SnapshotHeader {
         replica: create_replica_id(node, FIRST_INCARNATION),
@@ -93,7 +93,7 @@ pub fn write_first_snapshot(
         membership: get_first_membership(map, shard),
         wal_position: 0,
     };
-    write_snapshot(disk, shard, &header, |output| output.extend_from_slice(state))
+    write_snapshot(disk, shard, &header, state)
 }
 
 fn get_first_membership(map: &ClusterMap, shard: ShardId) -> Membership {

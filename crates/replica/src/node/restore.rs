@@ -37,11 +37,14 @@ impl Checkpoint {
         if let Some(first_id) = first_account_id {
             self.ledger.use_reserved_account_ids(first_id);
         }
-        let mut state = Vec::new();
-        StateCopy { ledger: self.ledger, history, map: None, retaining_nodes: Default::default() }
-            .encode(&mut state);
-        disks
-            .iter()
-            .try_for_each(|(node, disk)| write_first_snapshot(&**disk, *node, map, shard, &state))
+        let state = StateCopy {
+            ledger: self.ledger,
+            history,
+            map: None,
+            retaining_nodes: Default::default(),
+        };
+        disks.iter().try_for_each(|(node, disk)| {
+            write_first_snapshot(&**disk, *node, map, shard, Some(&state))
+        })
     }
 }

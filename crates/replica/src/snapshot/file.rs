@@ -1,6 +1,6 @@
 //! The snapshot file: a header, followed by the encoded state machine.
 
-use bursa_protocol::wire::{encode_value, take_value};
+use bursa_protocol::wire::{Rope, StreamInput, decode_stream, encode_value, take_value};
 use bursa_protocol::{ClusterVersion, ShardId};
 use bursa_storage::{Disk, StorageError, stream_file, write_file_with_digest};
 use serde::{Deserialize, Serialize};
@@ -29,30 +29,18 @@ impl SnapshotHeader {
     }
 }
 
+/// `None` is the genesis state.
 pub fn write_snapshot(
     disk: &dyn Disk,
     shard: ShardId,
     header: &SnapshotHeader,
-    encode_state: impl FnOnce(&mut Vec<u8>),
+    state: Option<&StateCopy>,
 ) -> Result<(), StorageError> {
-    let mut payload = Vec::new();
-    encode_value(header, &mut payload);
-    encode_state(&mut payload);
-    write_file_with_digest(disk, &get_snapshot_name(shard), &[&payload], false)
-}
-
-pub fn write_state_snapshot(
-    disk: &dyn Disk,
-    shard: ShardId,
-    header: &SnapshotHeader,
-    state: StateCopy,
-) -> Result<(), StorageError> {
-    let has_parity = state.ledger.get_cluster_version() >= PARITY_VERSION;
-    let (mut encoded_header, encoded_state) = (Vec::new(), state.encode_rope());
-    // While the copy lives, the ledger clones each shared part that it changes.
-    drop(state);
+    let has_parity = state.is_some_and(|it| it.ledger.get_cluster_version() >= PARITY_VERSION);
+    let (mut encoded_header, encoded_state) = (Vec::new(), state.map(StateCopy::encode_rope));
     encode_value(header, &mut encoded_header);
-    let parts = Vec::from_iter([&encoded_header[..]].into_iter().chain(encoded_state.iter_parts()));
+    let mut parts = vec![&encoded_header[..]];
+    parts.extend(encoded_state.iter().flat_map(Rope::iter_parts));
     write_file_with_digest(disk, &get_snapshot_name(shard), &parts, has_parity)
 }
 
@@ -60,24 +48,25 @@ pub fn read_snapshot(
     store: &StateStore,
     shard: ShardId,
 ) -> Result<(SnapshotHeader, StateMachine), StorageError> {
-    let payload = read_payload(&*store.disk, shard)?;
-    let mut input = &payload[..];
-    let header = take_value(&mut input).map_err(|error| create_damage_error(shard, &error))?;
-    Ok((header, StateMachine::open(store, shard, input)?))
+    stream_snapshot(&*store.disk, shard, |input| StateMachine::read(store, shard, input))
 }
 
 pub fn read_snapshot_header(
     disk: &dyn Disk,
     shard: ShardId,
 ) -> Result<SnapshotHeader, StorageError> {
-    let payload = read_payload(disk, shard)?;
-    take_value(&mut &payload[..]).map_err(|error| create_damage_error(shard, &error))
+    Ok(stream_snapshot(disk, shard, |_| Ok(()))?.0)
 }
 
-fn read_payload(disk: &dyn Disk, shard: ShardId) -> Result<Vec<u8>, StorageError> {
+fn stream_snapshot<T>(
+    disk: &dyn Disk,
+    shard: ShardId,
+    read_state: impl FnOnce(&mut StreamInput) -> Result<T, StorageError>,
+) -> Result<(SnapshotHeader, T), StorageError> {
     stream_file(disk, &get_snapshot_name(shard), |chunks, length| {
-        let mut payload = Vec::with_capacity(length);
-        chunks.for_each(|chunk| payload.extend_from_slice(&chunk));
-        Ok(payload)
+        decode_stream(chunks, length, |input| {
+            let header = take_value(input).map_err(|error| create_damage_error(shard, &error))?;
+            Ok((header, read_state(input)?))
+        })
     })
 }

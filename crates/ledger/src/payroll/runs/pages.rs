@@ -20,7 +20,7 @@ pub const PAGE_OVERHEAD_BYTES: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PaymentPage {
     /// In columns, from which any row is read without decoding the others.
-    receipts: Bytes,
+    pub(super) receipts: Bytes,
     pub total: RowTotal,
     /// Each payee's shard, with the number of consecutive rows that it has.
     destinations: Vec<(ShardId, u32)>,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use bursa_protocol::*;
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::pages::{PAGE_OVERHEAD_BYTES, PaymentPage, RowSet};
@@ -112,6 +113,15 @@ impl PayrollRuns {
         runs.take(PAYROLL_PAGE_LENGTH_MAX as usize).collect()
     }
 
+    /// Returns the encoded rows of every page, which a snapshot shares.
+    pub fn iter_buffers(&self) -> impl Iterator<Item = &Bytes> {
+        self.payouts.values().flat_map(|payout| {
+            let draft_pages = payout.draft.iter().flat_map(|draft| draft.pages.values());
+            let receipts = payout.iter_payment_pages().map(|page| &page.receipts);
+            draft_pages.map(|(_, page)| &page.rows).chain(receipts)
+        })
+    }
+
     pub fn find_expired(&self, cutoffs: Cutoffs) -> impl Iterator<Item = &BatchKey> {
         let payouts = self.payouts.iter().filter(move |(_, payout)| {
             payout.is_draft_expired(cutoffs)
@@ -129,13 +139,16 @@ impl Payout {
             + usize::from(self.run.is_some())
             + self.uploads.len();
         let draft_pages = self.draft.iter().flat_map(|draft| draft.pages.values());
-        let uploaded_pages = self.uploads.values().flat_map(|upload| upload.pages.values());
-        let payment_pages = uploaded_pages.chain(self.run.iter().flat_map(|run| &run.pages));
         let sequence_count = self.run.as_ref().map_or(0, |run| run.last_sequences.len());
         object_count as u64 * get_object_bytes(key)
             + draft_pages.map(|(_, page)| get_draft_page_bytes(page)).sum::<u64>()
-            + payment_pages.map(PaymentPage::get_bytes).sum::<u64>()
+            + self.iter_payment_pages().map(PaymentPage::get_bytes).sum::<u64>()
             + (sequence_count * 2 * size_of::<(ShardId, u64)>()) as u64
+    }
+
+    fn iter_payment_pages(&self) -> impl Iterator<Item = &PaymentPage> {
+        let uploaded_pages = self.uploads.values().flat_map(|upload| upload.pages.values());
+        uploaded_pages.chain(self.run.iter().flat_map(|run| &run.pages))
     }
 
     pub fn get_unfinished_run(&self) -> Option<&Run> {

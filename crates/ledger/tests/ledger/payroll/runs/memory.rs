@@ -39,3 +39,23 @@ fn a_committed_run_pays_every_row_while_another_draft_fills_the_memory_of_its_pa
     let run = cluster.get_run("jan");
     assert_eq!((run.state, run.paid.row_count), (RunState::Complete, 195), "{run:?}");
 }
+
+#[test]
+fn a_snapshot_shares_the_rows_of_drafts_and_runs_and_is_decoded_from_its_parts() {
+    let mut cluster = activate_runs(Cluster::new(2, 40));
+    cluster.store_run("jan", 1, &[1; 10_000], 10);
+    let revision = cluster.open_draft("bonus");
+    let total = RowTotal { row_count: 1, amount: 10 };
+    let page = DraftPage { total, rows: vec![7; 1 << 20].into() };
+    cluster.send_action("bonus", RunAction::StoreDraftPage { index: 0, page, revision }).unwrap();
+
+    let mut builder = wire::RopeBuilder::default();
+    cluster.get_ledger(0).build_snapshot(&mut builder);
+    assert!(builder.buffer.len() < 10_000, "{} bytes are copied", builder.buffer.len());
+    let rope = builder.build();
+    let length = rope.get_length();
+    let ledger = wire::decode_stream(rope.into_parts(), length, |input| {
+        bursa_ledger::Ledger::read_snapshot(cluster.config, 0, input)
+    });
+    assert!(ledger.unwrap() == *cluster.get_ledger(0));
+}
