@@ -50,7 +50,7 @@ pub use lookalikes::check_new_accounts;
 pub use lost_rows::{LostRowState, RowId, prepare_lost_rows};
 pub use normalize::are_similar_names;
 pub use payees::UnavailableShards;
-pub use payment::PaymentOptions;
+pub use payment::{PaymentOptions, cancel_file_run};
 pub use payroll::{Entry, Payroll, RowState};
 pub use problem::Problem;
 pub use results::{RowResult, Summary, Tally};

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use bursa_client::{Client, ClientError};
-use bursa_protocol::{AccountId, AccountStatus, RequestError, ShardId, get_shard};
+use bursa_protocol::{
+    ASSET_ID_BITS, AccountId, AccountStatus, FIRST_ASSET, FIRST_ASSET_ID_END, RequestError,
+    ShardId, get_asset, get_shard,
+};
 use foldhash::HashMap;
 use futures::future::join_all;
 
@@ -14,18 +17,43 @@ use crate::{Entry, Payee, Problem};
 /// The error of each shard that has not answered a lookup.
 pub type UnavailableShards = BTreeMap<ShardId, ClientError>;
 
-/// Gives each row with an external id its account.
+/// Gives each row with an external id its account. Returns false if the token may not read the
+/// accounts that rows give with an external id of another group.
 pub(crate) async fn resolve_external_ids(
     client: &Client,
     entries: &mut [Entry],
-) -> Result<(), ClientError> {
+) -> Result<bool, ClientError> {
     let external_ids = entries.iter().filter_map(|entry| entry.row.payee.get_external_id());
     let accounts = client.resolve_external_ids(external_ids.map(String::from).collect()).await?;
     let entries = entries.iter_mut().filter(|entry| entry.row.payee.get_external_id().is_some());
+    let mut mismatches = Vec::new();
     for (entry, found) in entries.zip(accounts) {
-        entry.account = found.filter(|&found| entry.account.is_none_or(|given| given == found));
+        match entry.account.take() {
+            Some(given) if found != Some(given) => mismatches.push((given, entry)),
+            _ => entry.account = found,
+        }
     }
-    Ok(())
+    // The lookup has covered only the default groups.
+    let accounts = match client.get_accounts(mismatches.iter().map(|it| it.0).collect()).await {
+        Err(ClientError::Request(RequestError::AccountForbidden(_))) => return Ok(false),
+        accounts => accounts?,
+    };
+    for ((given, entry), account) in mismatches.into_iter().zip(accounts) {
+        let external_id = account.and_then(|account| account.external_id);
+        entry.account =
+            (external_id.as_deref() == entry.row.payee.get_external_id()).then_some(given);
+    }
+    Ok(true)
+}
+
+/// Returns the last id of the asset and the shard of `payer`, which no account reaches.
+pub(crate) fn get_absent_account(payer: AccountId, shard_count: u32) -> AccountId {
+    let id_end = match get_asset(payer) {
+        FIRST_ASSET => FIRST_ASSET_ID_END,
+        asset => FIRST_ASSET_ID_END + ((u64::from(asset) + 1) << ASSET_ID_BITS),
+    };
+    let (shard, shard_count) = (get_shard(payer, shard_count), u64::from(shard_count));
+    (id_end / shard_count - 1) * shard_count + u64::from(shard)
 }
 
 /// Returns a problem for each line whose payee exists, since it is no title, heading or total.

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use bursa_client::{ClientError, create_transfer_id};
+use bursa_client::{ClientError, PayrollClient, create_transfer_id};
 use bursa_protocol::{
     Amount, BATCH_LENGTH_MAX, CancelCause, RejectReason, RetryReason, RowTotal, RunId, RunRefusal,
     RunStart, RunState, RunSummary, Transfer, TransferResult, UnknownReason, get_shard,
@@ -11,6 +11,7 @@ use bursa_protocol::{
 use rayon::slice::ParallelSliceMut;
 use tokio::time::{Instant, sleep};
 
+use crate::payees::get_absent_account;
 use crate::{Entry, Overrides, Payroll, Problem, RowState};
 
 const POLL_DELAY_MIN: Duration = Duration::from_millis(1);
@@ -19,7 +20,10 @@ const POLL_DELAY_MAX: Duration = Duration::from_millis(50);
 /// The state of a row from the start of its run until its lookup.
 const IN_RUN: RowState = RowState::Sent(TransferResult::Unknown { reason: UnknownReason::Timeout });
 
-const BATCH_NOT_OPEN: RowState = create_rejection(RejectReason::BatchNotOpen);
+const BATCH_NOT_OPEN: RowState = RowState::Sent(TransferResult::Rejected {
+    reason: RejectReason::BatchNotOpen,
+    replayed: false,
+});
 
 #[derive(Clone, Copy, Debug)]
 pub struct PaymentOptions {
@@ -62,7 +66,9 @@ impl Payroll {
                     self.replace_state(RowState::Pending, outcome.get_unsettled_state());
                     return Ok(None);
                 }
-                if outcome.is_cancelled_by(CancelCause::Request) {
+                if outcome.is_cancelled_by(CancelCause::Request)
+                    || is_stopping.load(Ordering::Relaxed)
+                {
                     return Ok(None);
                 }
                 continue;
@@ -103,10 +109,13 @@ impl Payroll {
             }
             self.reload_pending_rows().await?;
         }
+        if is_stopping.load(Ordering::Relaxed) {
+            return self.stop_payments().await.map(|()| None);
+        }
         // A run whose client has gone may have debited the last rows just now.
         let is_saved =
             |entry: &Entry| matches!(entry.state, RowState::Sent(TransferResult::Saved { .. }));
-        if self.entries.iter().any(is_saved) && !is_stopping.load(Ordering::Relaxed) {
+        if self.entries.iter().any(is_saved) {
             let latest = self.batch_client.get_status().await?.run;
             if let Some(run) = latest.filter(|run| run.state == RunState::Complete) {
                 self.follow_run(run.start.id, Some(run), options, is_stopping, &on_progress)
@@ -117,14 +126,31 @@ impl Payroll {
         Ok(None)
     }
 
+    /// Calls [`cancel_file_run`], and looks up the rows that the run may have paid meanwhile.
+    pub async fn stop_payments(&mut self) -> Result<(), ClientError> {
+        if self.version_error.is_some() {
+            return Ok(());
+        }
+        cancel_file_run(&self.batch_client).await?;
+        self.reload_pending_rows().await
+    }
+
     /// Stores the pending rows on the shard, and returns `start` with what follows from the file.
     pub(crate) async fn store_run(
         &self,
         start: RunStart,
         overrides: Overrides,
     ) -> Result<RunStart, ClientError> {
-        let mut rows = Vec::from_iter(self.get_pending_entries());
         let shard_count = self.client.get_shard_count();
+        // A complete draft has no pending row, so the shard must reject the id of a row that has no
+        // account. A file reports such a row as pending instead.
+        let absent_payee =
+            start.draft_version.map(|_| get_absent_account(self.payer.id, shard_count));
+        let pending = self.entries.iter().filter(|entry| entry.state == RowState::Pending);
+        let mut rows = Vec::from_iter(
+            pending.clone().filter_map(|it| Some((it.account.or(absent_payee)?, it))),
+        );
+        let has_unsent_rows = rows.len() < pending.count();
         rows.par_sort_by_cached_key(|&(account, _)| get_shard(account, shard_count));
         let create_transfer = |&(to, entry): &(_, &Entry)| Transfer {
             id: entry.id,
@@ -140,7 +166,7 @@ impl Payroll {
         for entry in &self.entries {
             if entry.is_paid() {
                 paid_before.add_row(entry.row.amount);
-            } else if entry.state != RowState::Pending || entry.account.is_none() {
+            } else if entry.state != RowState::Pending {
                 rejected_before.add_row(entry.row.amount);
             }
         }
@@ -148,7 +174,11 @@ impl Payroll {
             id,
             previous_id: self.latest_run.as_ref().map(|run| run.start.id),
             page_count: self.batch_client.store_payments(id, pages).await?,
-            digest: self.content.digest,
+            digest: if has_unsent_rows {
+                RunStart::UNSENT_ROWS_DIGEST
+            } else {
+                self.content.digest
+            },
             paid_before,
             rejected_before,
             allows_repeated_payee: overrides.allows_repeated_payee,
@@ -251,20 +281,24 @@ impl RunOutcome {
     /// Returns the state of a row that the run has left without a record.
     fn get_unsettled_state(&self) -> RowState {
         match &self.run {
-            Some(run) if run.state == RunState::Complete => {
-                create_rejection(RejectReason::PayeeAlreadyPaid)
-            }
             Some(run) if run.state == RunState::Cancelled(CancelCause::Recovery) => BATCH_NOT_OPEN,
-            Some(run) if self.is_stalled => RowState::Sent(TransferResult::RetryLater {
-                reason: run.retry_reason.unwrap_or(RetryReason::Congested),
-                current_fee: 0,
-                retry_after_ms: 0,
-            }),
+            Some(run) if self.is_stalled && run.state != RunState::Complete => {
+                RowState::Sent(TransferResult::RetryLater {
+                    reason: run.retry_reason.unwrap_or(RetryReason::Congested),
+                    current_fee: 0,
+                    retry_after_ms: 0,
+                })
+            }
             _ => RowState::Pending,
         }
     }
 }
 
-const fn create_rejection(reason: RejectReason) -> RowState {
-    RowState::Sent(TransferResult::Rejected { reason, replayed: false })
+/// Cancels the batch's unfinished run, unless it commits a draft and so belongs to another client.
+pub async fn cancel_file_run(batch_client: &PayrollClient) -> Result<(), ClientError> {
+    let run = batch_client.get_status().await?.run;
+    if let Some(run) = run.filter(|run| run.is_unfinished() && run.start.draft_version.is_none()) {
+        batch_client.cancel_run(Some(run.start.id)).await?;
+    }
+    Ok(())
 }

@@ -7,8 +7,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use bursa_client::{Client, ClientError, Currency, PayrollClient};
 use bursa_protocol::{
     Account, AccountId, AccountStatus, Amount, ContentDigest, EncodedRows, PAYMENT_DIGEST_BYTES,
-    PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments, RequestError,
-    RunSummary, TransferId, TransferResult, TransferStatus, have_same_asset,
+    PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments, RejectReason,
+    RequestError, RunSummary, TransferId, TransferResult, TransferStatus, have_same_asset,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -79,6 +79,8 @@ pub struct Payroll {
     /// Whether [`Self::reset_rejected_rows`] was called.
     retries_rejected_rows: bool,
     unavailable_shards: UnavailableShards,
+    /// See [`resolve_external_ids`].
+    has_checked_groups: bool,
     /// See [`PayrollFile::exact_cells`].
     pub(crate) exact_cells: Vec<(u64, CompactString)>,
     /// By line, the external id of another account that the padded or escaped cell names.
@@ -147,8 +149,9 @@ impl Payroll {
         }
         entries.reverse();
         // The digest and the guards need the accounts of all rows, so a failed lookup is an error.
+        let mut has_checked_groups = true;
         for entries in entries.chunks_mut(LOOKUP_ROW_COUNT) {
-            resolve_external_ids(&client, entries).await?;
+            has_checked_groups &= resolve_external_ids(&client, entries).await?;
         }
         let padded_lookalikes = resolve_padded_ids(&client, &mut entries, &exact_cells).await?;
         let get_payment = |entry: &Entry| (entry.account.unwrap_or(UNRESOLVED), entry.row.amount);
@@ -178,6 +181,7 @@ impl Payroll {
             is_open: false,
             retries_rejected_rows: false,
             unavailable_shards: UnavailableShards::new(),
+            has_checked_groups,
             exact_cells,
             padded_lookalikes,
             unambiguous_lines: Vec::new(),
@@ -386,10 +390,18 @@ impl Payroll {
                 self.currency.format_amount(amount)
             )),
             (RowState::Pending, None) => Some(match payee.get_account() {
+                Some(account) if !self.has_checked_groups => format!(
+                    "account {account} does not have external_id {external_id:?} in its default \
+                     group, and a token that is limited to accounts cannot check another group; \
+                     for an account of another group, give only its account id"
+                ),
                 Some(account) => {
                     format!("account {account} does not have external_id {external_id:?}")
                 }
-                None => format!("no account has external_id {external_id:?}"),
+                None => format!(
+                    "no account has external_id {external_id:?} in its default group; to pay an \
+                     account of another group, give its account id too"
+                ),
             }),
             (RowState::Pending, Some(account)) if account == self.payer.id => {
                 Some(format!("account {account} is the payer"))
@@ -438,10 +450,9 @@ impl Entry {
         }
     }
 
-    /// A rejection that is not recorded leaves the id free, or means that it has another record,
-    /// perhaps a payment.
+    /// Every rejection comes from a record, except the one that stands for a refused run.
     fn has_committed_rejection(&self) -> bool {
-        matches!(self.state, RowState::Sent(TransferResult::Rejected { reason, .. }) if reason.is_recorded())
+        matches!(self.state, RowState::Sent(TransferResult::Rejected { reason, .. }) if reason != RejectReason::BatchNotOpen)
     }
 
     const fn has_next_id(&self) -> bool {
@@ -451,6 +462,10 @@ impl Entry {
     fn apply_status(&mut self, TransferStatus { event, result }: &TransferStatus) {
         let (account, amount) = (event.record.to, event.record.amount);
         let is_paid = !matches!(result, TransferResult::Rejected { .. });
+        // The token that has paid the row may have confirmed an external id that this one cannot.
+        if is_paid && self.row.payee.get_account() == Some(account) {
+            self.account = Some(account);
+        }
         self.paid_unix_ms = NonZeroU64::new(event.stamp.unix_ms.max(1)).filter(|_| is_paid);
         self.state = if is_paid && (Some(account), amount) != (self.account, self.row.amount) {
             RowState::Conflict { account, amount }

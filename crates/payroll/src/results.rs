@@ -13,6 +13,8 @@ use crate::{Entry, Payroll, RowState};
 pub(crate) const RESULTS_HEADER: [&str; 9] =
     ["line", "reference", "account", "external_id", "amount", "status", "reason", "fee", "id"];
 
+const UNKNOWN_EXTERNAL_ID: &str = "unknown_external_id";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RowResult {
     /// The status of the row's transfer, or `pending` if it was not sent.
@@ -57,7 +59,7 @@ impl Entry {
                 TransferResult::Rejected { reason: RejectReason::IdConflict, replayed: false }
             }
             RowState::Pending => {
-                let reason = self.account.is_none().then_some("unknown_external_id");
+                let reason = self.account.is_none().then_some(UNKNOWN_EXTERNAL_ID);
                 return RowResult { status: "pending", reason, fee: None, replayed: false };
             }
         };
@@ -68,12 +70,16 @@ impl Entry {
             }
             _ => (None, false),
         };
-        RowResult {
-            status: result.get_status_name(),
-            reason: result.get_reason_name(),
-            fee,
-            replayed,
-        }
+        let reason = match result {
+            // An account that an external id has named exists forever.
+            TransferResult::Rejected { reason: RejectReason::UnknownAccount, .. }
+                if self.row.payee.get_external_id().is_some() =>
+            {
+                Some(UNKNOWN_EXTERNAL_ID)
+            }
+            _ => result.get_reason_name(),
+        };
+        RowResult { status: result.get_status_name(), reason, fee, replayed }
     }
 }
 

@@ -145,6 +145,16 @@ impl PayrollClient {
         }
     }
 
+    /// After the call, no commit that was sent for `draft` starts a run. Before
+    /// [`RUN_OUTCOME_VERSION`], it only reads the status.
+    pub async fn refuse_commit(&self, draft: DraftSummary) -> Result<PayrollStatus, ClientError> {
+        if self.client.get_map().cluster_version < RUN_OUTCOME_VERSION {
+            return self.get_status().await;
+        }
+        let DraftSummary { version: draft_version, commit_revision, .. } = draft;
+        self.call_unrefused(RunAction::RefuseCommit { draft_version, commit_revision }).await
+    }
+
     async fn call_for_status(&self, action: RunAction) -> RunResult<PayrollStatus> {
         match self.call_run(action).await? {
             PayrollResponse::Refused(refusal) => Ok(Err(refusal)),

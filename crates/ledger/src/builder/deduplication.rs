@@ -147,8 +147,11 @@ impl EntryBuilder<'_> {
             {
                 claim = match self.claims.claim_payee(self.ledger, tag, transfer.to) {
                     Ok(claim) => claim,
-                    Err(reason) => {
-                        self.report_rejection(&context.attempt, reason);
+                    Err((reason, tag)) => {
+                        match tag.records_refusal(self.ledger, reason) {
+                            true => self.reject(&context, reason),
+                            false => self.report_rejection(&context.attempt, reason),
+                        }
                         continue;
                     }
                 };

@@ -221,9 +221,9 @@ impl<'a> EntryBuilder<'a> {
                 return self.refuse(attempt, RetryReason::AccountFrozen, 0);
             }
             Role::Capture { .. } | Role::Transaction { hold_ending: Some(_), .. } => {}
-            // So does a reserved row.
+            // A run waits for the same reason, with or without a reservation.
             Role::PayrollRow(claim)
-                if claim.is_reserved() && reason == RejectReason::AccountFrozen =>
+                if claim.is_in_run() && reason == RejectReason::AccountFrozen =>
             {
                 return self.refuse(attempt, RetryReason::AccountFrozen, 0);
             }

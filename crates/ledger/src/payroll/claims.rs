@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bursa_protocol::{
-    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, RecoveryId, RejectReason, RunId,
-    RunSummary, Transfer, Wait,
+    AccountId, Amount, DebitKey, PayrollAction, PayrollRequest, RUN_OUTCOME_VERSION, RecoveryId,
+    RejectReason, RunId, RunSummary, Transfer, Wait,
 };
 
 use super::decide::needs_release;
@@ -76,6 +76,13 @@ impl BatchTag {
         }
     }
 
+    /// Whether the refusal of a row's claim needs a record. A run counts the row as rejected and ends,
+    /// so no later run may find its id unused.
+    pub fn records_refusal(&self, ledger: &Ledger, reason: RejectReason) -> bool {
+        matches!((self.origin, reason), (Origin::Run { .. }, RejectReason::PayeeAlreadyPaid))
+            && ledger.get_cluster_version() >= RUN_OUTCOME_VERSION
+    }
+
     /// # Panics
     /// Unless the action is `Pay` or `Resend`.
     pub fn split_payment(request: PayrollRequest) -> (Vec<Transfer>, Wait, Arc<Self>) {
@@ -104,6 +111,10 @@ impl PendingClaim {
         matches!(self.tag.origin, Origin::Run { has_reservation: true, .. })
     }
 
+    pub fn is_in_run(&self) -> bool {
+        matches!(self.tag.origin, Origin::Run { .. })
+    }
+
     /// Returns the row's batch, if it pays each payee only once.
     pub fn get_exclusive_batch(&self) -> Option<Arc<BatchTag>> {
         (!self.tag.allows_repeated_payee).then(|| Arc::clone(&self.tag))
@@ -118,8 +129,11 @@ impl EntryClaims {
         ledger: &Ledger,
         tag: Arc<BatchTag>,
         payee: AccountId,
-    ) -> Result<PendingClaim, RejectReason> {
-        Ok(PendingClaim { is_first: self.check_payee(ledger, &tag, payee)?, tag })
+    ) -> Result<PendingClaim, (RejectReason, Arc<BatchTag>)> {
+        match self.check_payee(ledger, &tag, payee) {
+            Ok(is_first) => Ok(PendingClaim { tag, is_first }),
+            Err(reason) => Err((reason, tag)),
+        }
     }
 
     /// Returns whether a debit to `payee` would be the batch's first.

@@ -51,6 +51,20 @@ pub enum DraftError {
     Problems(Vec<Problem>),
 }
 
+impl DraftError {
+    /// Whether a commit that fails with this error tells its caller that it has paid nobody.
+    const fn is_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::Refused(_)
+                | Self::Problems(_)
+                | Self::Client(ClientError::Request(
+                    RequestError::Invalid(_) | RequestError::DiskFull
+                ))
+        )
+    }
+}
+
 impl Draft {
     pub fn new(client: &Client, payer: AccountId, batch_name: &str) -> Self {
         let batch_client = client.create_payroll_client(payer, batch_name);
@@ -140,7 +154,8 @@ impl Draft {
                     && !overrides.retries_rejected
                     && run.ended_unix_ms >= Some(recent_since_ms)
         });
-        if is_repeat || draft.commit_revision > revision {
+        let is_superseded = draft.commit_revision > revision;
+        if is_repeat || is_superseded && draft.stage != DraftStage::Open {
             return create_progress(status);
         }
         check_totals(draft.terms, draft.uploaded)?;
@@ -148,12 +163,22 @@ impl Draft {
             return Err(RunRefusal::DraftChanged.into());
         }
         let get_run_id = |status: &PayrollStatus| status.run.as_ref().map(|run| run.start.id);
-        let error = match self.start_run(draft, get_run_id(&status), overrides).await {
-            Err(error @ (DraftError::Refused(_) | DraftError::Problems(_))) => error,
+        let result = match self.check_rows(draft, get_run_id(&status), overrides).await {
+            // A resend of a refused commit gets the problems again, but never pays.
+            Ok(_) if is_superseded => Err(RunRefusal::RevisionConflict.into()),
+            Ok(payroll) => Self::start_run(payroll, draft, overrides).await,
+            Err(error) => Err(error),
+        };
+        let error = match result {
+            Err(error) if error.is_refusal() => error,
             result => return create_progress(result?),
         };
-        // A concurrent copy of this call may have committed the draft, and so caused the refusal.
-        let latest = self.batch_client.get_status().await?;
+        // The caller is told that nobody is paid, so no other copy of this call may start a run from
+        // now on. A concurrent one may have done so already, and caused the refusal.
+        let latest = match is_superseded {
+            true => self.batch_client.get_status().await?,
+            false => self.batch_client.refuse_commit(draft).await?,
+        };
         match latest.run.iter().any(|run| is_own(&run))
             && get_run_id(&latest) != get_run_id(&status)
         {
@@ -162,12 +187,13 @@ impl Draft {
         }
     }
 
-    async fn start_run(
+    /// Returns the draft's rows if they pass the guards.
+    async fn check_rows(
         &self,
         draft: DraftSummary,
         previous_id: Option<RunId>,
         overrides: Overrides,
-    ) -> Result<PayrollStatus, DraftError> {
+    ) -> Result<Payroll, DraftError> {
         let rows = self.read_rows(draft).await?;
         require_none(find_duplicates(&rows))?;
         let mut payroll = self.load_payroll(rows).await?;
@@ -184,7 +210,14 @@ impl Draft {
         if !overrides.allows_partial {
             problems.extend(payroll.find_problems().await?);
         }
-        require_none(problems)?;
+        require_none(problems).map(|()| payroll)
+    }
+
+    async fn start_run(
+        mut payroll: Payroll,
+        draft: DraftSummary,
+        overrides: Overrides,
+    ) -> Result<PayrollStatus, DraftError> {
         require_none(payroll.open_batch(overrides).await?)?;
         payroll.complete_batch().await?;
         let DraftTerms { execute_at_ms, max_fee, .. } = draft.terms;

@@ -1,8 +1,8 @@
 //! The state and the counts of a batch, from its draft, its latest run or its record.
 
 use bursa_protocol::{
-    Amount, CancelCause, DraftStage, DraftSummary, PayrollBatch, PayrollStatus, RetryReason,
-    RowTotal, RunState, RunSummary,
+    Amount, CancelCause, DraftStage, DraftSummary, PayrollBatch, PayrollContent, PayrollStatus,
+    RetryReason, RowTotal, RunStart, RunState, RunSummary,
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -13,7 +13,7 @@ pub enum BatchState {
     Paying,
     /// Every row is credited or rejected.
     Complete,
-    /// The cause is absent if the shard no longer has the batch's run.
+    /// The cause is absent if the unpaid rows were in no run that the shard has.
     Cancelled(Option<CancelCause>),
 }
 
@@ -71,6 +71,7 @@ impl BatchProgress {
             ) => {
                 return Some(Self::from_draft(draft, status.batch.as_ref()));
             }
+            (None, Some(run)) => Self::from_run(run).add_record(run, status.batch.as_ref()),
             (_, Some(run)) => Self::from_run(run),
             (_, None) => return status.batch.as_ref().map(Self::from_record),
         };
@@ -142,6 +143,35 @@ impl BatchProgress {
             needs_recount: false,
             revision: 0,
         }
+    }
+
+    /// Adds what only the batch's `record` knows of the rows of `run`: those that its file has left
+    /// unsent, and the restored debits that the file has claimed since.
+    fn add_record(self, run: &RunSummary, record: Option<&PayrollBatch>) -> Self {
+        let Some(record) = record.filter(|_| !run.is_unfinished()) else { return self };
+        let subtract = |left: RowTotal, right: RowTotal| RowTotal {
+            row_count: left.row_count.saturating_sub(right.row_count),
+            amount: left.amount.saturating_sub(right.amount),
+        };
+        let mut progress = self;
+        if run.start.digest == RunStart::UNSENT_ROWS_DIGEST {
+            let PayrollContent { row_count, total: amount, .. } = record.content;
+            let unsent = subtract(RowTotal { row_count, amount }, self.uploaded);
+            progress.cancelled += unsent;
+            progress.uploaded += unsent;
+            progress.expected += unsent;
+            if self.state == BatchState::Complete {
+                progress.state = BatchState::Cancelled(None);
+            }
+        } else if record.is_complete
+            && record.content.digest == run.start.digest
+            && self.paid != self.uploaded
+        {
+            // A file whose other rows were restored or resent completes its batch without a run.
+            (progress.state, progress.paid) = (BatchState::Complete, self.uploaded);
+            (progress.rejected, progress.cancelled) = Default::default();
+        }
+        progress
     }
 
     /// A record does not say why a row is unpaid.

@@ -1,15 +1,13 @@
 //! The results of a draft's rows, from lookups of their ids.
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, DraftStage, RejectReason, RowTotal, RunRefusal, RunState,
-    TransferId, TransferResult,
+    AccountId, BATCH_LENGTH_MAX, DraftStage, RowTotal, RunRefusal, TransferId, TransferResult,
 };
-use foldhash::HashSet;
 
 use super::pages::decode_page;
 use super::progress::get_draft_run;
 use super::{BatchProgress, BatchState, Draft, DraftError, DraftRow};
-use crate::{Entry, RowResult, RowState};
+use crate::{RowResult, RowState};
 
 /// A row's page times this, plus its offset in the page, is its cursor.
 const PAGE_STRIDE: u64 = BATCH_LENGTH_MAX as u64;
@@ -22,7 +20,7 @@ pub struct DraftRowResult {
     pub account: Option<AccountId>,
     /// Of the row's latest transfer, or of its first if none was sent.
     pub id: TransferId,
-    /// Its status is `cancelled` if the row is unpaid and its run was cancelled.
+    /// Its status is `cancelled` if the row has no record and its run has ended.
     pub result: RowResult,
 }
 
@@ -33,7 +31,7 @@ impl Draft {
         cursor: u64,
         limit: usize,
     ) -> Result<(Vec<DraftRowResult>, Option<u64>), DraftError> {
-        // Before the lookups, so that a row which is paid meanwhile is never reported as rejected.
+        // Before the lookups, so that a row which is paid meanwhile is never reported as cancelled.
         let status = self.batch_client.get_status().await?;
         let has_payments = status.batch.as_ref().is_some_and(|batch| batch.paid.count > 0);
         let draft = match status.draft {
@@ -46,28 +44,13 @@ impl Draft {
         let entries = self.load_payroll(rows).await?.entries;
 
         let own_run = get_draft_run(&status);
-        let is_complete = own_run.is_some_and(|run| run.state == RunState::Complete);
         let has_ended = draft.stage != DraftStage::Open
             && !status.run.as_ref().is_some_and(|run| run.is_unfinished());
         // `retry_rejected` implies `pays_pending`, and such a run has yet to send the next ids.
         let may_retry = own_run.is_some_and(|run| run.is_unfinished() && run.start.pays_pending);
-        let claimed = match is_complete {
-            true => self.find_claimed_payees(&entries).await?,
-            false => HashSet::default(),
-        };
         let results = entries.into_iter().map(|entry| {
             let mut result = entry.get_result();
             match entry.state {
-                // These two rejections leave no record. An account may have got the id since then.
-                RowState::Pending if is_complete => {
-                    let is_claimed = entry.row.payee.get_external_id().is_none()
-                        || entry.account.is_some_and(|account| claimed.contains(&account));
-                    let reason = match is_claimed {
-                        true => RejectReason::PayeeAlreadyPaid.get_name(),
-                        false => "unknown_external_id",
-                    };
-                    (result.status, result.reason) = ("rejected", Some(reason));
-                }
                 RowState::Pending if has_ended => result.status = "cancelled",
                 RowState::Sent(TransferResult::Rejected { .. }) if may_retry => {
                     (result.status, result.reason) = ("pending", None);
@@ -134,15 +117,5 @@ impl Draft {
         let next_cursor = rows.get(limit).map(|(position, _)| *position).or(next_page_cursor);
         rows.truncate(limit);
         Ok((rows, next_cursor))
-    }
-
-    /// Returns the payees of the rows without a record that the batch has paid.
-    async fn find_claimed_payees(
-        &self,
-        entries: &[Entry],
-    ) -> Result<HashSet<AccountId>, DraftError> {
-        let pending = entries.iter().filter(|entry| entry.state == RowState::Pending);
-        let payees = Vec::from_iter(pending.filter_map(|entry| entry.account));
-        Ok(HashSet::from_iter(self.batch_client.find_claims(&payees, true).await?))
     }
 }

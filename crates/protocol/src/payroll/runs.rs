@@ -22,6 +22,10 @@ pub const DRAFT_ROW_COUNT_MAX: u64 = 2_000_000;
 /// From this version on, a cancel has a revision, and a cancel or a file's run advances the draft's.
 pub const CANCEL_REVISION_VERSION: ClusterVersion = ClusterVersion(9);
 
+/// From this version on, the shard records a refused commit and each rejection of a run, and keeps a
+/// batch's latest run.
+pub const RUN_OUTCOME_VERSION: ClusterVersion = ClusterVersion(9);
+
 /// Below every revision of a draft, which starts from the Unix time in milliseconds.
 const RUN_REVISION_MAX: u64 = 1 << 40;
 
@@ -85,6 +89,12 @@ pub enum RunAction {
         /// It changes nothing unless this is [`PayrollStatus::get_revision`].
         revision: u64,
     },
+    /// Supersedes every commit of the draft that has been sent, unless the draft no longer has these
+    /// values of its [`DraftSummary`]. Needs [`RUN_OUTCOME_VERSION`].
+    RefuseCommit {
+        draft_version: u64,
+        commit_revision: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -129,7 +139,8 @@ pub struct RunStart {
     /// The version of the draft that the run commits.
     pub draft_version: Option<u64>,
     pub page_count: u32,
-    /// Of the file. The batch is complete once the run has paid all its other rows.
+    /// Of the file. The batch is complete once the run has paid all its other rows. See also
+    /// [`Self::UNSENT_ROWS_DIGEST`].
     pub digest: ContentDigest,
     /// The file's rows that are not in the run, because they are paid or cannot be.
     pub paid_before: RowTotal,
@@ -164,7 +175,8 @@ pub struct DraftSummary {
     pub revision: u64,
     /// The revision of the last write that changed the terms or a page.
     pub change_revision: u64,
-    /// The revision of the last commit or cancel, or 0. A commit with an earlier one starts nothing.
+    /// The revision of the last commit, refused commit or cancel, or 0. A commit with an earlier one
+    /// starts nothing.
     pub commit_revision: u64,
 }
 
@@ -292,6 +304,11 @@ impl std::iter::Sum for RowTotal {
         totals.for_each(|total| sum += total);
         sum
     }
+}
+
+impl RunStart {
+    /// The `digest` of a run whose file has further rows that stay pending. It completes no batch.
+    pub const UNSENT_ROWS_DIGEST: ContentDigest = [0; 32];
 }
 
 impl RunSummary {

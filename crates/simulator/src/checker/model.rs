@@ -426,7 +426,6 @@ impl Model {
             RejectReason::IdConflict
             | RejectReason::UnknownOriginal
             | RejectReason::RefundExceedsOriginal
-            | RejectReason::PayeeAlreadyPaid
             | RejectReason::BatchNotOpen
             | RejectReason::UnknownHold
             | RejectReason::HoldCaptured
@@ -434,6 +433,7 @@ impl Model {
             | RejectReason::HoldExpired
             | RejectReason::AmountExceedsHold
             | RejectReason::PayersNotColocated => false,
+            RejectReason::PayeeAlreadyPaid => bursa_protocol::is_payroll_id(record.id),
             RejectReason::AssetMismatch => !have_same_asset(record.from, record.to),
             RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
             RejectReason::SameAccount => record.from == record.to,

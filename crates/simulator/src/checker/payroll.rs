@@ -72,8 +72,11 @@ impl RowId {
 /// Whether `result` is a guard's refusal of a row, which leaves its id unused.
 pub fn is_row_refusal(transfer: &Transfer, result: TransferResult) -> bool {
     use RejectReason::{BatchNotOpen, PayeeAlreadyPaid};
-    matches!(result, TransferResult::Rejected { reason: PayeeAlreadyPaid | BatchNotOpen, .. })
-        && RowId::decode(transfer.id).is_some()
+    // A replay repeats the rejection that a run has recorded.
+    matches!(
+        result,
+        TransferResult::Rejected { reason: PayeeAlreadyPaid | BatchNotOpen, replayed: false }
+    ) && RowId::decode(transfer.id).is_some()
 }
 
 impl PayrollChecker {

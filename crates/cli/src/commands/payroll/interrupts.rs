@@ -9,12 +9,13 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 pub struct Interrupts {
     signals: [Signal; 2],
     pub is_stopping: Arc<AtomicBool>,
+    has_second_signal: bool,
 }
 
 impl Interrupts {
     pub fn install_handlers() -> io::Result<Self> {
         let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
-        Ok(Self { signals, is_stopping: Arc::default() })
+        Ok(Self { signals, is_stopping: Arc::default(), has_second_signal: false })
     }
 
     pub fn is_stopping(&self) -> bool {
@@ -51,6 +52,22 @@ impl Interrupts {
         }
     }
 
+    /// Runs `cancel` after the first signal, and prints a notice unless it succeeds before the second.
+    pub async fn run_cancel(&mut self, cancel: impl Future<Output = anyhow::Result<()>>) {
+        let outcome = match self.has_second_signal {
+            true => None,
+            false => self.run_until_second_signal(cancel, || {}).await,
+        };
+        match outcome {
+            Some(Ok(())) => return,
+            Some(Err(error)) => print_notice(&format!("error: {error:#}")),
+            None => {}
+        }
+        print_notice(
+            "An earlier run of the batch may still be paying; `bursa payroll cancel` stops it.",
+        );
+    }
+
     /// Returns whether an earlier signal preceded it.
     async fn receive_signal(&mut self) -> bool {
         let [interrupts, terminations] = &mut self.signals;
@@ -58,7 +75,8 @@ impl Interrupts {
             _ = interrupts.recv() => {}
             _ = terminations.recv() => {}
         }
-        self.is_stopping.swap(true, Ordering::Relaxed)
+        self.has_second_signal = self.is_stopping.swap(true, Ordering::Relaxed);
+        self.has_second_signal
     }
 }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Context as _;
 use bursa_payroll::{
     ColumnHeader, DecimalSeparator, FileOptions, Overrides, PaymentOptions, Payroll, Problem,
-    RowState, read_unconfirmed_rows,
+    RowState, cancel_file_run, read_unconfirmed_rows,
 };
 use bursa_protocol::get_asset;
 use clap::builder::{
@@ -321,12 +321,14 @@ async fn run_payroll(
     let (context, mut payroll) =
         match interrupts.run_until_second_signal(loading, announce_stop).await {
             Some(Ok((context, Ok(payroll)))) => (context, payroll),
-            Some(Ok((context, Err(problems)))) => {
+            Some(Ok((context, Err(problems)))) if !interrupts.is_stopping() => {
                 return Ok(print_problems(&context, &problems).map(|()| Exit::BadInput)?);
             }
             Some(Err(error)) if !interrupts.is_stopping() => return Err(error),
             _ => {
-                print_notice("The run was interrupted before it had any results, and paid nobody.");
+                print_notice("The run was interrupted before it had any results.");
+                let cancel = cancel_earlier_run(client, &source.batch);
+                interrupts.run_cancel(cancel).await;
                 return Ok(Exit::Interrupted);
             }
         };
@@ -354,7 +356,10 @@ async fn run_payroll(
                 outcome => outcome.map(drop),
             }
         }
-        None => Ok(()),
+        None => {
+            interrupts.run_cancel(async { Ok(payroll.stop_payments().await?) }).await;
+            Ok(())
+        }
     };
     let written = write_results(&payroll, results_file);
     let exit = print_run(&context, &payroll);
@@ -373,6 +378,13 @@ async fn run_payroll(
         ));
     }
     written.and(if interrupts.is_stopping() { Ok(Exit::Interrupted) } else { exit })
+}
+
+/// A command that was killed may have left a paying run.
+async fn cancel_earlier_run(client: &ClientOptions, batch: &BatchArguments) -> anyhow::Result<()> {
+    let mut context = client.connect().await?;
+    let payer = context.select_account(&batch.from).await?;
+    Ok(cancel_file_run(&context.client.create_payroll_client(payer, &batch.name)).await?)
 }
 
 enum Opening {

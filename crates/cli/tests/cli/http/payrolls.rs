@@ -1,5 +1,7 @@
 //! Payrolls over HTTP, and their guards against the command line.
 
+mod outcomes;
+
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bursa_protocol::{AccountId, Amount};

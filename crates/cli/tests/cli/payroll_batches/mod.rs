@@ -818,10 +818,10 @@ fn no_form_of_a_rewritten_external_id_is_paid() {
         cluster.run_command(&format!("payroll run {name} --from 0 --batch b {flags}"))
     };
     cluster.run_json("account create 123 1 1.0", 0);
-    cluster.run_json("account freeze 0", 0);
+    cluster.run_json("limits set 0 --day 0", 0);
     cluster.directory.write_file("pay.csv", "reference,external_id,amount\na,123,5\n");
     run_file("pay.csv", "--allow-partial").assert_code(1).assert_contains("rejected");
-    cluster.run_json("account unfreeze 0", 0);
+    cluster.run_json("limits clear 0", 0);
     cluster.run_json("account create 00123", 0);
     cluster.run_json("payroll status pay.csv --from 0 --batch b --results out.csv", 1);
     run_file("out.csv", "--retry-rejected").assert_code(1).assert_contains("is ambiguous");
@@ -876,12 +876,36 @@ fn a_run_that_is_terminated_during_its_check_writes_its_results() {
         .directory
         .create_command("payroll run pay.csv --from 0 --batch b --results out.csv --timeout 600s");
     let mut run = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_for_signal_handlers(&run);
+    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
+    assert_eq!(run.wait().unwrap().code(), Some(130));
+    assert_eq!(cluster.directory.read_file("out.csv").matches("pending").count(), 3);
+}
+
+fn wait_for_signal_handlers(run: &std::process::Child) {
     wait_until("the run handles SIGTERM", || {
         let status = std::fs::read_to_string(format!("/proc/{}/status", run.id())).unwrap();
         let mask = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).unwrap();
         u64::from_str_radix(mask.trim(), 16).unwrap() & (1 << (Signal::TERM.as_raw() - 1)) != 0
     });
-    kill_process(Pid::from_child(&run), Signal::TERM).unwrap();
-    assert_eq!(run.wait().unwrap().code(), Some(130));
-    assert_eq!(cluster.directory.read_file("out.csv").matches("pending").count(), 3);
+}
+
+#[test]
+fn a_rerun_that_is_interrupted_before_it_pays_cancels_the_run_of_a_killed_command() {
+    // The quota stretches the run over 400 blocks, so that the signal lands inside it.
+    let cluster = start_cluster("--receipt-quota 1");
+    let rows = create_rows("E", 1..=2000);
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+    let mut command = cluster.directory.create_command("payroll run pay.csv --from 0 --batch b");
+    let mut first_run = command.stdout(Stdio::null()).spawn().unwrap();
+    wait_until("the run has started", || cluster.get_balance(0) < 100_000_000);
+    first_run.kill().unwrap();
+    first_run.wait().unwrap();
+
+    let mut second_run = command.spawn().unwrap();
+    wait_for_signal_handlers(&second_run);
+    kill_process(Pid::from_child(&second_run), Signal::INT).unwrap();
+    assert_eq!(second_run.wait().unwrap().code(), Some(130));
+    let batch = cluster.run_json("payroll show --from 0 --batch b", 0);
+    assert_eq!(batch["latest_run"]["reason"], "interrupted", "{batch}");
 }

@@ -12,9 +12,9 @@ const CORRECTED_BALANCES: [Amount; 3] = [11_000, 21_000, 31_000];
 /// Returns a cluster in which every row of batch `jan` is rejected.
 fn reject_january() -> TestCluster {
     let cluster = start_cluster("");
-    cluster.run_command("account freeze 0").assert_code(0);
-    run_payroll(&cluster, "run --allow-partial", "jan", JANUARY).assert_contains("account_frozen");
-    cluster.run_command("account unfreeze 0").assert_code(0);
+    cluster.run_command("limits set 0 --day 0").assert_code(0);
+    run_payroll(&cluster, "run --allow-partial", "jan", JANUARY).assert_contains("limit_exceeded");
+    cluster.run_command("limits clear 0").assert_code(0);
     cluster
 }
 
@@ -37,7 +37,7 @@ fn rows_that_were_recorded_as_rejected_are_compared_once_they_are_pending() {
     run_payroll(&cluster, "run", "corrected", CORRECTED).assert_code(0);
     for added_row in ["", "E-4,4,5\n"] {
         let rows = format!("{CORRECTED}{added_row}");
-        run_payroll(&cluster, "run", "jan", &rows).assert_code(1).assert_contains("account_frozen");
+        run_payroll(&cluster, "run", "jan", &rows).assert_code(1).assert_contains("limit_exceeded");
         let renamed_rows = format!("{}{added_row}", CORRECTED.replace("E-", "F-"));
         for (action, rows) in [("run --retry-rejected", &rows), ("run", &renamed_rows)] {
             run_payroll(&cluster, action, "jan", rows)

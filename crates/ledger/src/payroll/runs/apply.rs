@@ -43,6 +43,8 @@ pub enum RunUpdate {
     AdvanceRevision {
         is_cancel: bool,
     },
+    /// See [`RunAction::RefuseCommit`].
+    RefuseCommit,
 }
 
 /// The rows of one run that an entry settles. It is in the entry of their debits, so the
@@ -182,6 +184,11 @@ impl Payout {
             RunUpdate::AdvanceRevision { is_cancel } => {
                 self.advance_revision(is_cancel, unix_ms, version)
             }
+            RunUpdate::RefuseCommit => {
+                let revisions = &mut self.draft.as_mut().ok_or("has no draft")?.revisions;
+                revisions.commit = revisions.advance(unix_ms);
+                self.replace_draft_version(version);
+            }
         }
         Ok(())
     }
@@ -194,14 +201,19 @@ impl Payout {
             return;
         }
         (draft.revisions.terms, draft.revisions.commit) = (revision, revision);
-        // A complete draft stays committed, and a commit that retries its rejected rows may have
-        // passed the check of its revision already. The new version fails that commit's start.
+        // A complete draft stays committed, and a commit can still retry its rejected rows.
         if draft.stage == DraftStage::Committed {
-            let old_version = std::mem::replace(&mut draft.version, version);
-            let start = self.run.as_mut().map(|run| &mut run.summary.start);
-            if let Some(start) = start.filter(|start| start.draft_version == Some(old_version)) {
-                start.draft_version = Some(version);
-            }
+            self.replace_draft_version(version);
+        }
+    }
+
+    /// Fails the start of each commit that has passed the check of its revision already.
+    fn replace_draft_version(&mut self, version: u64) {
+        let Some(draft) = &mut self.draft else { return };
+        let old_version = std::mem::replace(&mut draft.version, version);
+        let start = self.run.as_mut().map(|run| &mut run.summary.start);
+        if let Some(start) = start.filter(|start| start.draft_version == Some(old_version)) {
+            start.draft_version = Some(version);
         }
     }
 

@@ -122,6 +122,10 @@ pub fn plan_request(
             Ok(())
         }
         RunAction::CancelBatch { revision } => planner.cancel_batch(revision),
+        RunAction::RefuseCommit { draft_version, commit_revision } => {
+            planner.refuse_commit(draft_version, commit_revision);
+            Ok(())
+        }
     };
     match result {
         Ok(()) => Query::PayrollStatus(key),
@@ -198,8 +202,10 @@ impl Planner<'_, '_> {
         revision: u64,
     ) -> Result<(), Failure> {
         let draft = self.payout.draft.as_ref();
-        let is_current = draft.is_none_or(|Draft { revisions, .. }| {
-            revisions.includes_write(revision, revisions.terms.max(revisions.commit))
+        let is_current = draft.is_none_or(|Draft { revisions, stage, .. }| {
+            // The last commit of an open draft was refused, so no correction can undo it.
+            let commit = if *stage == DraftStage::Open { 0 } else { revisions.commit };
+            revisions.includes_write(revision, revisions.terms.max(commit))
         });
         match draft.map(|draft| (draft.stage, draft.terms == terms)) {
             None => self.reserve_memory(get_object_bytes(self.key))?,
@@ -338,6 +344,15 @@ impl Planner<'_, '_> {
         } else {
             self.builder.add_reservation(payer, required as Amount);
             Ok(())
+        }
+    }
+
+    fn refuse_commit(&mut self, draft_version: u64, commit_revision: u64) {
+        let current = self.payout.draft.as_ref().map(|it| (it.version, it.revisions.commit));
+        if current == Some((draft_version, commit_revision))
+            && self.builder.ledger.get_cluster_version() >= RUN_OUTCOME_VERSION
+        {
+            self.add_update(RunUpdate::RefuseCommit);
         }
     }
 

@@ -1,0 +1,125 @@
+//! What a payroll and its rows are reported as must agree with what they pay later.
+
+use super::*;
+
+impl Api {
+    fn create_account(&self, body: Value) -> AccountId {
+        self.fetch_json("POST /v1/accounts", body)["id"].as_u64().unwrap()
+    }
+
+    fn create_commit_route(&self, name: &str) -> String {
+        format!("POST {PATH}/{name}/commit?revision={}", self.get_payroll(name)["revision"])
+    }
+}
+
+#[test]
+fn a_row_that_is_rejected_for_its_external_id_is_not_paid_by_a_later_draft() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    let mut rows = vec![json!({"reference": "a", "external_id": "ann", "amount": 7})];
+    api.upload_rows("jan", &rows);
+    api.commit_draft("jan", "allow_partial=true");
+    assert_eq!(api.wait_for_completion("jan")["rejected_count"], 1);
+    let ann = api.create_account(json!({"external_id": "ann"}));
+
+    rows.push(create_row("b", 1, 5));
+    api.fetch_json(&format!("PUT {PATH}/jan?replace=true"), create_terms(&rows));
+    api.upload_rows("jan", &rows);
+    api.commit_draft("jan", "");
+    assert_eq!(api.wait_for_completion("jan")["rejected_count"], 1);
+    assert_eq!(api.read_statuses("jan"), ["unknown_external_id", "credited"]);
+    assert_eq!(cluster.get_balance(ann), 0);
+}
+
+#[test]
+fn a_row_that_a_file_leaves_pending_is_not_counted_as_rejected() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    cluster
+        .directory
+        .write_file("pay.csv", "reference,account,external_id,amount\na,1,,1\nb,,ann,2\n");
+    let run_file =
+        || cluster.run_command("payroll run pay.csv --from 0 --batch jan --allow-partial");
+    let get_counts = || {
+        let payroll = api.get_payroll("jan");
+        json!(["state", "row_count", "paid_count", "rejected_count"].map(|key| &payroll[key]))
+    };
+    run_file().assert_code(1);
+    assert_eq!(get_counts(), json!(["cancelled", 2, 1, 0]));
+    assert_eq!(cluster.run_json("payroll show --from 0 --batch jan", 0)["status"], "incomplete");
+    api.create_account(json!({"external_id": "ann"}));
+    run_file().assert_code(0);
+    assert_eq!(get_counts(), json!(["complete", 2, 2, 0]));
+}
+
+#[test]
+fn a_delayed_copy_of_a_refused_commit_pays_nobody_after_a_top_up() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    api.upload_rows("jan", &[create_row("a", 1, FUNDS + 100)]);
+    let delayed_commit = api.create_commit_route("jan");
+    // A resend gets the answer that its caller may have lost.
+    for _ in 0..2 {
+        let response = api.send_once(&delayed_commit, &Value::Null);
+        assert!(response.body().contains("insufficient funds"), "{}", response.body());
+    }
+    cluster.run_json("mint --to 0 --amount 1", 0);
+    api.assert_problem(&delayed_commit, Value::Null, 409, Some("revision"));
+    assert_eq!((&api.get_payroll("jan")["state"], get_held(&cluster)), (&json!("draft"), 0));
+
+    api.commit_draft("jan", "");
+    assert_eq!(api.wait_for_completion("jan")["paid_count"], 1);
+}
+
+#[test]
+fn a_delayed_copy_of_a_refused_retry_keeps_the_row_rejected() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    api.upload_rows("jan", &[create_row("a", 1, FUNDS + 100)]);
+    api.commit_draft("jan", "allow_partial=true");
+    api.wait_for_completion("jan");
+    let delayed_commit = api.create_commit_route("jan") + "&retry_rejected=true";
+    assert_eq!(api.send_once(&delayed_commit, &Value::Null).status(), 409);
+    cluster.run_json("mint --to 0 --amount 1", 0);
+    let payroll = api.fetch_json(&delayed_commit, Value::Null);
+    assert_eq!((&payroll["state"], &payroll["rejected_count"]), (&json!("complete"), &json!(1)));
+    assert_eq!(cluster.get_balance(1), 0);
+}
+
+#[test]
+fn a_freeze_delays_the_rows_of_a_payroll_without_a_reservation() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    cluster.run_json("account freeze 0", 0);
+    api.upload_rows("jan", &create_rows(1..=4));
+    assert_eq!(api.commit_draft("jan", "allow_partial=true")["reserved"], "0");
+    wait_until("a row has been attempted", || {
+        let payroll = api.get_payroll("jan");
+        payroll["reason"] == "account_frozen" || payroll["state"] == "complete"
+    });
+    cluster.run_json("account unfreeze 0", 0);
+    assert_eq!(api.wait_for_completion("jan")["paid_count"], 4);
+}
+
+#[test]
+fn a_row_may_give_an_account_of_a_group_with_its_external_id() {
+    let cluster = start_cluster("");
+    let api = Api::new(&cluster, 0);
+    let [ann, _] = ["ann", "cash"]
+        .map(|group| api.create_account(json!({"external_id": "cash", "group": group})));
+    let create_row = |external_id| {
+        [json!({"reference": "a", "account": ann, "external_id": external_id, "amount": 7})]
+    };
+    api.upload_rows("jan", &create_row("bonus"));
+    api.assert_commit_refused("jan", "does not have external_id");
+
+    let token =
+        cluster.client.create_account_token("portal", bursa_protocol::Scope::Transfer, vec![0]);
+    let portal = api.with_token(&cluster.block_on(token).unwrap());
+    api.upload_rows("jan", &create_row("cash"));
+    portal.assert_commit_refused("jan", "cannot check another group");
+    api.commit_draft("jan", "");
+    api.wait_for_completion("jan");
+    assert_eq!(portal.read_statuses("jan"), ["credited"]);
+    assert_eq!(cluster.get_balance(ann), 7);
+}
