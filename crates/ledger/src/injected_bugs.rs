@@ -17,6 +17,10 @@ pub enum InjectedBug {
     WindowIgnored,
     /// A resend of a waiting transfer enters the auction as a bid of its own.
     ResendSetsPrice,
+    /// An auction compares each bid with its payer's spending limit, but not their sum.
+    BidBeyondLimitSetsPrice,
+    /// An auction takes its price from a bid that stays for the next one.
+    WaitingBidSetsPrice,
     /// A hold that is due can be captured until the next seal.
     ExpiryIgnored,
     /// A capture that is resent pays a second time, as a transfer.

@@ -1,10 +1,12 @@
 //! One transfer, with everything that its request adds to its decision.
 
-use bursa_protocol::{Amount, DetailedRecord, Details, Record, RecordKind, Transfer};
+use std::sync::Arc;
+
+use bursa_protocol::{AccountId, Amount, DetailedRecord, Details, Record, RecordKind, Transfer};
 
 use super::IdKey;
 use crate::leader::requests::Slot;
-use crate::payroll::claims::PendingClaim;
+use crate::payroll::claims::{BatchTag, PendingClaim};
 use crate::refunds::Original;
 
 /// A transfer whose id has passed deduplication in the entry that is being built. One that has to
@@ -77,6 +79,12 @@ impl TransferContext<'_> {
     #[inline(always)]
     pub fn is_seizure(&self) -> bool {
         self.details.is_some_and(|details| details.is_seizure)
+    }
+
+    /// Returns the batch and the payee of a payroll row, if that batch pays each payee only once.
+    pub fn get_exclusive_payee(&self) -> Option<(Arc<BatchTag>, AccountId)> {
+        let Role::PayrollRow(claim) = self.role else { return None };
+        claim.get_exclusive_batch().map(|tag| (tag, self.attempt.transfer.to))
     }
 
     /// Returns the transfer that this one refunds.

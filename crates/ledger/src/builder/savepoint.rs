@@ -57,6 +57,11 @@ impl Savepoint<'_, '_> {
         builder.get_spendable_balance(account).min(amount)
     }
 
+    /// Returns what the limits of `payer` allow besides the payments so far.
+    pub fn get_remaining_limit(&mut self, payer: AccountId) -> Amount {
+        self.builder.get_remaining_limit(payer)
+    }
+
     /// Posts a valid payment without a fee, and returns what its payer has left. After an error,
     /// nothing has changed. A cross-shard payment needs [`Self::set_receipt`] before the commit.
     pub fn post_payment(&mut self, context: &TransferContext) -> Result<Funds, RejectReason> {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bursa_protocol::{AccountId, Amount, HoldState, RecordBatch, RecordKind};
 use hashbrown::HashMap;
 
-use super::EntryBuilder;
+use super::{EntryBuilder, TransferContext};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::spending_limits::{Calendar, SpendingLimits, get_counted_payment};
 
@@ -61,6 +61,13 @@ impl EntrySpending {
 }
 
 impl EntryBuilder<'_> {
+    /// Returns whether the limits would allow the transfer after its payer has paid `waiting_amount`.
+    pub fn is_within_limits(&mut self, context: &TransferContext, waiting_amount: Amount) -> bool {
+        let rules = self.rules;
+        let get_limit = |payer| self.get_remaining_limit(payer).saturating_sub(waiting_amount);
+        rules.check_limits(context, get_limit).is_ok()
+    }
+
     /// Returns the most that the limits of `payer` allow it to pay or hold now.
     #[inline(never)]
     pub fn get_remaining_limit(&mut self, payer: AccountId) -> Amount {

@@ -5,16 +5,16 @@ use std::sync::Arc;
 use bursa_protocol::{AccountId, Amount, TransferId};
 use hashbrown::{HashMap, HashSet};
 
-use crate::builder::{Funds, Role, TransferContext};
+use crate::builder::{EntryBuilder, Funds, TransferContext};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::payroll::claims::BatchTag;
-use crate::refunds::{Original, Refunds};
+use crate::refunds::Original;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BidStatus {
-    /// It sets the price if it is the highest that loses.
+    /// It sets the price if it is the highest that an auction refuses.
     Funded,
-    /// Its payer cannot cover it besides the amounts and the bids of the payer's earlier attempts.
+    /// Its payer's balance or spending limit cannot cover it besides the payer's earlier attempts.
     Underfunded,
     /// An earlier attempt has its id, its payroll payee or the rest of its refund's original.
     Duplicate,
@@ -33,6 +33,8 @@ pub struct Reservations {
 struct PayerReservation {
     attempt_count: u64,
     amounts: Amount,
+    /// The part of `amounts` that counts toward spending limits.
+    limited_amounts: Amount,
     bids: Amount,
 }
 
@@ -41,23 +43,20 @@ impl Reservations {
     /// payer can pay on this and on each earlier attempt, or else the reason that it cannot win.
     pub fn add_bid(
         &mut self,
-        refunds: &Refunds,
+        builder: &mut EntryBuilder,
         context: &TransferContext,
         bid: Amount,
         funds: Funds,
     ) -> Result<(Amount, BidStatus), BidStatus> {
         let transfer = &context.attempt.transfer;
         let id = (transfer.from, transfer.id);
-        let payee = match context.role {
-            Role::PayrollRow(claim) => claim.get_exclusive_batch().map(|tag| (tag, transfer.to)),
-            _ => None,
-        };
+        let payee = context.get_exclusive_payee();
         let refund = context.get_original().map(|original| {
             (original, self.refunds.get(&original).unwrap_or(&0) + transfer.amount)
         });
         if self.ids.contains(&id) && !is_injected(InjectedBug::ResendSetsPrice)
             || payee.as_ref().is_some_and(|payee| self.payees.contains(payee))
-            || refund.is_some_and(|(it, total)| refunds.check_amount(&it, total).is_err())
+            || refund.is_some_and(|(it, total)| builder.refunds.check_amount(&it, total).is_err())
         {
             return Err(BidStatus::Duplicate);
         }
@@ -70,8 +69,16 @@ impl Reservations {
             return Ok((bid.min(released), BidStatus::Funded));
         }
         let spare = spare.ok_or(BidStatus::Underfunded)?;
+        if !builder.is_within_limits(context, payer.limited_amounts)
+            && !is_injected(InjectedBug::BidBeyondLimitSetsPrice)
+        {
+            return Err(BidStatus::Underfunded);
+        }
         payer.attempt_count += 1;
         payer.amounts += context.get_required_balance();
+        if !context.is_seizure() {
+            payer.limited_amounts += context.get_required_balance();
+        }
         let bid = bid.min(spare / payer.attempt_count);
         payer.bids = payer.bids.saturating_add(bid);
         self.ids.insert(id);

@@ -41,18 +41,18 @@ impl Congestion {
         }
     }
 
-    /// `elapsed_blocks` is the number of block intervals since the previous seal.
+    /// `offered_count` has accumulated over `report_blocks` block intervals.
     pub fn seal_block(
         &mut self,
         ledger: &Ledger,
         limits: &Limits,
         backlog: u64,
-        elapsed_blocks: u64,
+        report_blocks: u64,
         losing_bids: impl Iterator<Item = LosingBids>,
     ) {
         let demand = self.excess_demand + std::mem::take(&mut self.offered_count);
         self.excess_demand =
-            demand.saturating_sub(limits.quota * elapsed_blocks).min(get_excess_cap(limits));
+            demand.saturating_sub(limits.quota * report_blocks).min(get_excess_cap(limits));
         self.refill_allowance(limits, backlog);
 
         let base_fee = self.policy.compute_base_fee(DestinationLoad {

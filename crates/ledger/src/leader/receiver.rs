@@ -5,7 +5,7 @@ mod quota;
 
 use std::sync::Arc;
 
-use bursa_protocol::ShardId;
+use bursa_protocol::{Amount, ShardId};
 
 use super::congestion::Congestion;
 use super::fair_share::divide_fairly;
@@ -45,6 +45,8 @@ pub struct Receiver {
     unloaded: ShardSet,
     congestion: Congestion,
     fair_share: FairShare,
+    /// The block intervals that each of the last two blocks took.
+    recent_block_lengths: [u64; 2],
     /// The height of the next entry, which is the arrival height of a receipt that arrives now.
     next_height: u64,
     /// The sums of the links' backlogs, and of their unlogged parts.
@@ -75,6 +77,8 @@ pub struct Reply {
     confirmation: Confirmation,
     /// The entry halts the pair.
     is_halting: bool,
+    /// As of the entry. A seal that is built behind it changes the receiver's, and may never commit.
+    base_fee: Option<Amount>,
 }
 
 /// What an open shard may credit of the receipts that were in flight when their pair halted. They have
@@ -115,6 +119,7 @@ impl Receiver {
             unloaded: ShardSet::default(),
             congestion: Congestion::new(ledger, options.policy, backlog),
             fair_share: FairShare::UNLIMITED,
+            recent_block_lengths: [1; 2],
             next_height: ledger.get_height(),
             backlog,
             unlogged_count: 0,
@@ -329,10 +334,12 @@ impl Receiver {
 
     pub fn seal_block(&mut self, ledger: &Ledger, elapsed_blocks: u64) -> Seal {
         let was_congested = self.congestion.base_fee.is_some();
+        let report_blocks = self.get_report_blocks().max(elapsed_blocks);
+        self.recent_block_lengths = [self.recent_block_lengths[1], elapsed_blocks];
         let live_links = self.links.iter().filter(|(_, link)| is_demand_live(link, ledger));
         let losing_bids = live_links.map(|(_, link)| link.demand.losing_bids);
-        self.congestion.seal_block(ledger, &self.limits, self.backlog, elapsed_blocks, losing_bids);
-        self.update_fair_share(elapsed_blocks);
+        self.congestion.seal_block(ledger, &self.limits, self.backlog, report_blocks, losing_bids);
+        self.update_fair_share(report_blocks);
         self.remaining_quota = self.credit_quota;
         self.next_height += 1;
         if was_congested || self.congestion.base_fee.is_some() {
@@ -355,9 +362,15 @@ impl Receiver {
         Seal { base_fee: self.congestion.base_fee.unwrap_or(0) }
     }
 
-    fn update_fair_share(&mut self, elapsed_blocks: u64) {
+    /// Returns over how many block intervals the reports of the open block may have accumulated. After a
+    /// stall, a leader seals before it reads them, and the next seal may follow at once.
+    fn get_report_blocks(&self) -> u64 {
+        self.recent_block_lengths[0].max(self.recent_block_lengths[1]).max(1)
+    }
+
+    fn update_fair_share(&mut self, report_blocks: u64) {
         if self.congestion.has_excess_demand() {
-            self.links.iter_mut().for_each(|(_, link)| link.offered.seal_block(elapsed_blocks));
+            self.links.iter_mut().for_each(|(_, link)| link.offered.seal_block(report_blocks));
             let demands = self.links.iter_ascending().map(|(_, link)| &link.offered);
             self.fair_share = FairShare::compute(self.limits.quota, demands);
         } else {
@@ -451,7 +464,12 @@ impl Receiver {
             if height > 0 && height > ledger.get_heard_height(peer) {
                 header.height_updates.push((peer, HeightUpdate::Heard(height)));
             }
-            Reply { peer, confirmation: link.confirm(), is_halting: link.halt.is_some() }
+            Reply {
+                peer,
+                confirmation: link.confirm(),
+                is_halting: link.halt.is_some(),
+                base_fee: self.congestion.base_fee,
+            }
         };
         due_peers.into_iter().map(create_reply).collect()
     }
@@ -460,13 +478,14 @@ impl Receiver {
         self.serial.number += 1;
         output.messages.reserve(replies.len());
         let asset_accounts = ledger.accounts.later.to_sets().map(Arc::new);
-        for &Reply { peer, confirmation, is_halting } in replies {
+        for &Reply { peer, confirmation, is_halting, base_fee } in replies {
             if is_halting {
                 self.reload_link(ledger, peer);
             }
             let (link, pair) = (&self.links[peer as usize], &ledger.incoming[peer as usize]);
             // Its window protects a source within its share, so a fee would only price it out.
-            let is_charged = !self.has_window || link.offered.exceeds(self.fair_share);
+            let is_charged =
+                !self.has_window || link.offered.exceeds(self.fair_share, self.get_report_blocks());
             let feedback = Feedback {
                 serial: self.serial,
                 confirmed: confirmation.serial,
@@ -483,7 +502,7 @@ impl Receiver {
                 closure_log_end: ledger.closures.get_log_end(),
                 heard_height: ledger.get_heard_height(peer),
                 backlog: ledger.progress.open_block.backlog,
-                base_fee: self.congestion.base_fee.filter(|_| is_charged),
+                base_fee: base_fee.filter(|_| is_charged),
             };
             let body = match asset_accounts.clone() {
                 Some(accounts) => Body::AssetFeedback(feedback, accounts),

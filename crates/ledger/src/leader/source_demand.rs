@@ -25,14 +25,14 @@ impl SourceDemand {
         self.open_block = self.open_block.saturating_add(count.saturating_mul(RATE_SCALE));
     }
 
-    /// `elapsed_blocks` is the number of block intervals since the previous seal.
-    pub fn seal_block(&mut self, elapsed_blocks: u64) {
-        self.last_block = std::mem::take(&mut self.open_block) / elapsed_blocks.max(1);
+    /// The offers of the open block have accumulated over `report_blocks` block intervals.
+    pub fn seal_block(&mut self, report_blocks: u64) {
+        self.last_block = std::mem::take(&mut self.open_block) / report_blocks;
         self.average = self.average - self.average.div_ceil(4) + self.last_block / 4;
     }
 
-    pub fn exceeds(&self, share: FairShare) -> bool {
-        self.get_rate().max(self.open_block) > share.0
+    pub fn exceeds(&self, share: FairShare, report_blocks: u64) -> bool {
+        self.get_rate().max(self.open_block / report_blocks) > share.0
     }
 
     /// Rises at once with a flood, and falls slowly.
@@ -73,7 +73,7 @@ mod tests {
                 demand
             });
             let share = FairShare::compute(100, demands.iter());
-            assert_eq!(demands.map(|demand| demand.exceeds(share)), expected, "{counts:?}");
+            assert_eq!(demands.map(|demand| demand.exceeds(share, 1)), expected, "{counts:?}");
         }
     }
 }

@@ -6,14 +6,16 @@ use bursa_protocol::*;
 
 use super::auction::{BidStatus, Reservations};
 use super::send_state::{SendState, WaitingAttempt};
+use super::waiting_demand::CountedDebit;
 use crate::builder::{Attempt, EntryBuilder, Funds, Role, TransferContext};
 use crate::holds::decide::reserve_funds;
+use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::ledger::Ledger;
 use crate::policy::{AllocationMode, CongestionPolicy};
 use crate::transfers::decide::save_transfer;
 
 /// How many auctions an attempt enters before it is refused.
-pub const AUCTION_COUNT_MAX: u64 = 2;
+pub const AUCTION_COUNT_MAX: u8 = 2;
 
 /// A queue of up to this length costs too little for its order or its memory to matter.
 const SHORT_QUEUE_LENGTH: usize = 1024;
@@ -99,7 +101,7 @@ impl<'a> WindowAllocator<'a> {
         if matches!(context.role, Role::Reservation) {
             return reserve_funds(builder, context, funds);
         }
-        let status = self.link.queue.demand.get_status(&attempt.transfer, funds.remaining_balance);
+        let status = self.link.queue.demand.get_transfer_status(builder, context, funds);
         if status == BidStatus::Funded {
             self.link
                 .demand
@@ -135,7 +137,8 @@ impl<'a> WindowAllocator<'a> {
             refund_wait_blocks,
             bid,
             status,
-            counted_amount: (status == BidStatus::Funded).then(|| context.get_required_balance()),
+            auction_count: AUCTION_COUNT_MAX,
+            counted_debit: (status == BidStatus::Funded).then(|| CountedDebit::new(context)),
         };
         match is_exempt {
             true => self.link.queue.push_exempt(waiting),
@@ -250,12 +253,16 @@ impl<'a> WindowAllocator<'a> {
     }
 
     /// Refuses the attempts that would lose the next auction, which has about as much window as the
-    /// last. Some losers stay, since they set its price.
+    /// last. The highest of them stay for that auction only, which verifies them and takes its price.
     fn refuse_excess(&mut self, builder: &mut EntryBuilder, window: usize) {
         let window = window.max(self.link.queue.last_window).max(SHORT_QUEUE_LENGTH);
         let void_count = self.link.queue.get_void_count();
         if (self.link.queue.get_bid_count() - void_count) / 2 > window {
-            let excess = self.link.queue.take_excess(window + window / 4 + void_count);
+            let (queue, count_max) = (&mut self.link.queue, window + window / 4 + void_count);
+            let excess = queue.take_excess(count_max + window / 8);
+            for waiting in queue.take_excess(count_max) {
+                queue.push_waiting(WaitingAttempt { auction_count: 1, ..waiting });
+            }
             self.refuse_losers(builder, &excess);
         }
     }
@@ -308,14 +315,17 @@ impl<'a> WindowAllocator<'a> {
         self.link.queue.record_losers();
     }
 
-    /// Gives the window to the highest bids. All pay the highest funded bid that loses, and at least
-    /// `base_fee`.
+    /// Gives the window to the highest bids. All pay the highest funded bid that loses its last
+    /// auction, and at least `base_fee`. A newer loser may win the next one, since grants vary.
     fn run_auction(&mut self, builder: &mut EntryBuilder, base_fee: Amount) {
         self.link.queue.last_window = self.get_window();
         self.link.queue.last_auction_height = Some(self.height);
         let excluded = self.verify_bids(builder);
         let winners = self.link.queue.take_winners(self.get_window(), Some(base_fee));
-        let clearing_fee = self.link.queue.get_funded_bids().next().unwrap_or(0);
+        let is_refused = |waiting: &&WaitingAttempt| {
+            waiting.is_last_auction(self.height) || is_injected(InjectedBug::WaitingBidSetsPrice)
+        };
+        let clearing_fee = self.link.queue.iter_funded().find(is_refused).map_or(0, |it| it.bid);
         self.link.queue.clearing_fee = clearing_fee;
         self.link.queue.record_losers();
         self.save_winners(builder, &winners, base_fee.max(clearing_fee));
@@ -346,7 +356,7 @@ impl<'a> WindowAllocator<'a> {
                 (control.get_fee_max(&waiting.attempt, funds), control.get_scale(&waiting.attempt));
             let create_waiting =
                 |fee, status| WaitingAttempt { bid: scale.to_price(fee), status, ..*waiting };
-            match reservations.add_bid(builder.refunds, context, fee_max, funds) {
+            match reservations.add_bid(builder, context, fee_max, funds) {
                 Ok((fee, status)) => control.link.queue.push_waiting(create_waiting(fee, status)),
                 Err(status) => excluded.push(create_waiting(fee_max, status)),
             }
@@ -396,7 +406,11 @@ impl<'a> WindowAllocator<'a> {
             let is_deferred = waiting.status == BidStatus::Underfunded && waiting.bid > current_fee;
             // Also if the congestion has ended, or a flood's last losers would queue for many blocks.
             let is_auctioned = Some(waiting.arrival_height) <= last_auction_height;
-            if is_auctioned && !is_deferred { AUCTION_COUNT_MAX - 1 } else { timeout }
+            if is_auctioned && !is_deferred {
+                u64::from(waiting.auction_count) - 1
+            } else {
+                timeout
+            }
         };
         let expired = self.link.queue.take_expired(height, get_window_timeout, timeout);
         self.refuse_losers(builder, &expired)

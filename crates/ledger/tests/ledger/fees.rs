@@ -1,10 +1,12 @@
 //! Only real demand sets a fee: no resend, no void bid, and no change of leader.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::*;
 
+use crate::assets::create_cluster;
 use crate::harness::*;
 
 const QUOTA: u64 = 20;
@@ -35,7 +37,7 @@ fn run_flood(cluster: &mut Cluster, block_count: u64) {
 
 /// Calls `submit` early in a block of a flood, and returns the results of its requests.
 fn run_auctions(submit: impl FnOnce(&mut Cluster) -> Vec<RequestId>) -> Vec<Vec<TransferResult>> {
-    let mut cluster = Cluster::new(2, QUOTA);
+    let mut cluster = create_cluster(2, QUOTA);
     cluster.execute_transfers(&[create_transfer(ORIGINAL_ID, 1, 2, 100)], Wait::Credited);
     run_flood(&mut cluster, 10);
     let requests = submit(&mut cluster);
@@ -110,6 +112,62 @@ fn amounts_that_their_payer_cannot_fund_together_set_no_price() {
     assert_fees(&[&results[0][..1], &results[1]].concat(), FLOOD_BID);
 }
 
+fn submit_daily_limit(cluster: &mut Cluster, account: AccountId, amount: Amount) {
+    let limits = DebitLimits([Some(amount), None]);
+    cluster.submit(0, LedgerOperation::SetLimits { account, version: 0, limits });
+}
+
+#[test]
+fn amounts_that_exceed_a_spending_limit_together_set_no_price() {
+    // The second limit lasts until the last auction of the bids.
+    for allowed_count in [1, QUOTA * 3 / 2] {
+        let results = run_auctions(|cluster| {
+            submit_daily_limit(cluster, 2, 100 * allowed_count);
+            run_flood(cluster, 1);
+            let bids = create_bids(0..3 * QUOTA, 2, 1, HIGH_BID);
+            vec![cluster.submit_transfers(&bids, Wait::Saved), submit_other_payers(cluster)]
+        });
+        assert_eq!(count_outcome(&results[0], "limit_exceeded") as u64, 3 * QUOTA - allowed_count);
+        assert_fees(&[&results[0][..allowed_count as usize], &results[1]].concat(), FLOOD_BID);
+    }
+}
+
+#[test]
+fn bids_within_a_spending_limit_set_the_price_although_their_fees_exceed_it() {
+    let results = run_auctions(|cluster| {
+        submit_daily_limit(cluster, 2, 100 * 3 * QUOTA);
+        run_flood(cluster, 1);
+        vec![cluster.submit_transfers(&create_bids(0..3 * QUOTA, 2, 1, HIGH_BID), Wait::Saved)]
+    });
+    let is_charged = |result: &_| matches!(result, TransferResult::Saved { fee: HIGH_BID, .. });
+    assert!(results[0].iter().any(is_charged), "{:?}", results[0]);
+    assert_eq!(count_outcome(&results[0], "limit_exceeded"), 0);
+}
+
+#[test]
+fn a_bid_that_wins_its_second_auction_sets_no_price() {
+    let bids = create_bids(0..QUOTA * 3 / 2, 2, 1, HIGH_BID);
+    let results = run_auctions(|cluster| vec![cluster.submit_transfers(&bids, Wait::Saved)]);
+    assert_fees(&results[0], FLOOD_BID);
+}
+
+#[test]
+fn bids_that_are_refused_before_the_auction_of_a_long_queue_set_the_price() {
+    const LARGE_QUOTA: u64 = 1_100;
+    let config = LedgerConfig { initial_balance: 1 << 40, ..create_config(2, LARGE_QUOTA) };
+    let (mut cluster, mut requests) = (Cluster::with_options(config, Default::default()), vec![]);
+    for tick in 0..16 * TICKS_PER_BLOCK {
+        let bids = create_bids(tick * LARGE_QUOTA..(tick + 1) * LARGE_QUOTA, 0, 1, FLOOD_BID);
+        requests.push(cluster.submit_transfers(&bids, Wait::Saved));
+        cluster.run_tick();
+    }
+    let steady_requests = &requests[8 * TICKS_PER_BLOCK as usize..12 * TICKS_PER_BLOCK as usize];
+    let results = steady_requests.iter().flat_map(|&request| cluster.wait_for_results(request));
+    let saved = Vec::from_iter(results.filter(|result| result.get_status_name() == "saved"));
+    assert!(saved.len() as u64 >= 3 * LARGE_QUOTA, "{} transfers are saved", saved.len());
+    assert_fees(&saved, FLOOD_BID);
+}
+
 #[test]
 fn refunds_that_exceed_their_original_together_set_no_price() {
     let results = run_auctions(|cluster| {
@@ -158,19 +216,132 @@ fn resends_and_unfunded_transfers_are_no_demand() {
     let mut unfunded = create_bids(0..800, 0, 1, HIGH_BID);
     unfunded.iter_mut().for_each(|bid| bid.amount = BALANCE * 2 / 3);
     for transfers in [bids.repeat(20), unfunded] {
-        // With so small a quota, each transfer waits for its grant.
-        let mut cluster = Cluster::new(64, 30);
-        cluster.run_blocks(2);
-        run_ticks(&mut cluster, TICKS_PER_BLOCK - 3);
-        cluster.submit_transfers(&transfers, Wait::Saved);
-        run_ticks(&mut cluster, 7);
-        let Response::Quote(quote) =
-            cluster.execute(0, LedgerOperation::GetQuote { destination: 1 })
-        else {
-            panic!("shard 0 returned no quote");
-        };
-        assert_eq!((quote.fee, cluster.get_ledger(1).get_summary().base_fee), (0, 0));
+        assert_no_demand(|_| vec![LedgerOperation::Transfer { transfers, wait: Wait::Saved }]);
     }
+}
+
+/// Checks that the operations of `set_up`, for shard 0, do not congest shard 1.
+#[track_caller]
+fn assert_no_demand(set_up: impl FnOnce(&mut Cluster) -> Vec<LedgerOperation>) {
+    // With so small a quota, each transfer waits for its grant.
+    let mut cluster = create_cluster(64, 30);
+    let operations = set_up(&mut cluster);
+    cluster.run_blocks(2);
+    run_ticks(&mut cluster, TICKS_PER_BLOCK - 3);
+    for operation in operations {
+        cluster.submit(0, operation);
+    }
+    run_ticks(&mut cluster, 7);
+    let Response::Quote(quote) = cluster.execute(0, LedgerOperation::GetQuote { destination: 1 })
+    else {
+        panic!("shard 0 returned no quote");
+    };
+    assert_eq!((quote.fee, cluster.get_ledger(1).get_summary().base_fee), (0, 0));
+}
+
+#[test]
+fn transfers_beyond_a_spending_limit_are_no_demand() {
+    assert_no_demand(|cluster| {
+        submit_daily_limit(cluster, 0, 100);
+        let transfers = create_bids(0..800, 0, 1, HIGH_BID);
+        vec![LedgerOperation::Transfer { transfers, wait: Wait::Saved }]
+    });
+}
+
+#[test]
+fn refunds_beyond_their_original_are_no_demand() {
+    assert_no_demand(|cluster| {
+        let original = create_transfer(ORIGINAL_ID, 1, 0, 100);
+        cluster.execute_transfers(&[original], Wait::Credited);
+        let transfers = create_bids(0..800, 0, 1, HIGH_BID);
+        let details = TransferDetails { refund_of: Some(original.id), ..Default::default() };
+        let details = vec![details; transfers.len()];
+        vec![LedgerOperation::DetailedTransfer { transfers, details, wait: Wait::Saved }]
+    });
+}
+
+#[test]
+fn transactions_beyond_the_balance_or_the_limit_of_any_payer_are_no_demand() {
+    for (payer_index, amount) in [(0, 100), (1, 100), (1, BALANCE * 2 / 3)] {
+        println!("payer_index is {payer_index}, and amount is {amount}");
+        assert_no_demand(|cluster| {
+            let payers = create_group_payers(cluster);
+            let payer = payers[payer_index];
+            if amount == 100 {
+                submit_daily_limit(cluster, payer, amount);
+            }
+            let postings = payers.map(|from| {
+                TransactionPosting::new(from, 1, if from == payer { amount } else { 1 })
+            });
+            let create_row = |id| {
+                let id = TransferId::from_u128(id);
+                let row = DetailedTransfer::from_postings(id, &postings, HIGH_BID).unwrap();
+                (row.transfer, row.details)
+            };
+            let (transfers, details) = (0..400).map(create_row).unzip();
+            let transactions = LedgerOperation::from_rows(None, transfers, details, Wait::Saved);
+            // Only waiting transfers raise a base fee above 0. These alone cause no congestion.
+            let transfers = create_bids(0..60, 128, 1, HIGH_BID);
+            vec![LedgerOperation::Transfer { transfers, wait: Wait::Saved }, transactions]
+        });
+    }
+}
+
+/// Returns two funded accounts of one group on shard 0.
+fn create_group_payers(cluster: &mut Cluster) -> [AccountId; 2] {
+    let accounts = ["first", "second"].map(|external_id| NewAccount {
+        key: AccountKey { group: Some(AccountGroup::House(0)), external_id: external_id.into() },
+        asset: FIRST_ASSET,
+    });
+    let operation = LedgerOperation::CreateGroupAccounts { accounts: accounts.into() };
+    let Response::AccountsCreated(created) = cluster.execute(0, operation) else {
+        panic!("shard 0 created no accounts");
+    };
+    let payers = [created[0].id, created[1].id];
+    let shard_count = u64::from(cluster.config.shard_count);
+    let deposits =
+        [0, 1].map(|it| create_transfer(0, it * shard_count, payers[it as usize], BALANCE));
+    cluster.execute_transfers(&deposits, Wait::Credited);
+    payers
+}
+
+#[test]
+fn the_base_fee_of_a_seal_that_never_commits_is_neither_charged_nor_quoted() {
+    let mut has_base_fee = false;
+    for stop_tick in 0..6 * TICKS_PER_BLOCK {
+        let mut cluster = Cluster::new(3, QUOTA);
+        cluster.commit_ticks = 3;
+        let (mut committed_fees, mut requests) = (BTreeSet::from([0]), Vec::new());
+        for tick in 0..stop_tick + TICKS_PER_BLOCK {
+            if tick == stop_tick {
+                cluster.stop_leader(1, false);
+            }
+            let ids = tick * QUOTA..(tick + 1) * QUOTA;
+            cluster.submit_transfers(&create_bids(ids.clone(), 0, 1, FLOOD_BID), Wait::Saved);
+            // Shard 2 sends only splits, so no auction raises its price above the base fee.
+            let create_split = |id: u64| {
+                let (id, legs) = (TransferId::from_u128(id.into()), vec![Leg { to: 1, amount: 1 }]);
+                let split = DetailedTransfer::from_legs(id, 2, legs, FLOOD_BID).unwrap();
+                (split.transfer, split.details)
+            };
+            let (transfers, details) = ids.map(create_split).unzip();
+            let splits = LedgerOperation::from_rows(None, transfers, details, Wait::Saved);
+            requests.push(cluster.submit(2, splits));
+            // These keep entries of shard 1 in flight ahead of each seal.
+            cluster.submit_transfers(&[create_transfer(tick, 1, 4, 1)], Wait::Saved);
+            cluster.run_tick();
+            committed_fees.insert(cluster.get_ledger(1).get_summary().base_fee);
+        }
+        for result in requests.into_iter().flat_map(|request| cluster.wait_for_results(request)) {
+            if let TransferResult::Saved { fee, .. }
+            | TransferResult::RetryLater { current_fee: fee, .. } = result
+            {
+                assert!(committed_fees.contains(&fee), "{result:?} with stop_tick {stop_tick}");
+                has_base_fee |= fee > 0;
+            }
+        }
+    }
+    assert!(has_base_fee, "no result has a base fee");
 }
 
 const STEADY_QUOTA: u64 = 1_000;
@@ -246,6 +417,63 @@ fn catching_up_after_a_stall_of_the_source_is_free() {
             }
         });
         assert_fees(&results, 0);
+    }
+}
+
+/// The start after `FAULT_TICK`, and the length, in ticks.
+const DESTINATION_STALLS: [(u64, u64); 5] = [(0, 17), (6, 21), (6, 29), (7, 20), (5, 43)];
+
+/// Pauses the leader of shard 0 during `ticks`. It then seals before it reads the messages of that time.
+fn stall_destination(ticks: Range<u64>) -> impl FnMut(&mut Cluster, u64) {
+    let (mut paused, mut first_index) = (None, 0);
+    move |cluster, tick| {
+        if tick == ticks.start {
+            println!("shard 0 stalls during {ticks:?}");
+            paused = Some(cluster.shards[0].clone());
+            cluster.stop_leader(0, false);
+            cluster.network.blocked.extend((1..cluster.config.shard_count).map(|it| (it, 0)));
+            first_index = cluster.network.sent.len();
+        } else if tick == ticks.end {
+            cluster.shards[0] = paused.take().unwrap();
+        } else if tick == ticks.end + 1 {
+            cluster.network.blocked.clear();
+            for index in first_index..cluster.network.sent.len() {
+                cluster.deliver_message(index);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_stall_of_the_destination_causes_no_fee() {
+    for (start, tick_count) in DESTINATION_STALLS {
+        let mut inject_fault =
+            stall_destination(FAULT_TICK + start..FAULT_TICK + start + tick_count);
+        let (mut cluster, mut requests) = (Cluster::new(16, STEADY_QUOTA), Vec::new());
+        for tick in 0..20 * TICKS_PER_BLOCK {
+            inject_fault(&mut cluster, tick);
+            // The sources take turns, so none notices the stall before it reports. The load is 0.9 quotas.
+            if tick % 5 == 0 {
+                let bids =
+                    create_bids(450 * tick..450 * (tick + 1), 1 + tick / 5 % 15, 0, HIGH_BID);
+                requests.push(cluster.submit_transfers(&bids, Wait::Saved));
+            }
+            cluster.run_tick();
+        }
+        for request in requests {
+            let mut results = cluster.wait_for_results(request);
+            // After the longest stall, some transfers time out while they wait for window.
+            results.retain(|it| !matches!(it, TransferResult::RetryLater { current_fee: 0, .. }));
+            assert_fees(&results, 0);
+        }
+    }
+}
+
+#[test]
+fn a_stall_of_the_destination_charges_no_source_within_its_share() {
+    for (start, tick_count) in DESTINATION_STALLS {
+        let ticks = FAULT_TICK + start..FAULT_TICK + start + tick_count;
+        assert_fees(&run_steady_load(35, 300, 0..0, stall_destination(ticks)), 0);
     }
 }
 

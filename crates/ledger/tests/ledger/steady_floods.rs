@@ -219,7 +219,6 @@ fn count_fully_charged_bids(light_count: u64, delay_ticks_max: u64) -> [usize; 4
         .map(|results| results[1].iter().filter(is_charged).count())
 }
 
-/// The controls of the next test, which needs both the light source and the jitter to fail.
 #[test]
 fn high_bids_within_the_share_are_not_fully_charged_with_only_a_light_source_or_only_jitter() {
     assert_eq!(count_fully_charged_bids(70, 1), [0; 4], "light_count is 70, without jitter");
@@ -229,15 +228,33 @@ fn high_bids_within_the_share_are_not_fully_charged_with_only_a_light_source_or_
 /// Jitter moves shard 2's measured round trip between 0 and 1 blocks, and so its request by 70.
 /// Its grant then lowers that of shard 1, whose share is 130, below the 100 high bids.
 #[test]
-#[should_panic(expected = "high bids within the share that paid max_fee")]
-fn known_issue_round_trip_jitter_of_a_light_source_raises_the_fee_of_a_flooding_source() {
+fn round_trip_jitter_of_a_light_source_does_not_raise_the_fee_of_a_flooding_source() {
     let counts = count_fully_charged_bids(70, 2);
     assert_eq!(counts, [0; 4], "high bids within the share that paid max_fee, by active_ticks");
 }
 
 #[test]
-#[should_panic(expected = "high bids within the quota that paid max_fee at the start")]
-fn known_issue_high_bids_within_the_quota_are_fully_charged_at_the_start_of_a_flood() {
+fn high_bids_and_splits_pay_no_bid_that_wins_at_the_start_of_a_flood_of_splits() {
+    let streams = [
+        create_split_stream(1, &[0], 3 * QUOTA, HIGH_BID / 2),
+        create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA * 9 / 10, HIGH_BID),
+    ];
+    for delay_ticks_max in [1, 3] {
+        for results in run_streams_with(&streams, delay_ticks_max, 0..MEASURED_BLOCKS.end) {
+            let get_fee = |result: &_| match result {
+                TransferResult::Saved { fee, .. } => *fee,
+                TransferResult::RetryLater { current_fee, .. } => *current_fee,
+                _ => panic!("{result:?}"),
+            };
+            assert_eq!(count_outcome(&results[1], "saved"), results[1].len());
+            let fee_max = results.iter().flatten().map(get_fee).max();
+            assert!(fee_max < Some(HIGH_BID), "{fee_max:?} with delay_ticks_max {delay_ticks_max}");
+        }
+    }
+}
+
+#[test]
+fn high_bids_within_the_quota_are_not_fully_charged_at_the_start_of_a_flood() {
     let streams = [
         create_transfer_stream(1, 0, 3 * QUOTA, 0),
         create_transfer_stream(1 + SHARD_COUNT, 0, QUOTA * 9 / 10, HIGH_BID),

@@ -11,7 +11,8 @@ use bursa_protocol::Amount;
 use crate::builder::Attempt;
 use crate::leader::auction::BidStatus;
 use crate::leader::fair_share::assign_turns;
-use crate::leader::waiting_demand::WaitingDemand;
+use crate::leader::waiting_demand::{CountedDebit, WaitingDemand};
+use crate::leader::window_allocator::AUCTION_COUNT_MAX;
 use crate::message::LosingBids;
 
 /// With this many attempts per unit of window, most are refused whatever their order.
@@ -30,7 +31,7 @@ pub struct WindowQueue {
     /// Attempts that wait for a fresh account count, each with the number of the delivery whose
     /// feedback has one.
     unverified: Vec<(u64, WaitingAttempt)>,
-    /// The highest funded bid that lost the latest auction.
+    /// The highest funded bid that the latest auction refused.
     pub clearing_fee: Amount,
     pub losing_bids: LosingBids,
     /// What the latest auction had to allocate.
@@ -47,8 +48,10 @@ pub struct WaitingAttempt {
     pub bid: Amount,
     /// As of its arrival, or of the latest auction.
     pub status: BidStatus,
+    /// How many auctions it may enter.
+    pub auction_count: u8,
     /// See [`WaitingDemand::add_attempt`].
-    pub counted_amount: Option<Amount>,
+    pub counted_debit: Option<CountedDebit>,
 }
 
 impl WaitingAttempt {
@@ -60,8 +63,14 @@ impl WaitingAttempt {
             refund_wait_blocks: 0,
             bid,
             status,
-            counted_amount: None,
+            auction_count: AUCTION_COUNT_MAX,
+            counted_debit: None,
         }
+    }
+
+    /// Whether a funded attempt is refused if it loses the auction of block `height`.
+    pub fn is_last_auction(&self, height: u64) -> bool {
+        height - self.arrival_height >= u64::from(self.auction_count) - 1
     }
 }
 
@@ -94,7 +103,7 @@ impl WindowQueue {
     }
 
     pub fn push_exempt(&mut self, waiting: WaitingAttempt) {
-        self.demand.add_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+        self.demand.add_attempt(&waiting.attempt.transfer, waiting.counted_debit);
         self.exempt.push_back(waiting);
     }
 
@@ -102,7 +111,7 @@ impl WindowQueue {
     pub fn take_exempt(&mut self, count_max: usize) -> Vec<WaitingAttempt> {
         let attempts = Vec::from_iter(self.exempt.drain(..count_max.min(self.exempt.len())));
         for waiting in &attempts {
-            self.demand.remove_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+            self.demand.remove_attempt(&waiting.attempt.transfer, waiting.counted_debit);
         }
         attempts
     }
@@ -112,7 +121,7 @@ impl WindowQueue {
     }
 
     pub fn push_waiting(&mut self, waiting: WaitingAttempt) {
-        self.demand.add_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+        self.demand.add_attempt(&waiting.attempt.transfer, waiting.counted_debit);
         self.void_count += usize::from(waiting.status != BidStatus::Funded);
         let bucket = self.buckets.entry(waiting.bid).or_default();
         bucket.attempts.push_back(waiting);
@@ -131,7 +140,6 @@ impl WindowQueue {
 
     /// Takes up to `window` attempts with the highest priority, of those that bid at least `base_fee`.
     pub fn take_winners(&mut self, window: usize, base_fee: Option<Amount>) -> Vec<WaitingAttempt> {
-        let is_overloaded = base_fee.is_some() && self.bid_count / OVERLOAD_RATIO > window;
         let mut winners = Vec::with_capacity(window.min(self.bid_count));
         while winners.len() < window
             && let Some(mut highest) = self.buckets.last_entry()
@@ -141,7 +149,9 @@ impl WindowQueue {
             if bucket.attempts.len() <= count {
                 winners.extend(highest.remove().attempts);
             } else {
-                bucket.order_by_turn(is_overloaded);
+                // A flood of lower bids does not make these lose.
+                let is_overloaded = bucket.attempts.len() / OVERLOAD_RATIO > count;
+                bucket.order_by_turn(base_fee.is_some() && is_overloaded);
                 winners.extend(bucket.attempts.drain(..count));
             }
         }
@@ -161,15 +171,19 @@ impl WindowQueue {
     fn record_removals(&mut self, attempts: &[WaitingAttempt]) {
         self.bid_count -= attempts.len();
         for waiting in attempts {
-            self.demand.remove_attempt(&waiting.attempt.transfer, waiting.counted_amount);
+            self.demand.remove_attempt(&waiting.attempt.transfer, waiting.counted_debit);
             self.void_count -= usize::from(waiting.status != BidStatus::Funded);
         }
     }
 
-    /// Returns the bids of the `Funded` attempts, highest first.
-    pub fn get_funded_bids(&self) -> impl Iterator<Item = Amount> {
+    /// Returns the `Funded` attempts, highest bid first.
+    pub fn iter_funded(&self) -> impl Iterator<Item = &WaitingAttempt> {
         let attempts = self.buckets.values().rev().flat_map(|bucket| &bucket.attempts);
-        attempts.filter(|waiting| waiting.status == BidStatus::Funded).map(|waiting| waiting.bid)
+        attempts.filter(|waiting| waiting.status == BidStatus::Funded)
+    }
+
+    pub fn get_funded_bids(&self) -> impl Iterator<Item = Amount> {
+        self.iter_funded().map(|waiting| waiting.bid)
     }
 
     /// Records the funded attempts that still wait as the losers of an allocation.

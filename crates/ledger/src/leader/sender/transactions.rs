@@ -10,9 +10,10 @@ use std::collections::BTreeMap;
 use bursa_protocol::*;
 
 use super::Sender;
-use crate::builder::{Attempt, EntryBuilder, TransferContext};
+use crate::builder::{Attempt, EntryBuilder, Role, Savepoint, TransferContext};
 use crate::leader::auction::BidStatus;
 use crate::leader::fair_share::assign_turns;
+use crate::leader::waiting_demand::CountedDebit;
 use crate::leader::window_allocator::AUCTION_COUNT_MAX;
 use crate::ledger::Ledger;
 use crate::transactions::decide::{
@@ -45,8 +46,8 @@ pub struct WaitingTransaction {
     leg_counts: LegCounts,
     /// Of the asset in which it pays its fee.
     fee_scale: FeeScale,
-    /// Present if its legs were counted as demand: its first payment, with its payer's total.
-    counted_debit: Option<Transfer>,
+    /// Empty unless its legs were counted as demand: each payer's first payment, with that payer's total.
+    counted_debits: Vec<Transfer>,
     /// If present, its legs to the other destinations count as demand only once it is saved.
     bottleneck: Option<ShardId>,
     /// By destination, the probe whose feedback has an account count from after the arrival.
@@ -142,7 +143,7 @@ impl Sender {
             arrival_height,
             leg_counts,
             fee_scale: builder.ledger.get_fee_scale(context.attempt.transfer.from),
-            counted_debit: None,
+            counted_debits: Vec::new(),
             bottleneck: None,
             probes,
             blocker: None,
@@ -172,8 +173,9 @@ impl Sender {
                 }
             }
             self.unpaid_leg_count -= transaction.unpaid_leg_count;
-            if let Some(debit) = &transaction.counted_debit {
-                self.transaction_demand.remove_attempt(debit, Some(debit.amount));
+            for debit in &transaction.counted_debits {
+                self.transaction_demand
+                    .remove_attempt(debit, Some(CountedDebit::from_amount(debit.amount)));
             }
         }
         let mut turn = Turn { is_seal, ..Turn::default() };
@@ -245,7 +247,7 @@ impl Sender {
         let (ledger, transfer) = (builder.ledger, transaction.attempt.transfer);
         validate_sources(builder, context, legs).map_err(Obstacle::Reject)?;
         self.verify_payees(ledger, transaction, legs)?;
-        let savepoint = post_payments(builder, context, legs).map_err(Obstacle::Reject)?;
+        let mut savepoint = post_payments(builder, context, legs).map_err(Obstacle::Reject)?;
         let is_remote = |leg: &&Payment| leg.destination != ledger.shard;
         // The balances decide which sources pay, so the counts may have changed during a wait.
         let is_new = std::mem::take(&mut transaction.leg_counts).0.is_empty();
@@ -260,6 +262,7 @@ impl Sender {
             transaction.leg_counts.count_leg(leg.destination);
         }
         if is_new {
+            transaction.counted_debits = self.list_new_debits(&mut savepoint, context, legs);
             self.count_offer(ledger, transaction, legs, price_max);
         }
         self.changed.extend(transaction.leg_counts.iter().map(|(peer, _)| peer));
@@ -284,6 +287,37 @@ impl Sender {
         Ok(())
     }
 
+    /// Returns the `counted_debits` of the posted `legs`. They are empty for a resend, and if a payer
+    /// could not also pay its waiting transactions.
+    fn list_new_debits(
+        &self,
+        savepoint: &mut Savepoint,
+        context: &TransferContext,
+        legs: &[Payment],
+    ) -> Vec<Transfer> {
+        let is_capture = matches!(context.role, Role::Transaction { hold_ending: Some(_), .. });
+        let mut debits: Vec<Transfer> = Vec::new();
+        for (index, &Payment { transfer, spare_balance, .. }) in legs.iter().enumerate() {
+            if let Some(debit) = debits.iter_mut().find(|debit| debit.from == transfer.from) {
+                debit.amount = debit.amount.saturating_add(transfer.amount);
+                continue;
+            }
+            let can_pay = |waiting_amount| {
+                // The waiting transactions may fund this payer in the same way.
+                let is_funded_by_leg =
+                    legs[..index].iter().any(|it| it.transfer.to == transfer.from);
+                (is_funded_by_leg || waiting_amount <= spare_balance)
+                    && (is_capture
+                        || waiting_amount <= savepoint.get_remaining_limit(transfer.from))
+            };
+            if self.transaction_demand.get_status(&transfer, can_pay) != BidStatus::Funded {
+                return Vec::new();
+            }
+            debits.push(transfer);
+        }
+        debits
+    }
+
     /// Counts a transaction that is found funded for the first time.
     fn count_offer(
         &mut self,
@@ -300,12 +334,7 @@ impl Sender {
                 link.get_flood_filter(ledger).count_offer(leg.transfer.from, leg.transfer.to);
             }
         }
-        // No earlier payment funds the first, so its payer's balance bounds the payer's demand.
-        let Payment { transfer: first, spare_balance, .. } = legs[0];
-        if self.transaction_demand.get_status(&first, spare_balance) == BidStatus::Funded {
-            let own = legs.iter().filter(|leg| leg.transfer.from == first.from);
-            let amount = own.map(|leg| leg.transfer.amount).fold(0, Amount::saturating_add);
-            transaction.counted_debit = Some(Transfer { amount, ..first });
+        if !transaction.counted_debits.is_empty() {
             transaction.bottleneck = self.find_bottleneck(ledger, transaction, price_max);
             self.count_legs(height, transaction, |peer| {
                 transaction.bottleneck.is_none_or(|it| it == peer)
@@ -464,7 +493,7 @@ impl Sender {
         let (link, height, limits) =
             (&self.links[peer as usize], ledger.get_height(), &ledger.limits);
         let timeout_blocks = match transaction.blocker {
-            Some((_, Blocker::Seal)) => AUCTION_COUNT_MAX - 1,
+            Some((_, Blocker::Seal)) => u64::from(AUCTION_COUNT_MAX) - 1,
             _ => limits.wait_timeout_blocks,
         };
         let silence_blocks = link.retransmitter.get_silence_blocks(height);
@@ -495,8 +524,9 @@ impl Sender {
                 self.due.insert(peer);
             }
         }
-        if let Some(debit) = &transaction.counted_debit {
-            self.transaction_demand.add_attempt(debit, Some(debit.amount));
+        for debit in &transaction.counted_debits {
+            self.transaction_demand
+                .add_attempt(debit, Some(CountedDebit::from_amount(debit.amount)));
         }
         self.unpaid_leg_count += transaction.unpaid_leg_count;
         self.transactions.push(transaction);
