@@ -222,7 +222,7 @@ impl Checker {
             accounts.iter().flatten().for_each(|account| self.freezes.record_account(account));
         }
         if let Response::Transfers(updates) = response {
-            self.fees.record_results(request.shard, id, updates);
+            self.fees.check_results(request.shard, id, updates)?;
         }
         match response {
             _ if self.check_payroll_response(&request, response)? => {}

@@ -110,6 +110,15 @@ impl Checker {
         Ok(())
     }
 
+    /// Returns false if the limit of `payer` surely forbids `amount` just after `event` of its shard.
+    pub(super) fn may_spend_after(&self, event: &Event, payer: AccountId, amount: Amount) -> bool {
+        let bounds = self.limits.limits.get(&payer).filter(|_| !self.limits.has_recovered);
+        bounds.is_none_or(|bounds| {
+            let usage = self.get_limit_usage(payer, event.index as usize + 1, event.stamp.unix_ms);
+            usage.saturating_add(amount) <= bounds.requested
+        })
+    }
+
     /// Returns false unless `response` is about limits or the accounts of a group.
     pub(super) fn check_asset_response(
         &mut self,
@@ -141,7 +150,7 @@ impl Checker {
 
     /// Returns the open holds at `version`, plus the payments of the period that has `unix_ms`.
     fn get_limit_usage(&self, account: AccountId, version: usize, unix_ms: u64) -> Amount {
-        let events = self.model.get_events(self.model.get_shard(account)).iter();
+        let events = self.model.get_events(self.model.get_shard(account))[..version].iter();
         let get_start = |unix_ms| compute_period_start(get_limit_period(account), unix_ms);
         let payments =
             events.filter(|it| it.record.from == account && it.record.kind.debits_payer()).filter(

@@ -18,14 +18,20 @@ const RECOVERY_BLOCKS: u64 = 5;
 #[derive(Default)]
 pub struct FeeChecker {
     /// The attempts that may still wait, by shard, request and index.
-    bids: BTreeMap<(ShardId, RequestId, u32), Bid>,
+    bids: BTreeMap<BidKey, Bid>,
     base_fees: BTreeSet<(ShardId, Amount)>,
+    /// The first winner of each auction that only a bid explains, with the bids that may still prove
+    /// to have lost it.
+    unproven_auctions: Vec<(Event, BTreeSet<BidKey>)>,
 }
+
+type BidKey = (ShardId, RequestId, u32);
 
 struct Bid {
     transfer: Transfer,
     /// Its row has neither the payee nor the funds.
     is_capture: bool,
+    is_seizure: bool,
 }
 
 impl FeeChecker {
@@ -37,22 +43,35 @@ impl FeeChecker {
         };
         for (index, &transfer) in (0..).zip(operation.get_transfers().unwrap_or_default()) {
             if transfer.max_fee > 0 {
-                self.bids.insert((shard, request, index), Bid { transfer, is_capture });
+                let details = operation.get_details().get(index as usize);
+                let is_seizure = details.is_some_and(|details| details.is_seizure);
+                self.bids.insert((shard, request, index), Bid { transfer, is_capture, is_seizure });
             }
         }
     }
 
-    pub fn record_results(
+    /// Checks that a bid which has set a price is refused.
+    pub fn check_results(
         &mut self,
         shard: ShardId,
         request: RequestId,
         updates: &TransferUpdates,
-    ) {
+    ) -> Verdict {
         for &(index, result) in &updates.results {
-            if !matches!(result, TransferResult::Unknown { .. }) {
-                self.bids.remove(&(shard, request, index));
+            let key = (shard, request, index);
+            if matches!(result, TransferResult::Unknown { .. }) {
+                continue;
+            }
+            self.bids.remove(&key);
+            if matches!(result, TransferResult::RetryLater { .. }) {
+                self.unproven_auctions.retain(|(_, bids)| !bids.contains(&key));
+            }
+            for (winner, bids) in &mut self.unproven_auctions {
+                bids.remove(&key);
+                require!(!bids.is_empty(), "fees", "no bid that explains {winner:?} was refused");
             }
         }
+        Ok(())
     }
 
     pub fn record_base_fee(&mut self, shard: ShardId, base_fee: Amount) {
@@ -101,23 +120,30 @@ impl Checker {
                 ceilings.filter_map(|ceiling| Some((ceiling, find_prices(ceiling, winners)?))),
             );
             require!(!prices.is_empty(), "fees", "{winners:?} won one auction at several prices");
-            let is_explained = |(ceiling, (lowest, highest))| {
-                let mut bids = self.fees.bids.range((shard, 0, 0)..(shard + 1, 0, 0));
-                let mut base_fees =
-                    self.fees.base_fees.range((destination, lowest)..=(destination, highest));
-                base_fees.next().is_some()
-                    || bids.any(|(_, bid)| {
+            let is_base_fee = prices.iter().any(|&(_, (lowest, highest))| {
+                let range = (destination, lowest)..=(destination, highest);
+                self.fees.base_fees.range(range).next().is_some()
+            });
+            let first = winners[0];
+            if !is_base_fee {
+                let explains_fee = |bid: &Bid| {
+                    prices.iter().any(|&(ceiling, (lowest, _))| {
                         let fee = (lowest * get_fee_ceiling(ceiling, bid.transfer.from))
                             .div_ceil(ceiling);
                         self.can_set_price(bid, fee, destination, winners)
                     })
-            };
-            let first = winners[0];
-            require!(
-                prices.into_iter().any(is_explained),
-                "fees",
-                "neither a base fee nor a distinct, live and funded bid explains the fee of {first:?}"
-            );
+                };
+                let bids = self.fees.bids.range((shard, 0, 0)..(shard + 1, 0, 0));
+                let bids =
+                    BTreeSet::from_iter(bids.filter(|it| explains_fee(it.1)).map(|it| *it.0));
+                require!(
+                    !bids.is_empty(),
+                    "fees",
+                    "neither a base fee nor a distinct, live and funded bid explains the fee of {first:?}"
+                );
+                self.fees.unproven_auctions.push((*first, bids));
+                self.counters.add("checks/auctions priced by a bid", 1);
+            }
             let is_mixed =
                 winners.iter().any(|it| !have_same_asset(it.record.from, first.record.from));
             self.counters.add("paths/auctions won in several assets", is_mixed.into());
@@ -135,15 +161,17 @@ impl Checker {
         winners: &[&Event],
     ) -> bool {
         let Transfer { id, from, to, amount, max_fee } = bid.transfer;
-        let (first, last) = (winners[0], winners[winners.len() - 1]);
+        let last = winners[winners.len() - 1];
         if bid.is_capture {
             return fee <= max_fee
                 && !winners.iter().any(|it| (it.record.from, it.record.id) == (from, id));
         }
-        let payer = self.model.get_account_at(from, first.index as usize);
+        // It must be payable besides its payer's winners.
+        let payer = self.model.get_account_at(from, last.index as usize + 1);
         fee <= max_fee
             && self.model.get_shard(to) == destination
             && self.model.get_settling_event((from, id)).is_none_or(|it| it.index > last.index)
             && payer.is_some_and(|payer| payer.get_available() >= amount.saturating_add(fee))
+            && (bid.is_seizure || self.may_spend_after(last, from, amount))
     }
 }

@@ -130,6 +130,9 @@ impl Load {
             if let Some(operation) = self.assets.as_mut().and_then(AssetLoad::draw_operation) {
                 self.scheduled.push(now, operation);
             }
+            for (delay, operation) in self.assets.iter_mut().flat_map(AssetLoad::draw_flood) {
+                self.scheduled.push(now + delay, operation);
+            }
             if self.rng.random_ratio(1, 4) {
                 self.schedule_read_batch(now);
             }

@@ -1,11 +1,12 @@
 //! Runs with several assets and with spending limits.
 
 use bursa_simulator::{
-    Counters, DataLossScenario, Focus, SeedOverrides, SeedReport, run_seed, run_seed_with,
+    Counters, DataLossScenario, Focus, SeedOverrides, SeedReport, run_seed_with,
 };
 use rayon::prelude::*;
 
 const EXPECTED_COUNTERS: &[&str] = &[
+    "checks/auctions priced by a bid",
     "checks/monthly limits exceeded",
     "checks/seizures from limited accounts",
     "checks/spending limits",
@@ -37,13 +38,4 @@ fn each_asset_is_conserved_and_each_limit_is_exact_through_faults() {
     assert_eq!(failures, []);
     let unreached = Vec::from_iter(EXPECTED_COUNTERS.iter().filter(|it| counters.get(it) == 0));
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
-}
-
-/// A change of timing can hide it, so find the cause before removing this test.
-#[test]
-#[should_panic(expected = "explains the fee")]
-fn known_issue_a_fee_in_a_later_asset_is_not_explained_by_any_bid() {
-    if let Some(violation) = run_seed(72_073_130).violation {
-        panic!("{violation}");
-    }
 }

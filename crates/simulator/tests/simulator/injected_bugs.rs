@@ -63,6 +63,24 @@ fn a_limit_that_ignores_unapplied_payments() {
     assert_detected_with(Some(InjectedBug::UnappliedSpendingIgnored), overrides, &["limits"]);
 }
 
+/// Other faults end most floods before their auctions.
+#[track_caller]
+fn assert_wrong_fee_detected(bug: InjectedBug) {
+    let (shard_count, focus) = (Some(2), Some(Faults(&["faults/slow history reads"])));
+    let overrides = SeedOverrides { has_assets: true, shard_count, focus, ..Default::default() };
+    assert_detected_with(Some(bug), overrides, &["fees"]);
+}
+
+#[test]
+fn a_bid_beyond_a_spending_limit_that_sets_the_price() {
+    assert_wrong_fee_detected(InjectedBug::BidBeyondLimitSetsPrice);
+}
+
+#[test]
+fn a_bid_that_sets_the_price_and_wins_the_next_auction() {
+    assert_wrong_fee_detected(InjectedBug::WaitingBidSetsPrice);
+}
+
 #[test]
 fn a_skipped_receipt() {
     assert_detected(Some(InjectedBug::SkippedReceipt), None, &["P2"]);
@@ -88,8 +106,8 @@ fn refunds_that_total_more_than_their_original() {
     assert_detected(Some(InjectedBug::RefundsNotSummed), None, &["refunds"]);
 }
 
-/// Floods shard 1 with low bids. In each block another payer sends a batch of high bids 20 times,
-/// which together exceed the window. Returns the promise that the checker finds broken.
+/// Floods shard 1 with low bids. In every third block another payer sends a batch of high bids 20
+/// times, which together exceed the window. Returns the promise that the checker finds broken.
 fn run_flood_with_resends(bug: Option<InjectedBug>) -> Option<&'static str> {
     set_injected_bug(bug);
     let mut scenario = Scenario::new(2, 3);
@@ -100,7 +118,9 @@ fn run_flood_with_resends(bug: Option<InjectedBug>) -> Option<&'static str> {
             scenario.send_transfers(&transfers.repeat(copy_count), Wait::Saved);
         };
         send_bids(0, 64, 10 + round % 7, 1);
-        if round % 10 == 0 {
+        if round % 30 == 0 {
+            // These fill one auction, since only the last auction of a bid takes its price from it.
+            send_bids(4, 85, 1_000, 1);
             // A later batch bids less, so it cannot explain a price while it is on its way.
             send_bids(2, 10, 500 - round, 20);
         }
@@ -112,7 +132,7 @@ fn run_flood_with_resends(bug: Option<InjectedBug>) -> Option<&'static str> {
     result.err().map(|violation| violation.promise)
 }
 
-/// The random load holds under one priced auction per seed, so this one is scripted.
+/// The random load has few resends among its losing bids, so this one is scripted.
 #[test]
 fn a_resend_that_sets_the_price() {
     assert_eq!(run_flood_with_resends(Some(InjectedBug::ResendSetsPrice)), Some("fees"));

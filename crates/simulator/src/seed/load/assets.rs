@@ -29,6 +29,10 @@ const INITIAL_ACCOUNT_COUNT: usize = 3;
 /// A limit is this multiple of its version.
 const LIMIT_STEP: Amount = 200;
 
+/// A flood is drawn only up to this quota, which keeps it short.
+const FLOOD_QUOTA_MAX: u64 = 8;
+const FLOOD_BLOCKS: u32 = 7;
+
 pub struct AssetLoad {
     config: LedgerConfig,
     /// Of the next transfers. The legs of a split need the same one.
@@ -123,6 +127,46 @@ impl AssetLoad {
             1..4 => Some(self.raise_limit(account, self.limit_versions[&account])),
             _ => None,
         }
+    }
+
+    /// Sometimes returns the operations of a flood of low bids, each with its delay. In one of its
+    /// blocks a limited payer sends high bids, which may exceed the window, its balance or its limit.
+    pub fn draw_flood(&mut self) -> Vec<(Duration, (ShardId, Operation))> {
+        let LedgerConfig { shard_count, receipt_quota: quota, .. } = self.config;
+        if shard_count == 1 || quota > FLOOD_QUOTA_MAX || !self.rng.random_ratio(1, 50) {
+            return Vec::new();
+        }
+        let rng = &mut self.rng;
+        let (asset, source) = (rng.random_range(1..ASSET_COUNT), rng.random_range(0..shard_count));
+        let destination = (source + rng.random_range(1..shard_count)) % shard_count;
+        let (payers, to) =
+            (&self.accounts[&(asset, source)], self.accounts[&(asset, destination)][1]);
+        let bid_step = LATER_FEE_CEILINGS[usize::from(asset) - 1].min(21_000) / 7;
+        let high_block = rng.random_range(3..FLOOD_BLOCKS - 1);
+        // A destination tolerates an excess of 16 as noise.
+        let low_bids = (0..FLOOD_BLOCKS).map(|block| (block, quota + 12, payers[1], 1, 1));
+        let high_bids = [
+            // These can fill an auction, so that the limited payer's bids reach their last one.
+            (high_block, rng.random_range(1..=quota * 3 / 2), payers[2], 1, 7 * bid_step),
+            (
+                high_block,
+                rng.random_range(1..=3 * quota + 2),
+                payers[0],
+                rng.random_range(LIMIT_STEP / (quota + 1)..LIMIT_STEP),
+                rng.random_range(4..7) * bid_step,
+            ),
+        ];
+        let create_batch = |(block, count, from, amount, max_fee)| {
+            let create_bid =
+                |_| Transfer { id: TransferId::from_u128(rng.random()), from, to, amount, max_fee };
+            let bids = (0..count).map(create_bid).collect();
+            let delay = self.config.get_block_interval() * block;
+            (delay, (source, create_transfer_operation(bids, Wait::Saved)))
+        };
+        let mut operations = Vec::from_iter(low_bids.chain(high_bids).map(create_batch));
+        let raise = self.raise_limit(payers[0], self.limit_versions[&payers[0]]);
+        operations.push((self.config.get_block_interval() * (high_block - 1), raise));
+        operations
     }
 
     /// Returns false unless the call has created accounts or set a limit for this load.
