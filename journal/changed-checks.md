@@ -444,3 +444,11 @@ No second model has read these yet.
 |---|---|---|
 | Two tests in `simulator/tests/simulator/retention.rs`, and one in `checker.rs`, in which timestamps stand still | The setup moves every clock, and waits 200 ms for the reports. The checks are the same. | [AN6](bugs/AN6-one-clock-moves-shard-time.md): one clock no longer moves a shard's time |
 | The closure rules of the simulator and of the promise check | A closing account may be seized, and a limit may block its sweep | [AN7](bugs/AN7-closing-account-cannot-be-seized.md) |
+
+## Prices
+
+| Check | Change | Reason |
+|---|---|---|
+| `a_resend_that_sets_the_price` in the simulator's `injected_bugs.rs` | The resends come in every third block, behind higher bids that fill one auction. The assertions are the same. | [AN4](bugs/AN4-waiting-bid-sets-the-fee.md): only a bid's last auction takes a price from it, so the injected bug had no effect on the old script |
+| The expected failure of seed 72073130 | Replaced by a scripted test of the ledger | [KA15](bugs/KA15-uncommitted-base-fee.md): the fix and the new load change that seed's run |
+| The simulator's check of fees | Stricter: the bid that explains a price must fit its payer's balance and limit after the winners, and must not be saved or rejected later | [AN3](bugs/AN3-bids-beyond-a-limit-set-the-fee.md), AN4 |

@@ -308,7 +308,7 @@ Seed 71006526 at `6731f75a` was the one failure of 30,000. A node rebooted durin
 segments back. The start only logged that, so the replica's snapshot named another history's files, and a recovery from it would have had an unreadable history.
 The start now fails, as it does for any other write error. A full disk still does not stop it.
 
-## An unexplained fee with several assets (open)
+## An unexplained fee with several assets
 
 Seeds 72000000 to 72099999 at `7adcc3c4` had one failure. In seed 72073130, a debit of a later asset paid a fee of 2 that neither a base fee nor a competing bid explains to the checker. The
-run has a quota of 1, and packet loss, duplication and reordering had begun 0.6 s before. It was not analyzed further, and has an expected failure.
+run has a quota of 1, and packet loss, duplication and reordering had begun 0.6 s before. The likely cause is [a base fee that was not committed](bugs/KA15-uncommitted-base-fee.md).

@@ -10,4 +10,4 @@
 - **Test:** `a_split_divides_its_bid_among_its_destinations` in the ledger's `steady_floods.rs`. Without the fix it failed with `requests that were charged or refused`, for 652 to 970 of 2,100. On real nodes, all 7,840 transfers were free in its author's run.
 - **What remains:** In a model tester's six runs on a loaded machine, some transfers still paid their whole bid in four, and the script's limit was exceeded in one. The cause is not established.
   [The swing of the window](lead-flooder-window-swings.md) needs a second source, which this workload lacks. With message delays of 1 to 3 ticks, the ledger's harness charged none of its transfers or splits.
-  Splits also sometimes paid 1,000 while transfers paid 0 or 1, as before the fix. No test shows either.
+  Splits also sometimes paid 1,000 while transfers paid 0 or 1, as before the fix. No test showed either. [AN4](AN4-waiting-bid-sets-the-fee.md) later found and fixed a cause of both.

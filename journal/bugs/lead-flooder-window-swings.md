@@ -18,3 +18,4 @@
 - **Test:** `known_issue_round_trip_jitter_of_a_light_source_raises_the_fee_of_a_flooding_source` in the ledger's `steady_floods.rs`, where messages take a seeded 1 or 2 ticks. It fails with
   `high bids within the share that paid max_fee`, for 0, 97, 193 and 0 of 1,500 in its four arrival patterns. It covers the first reason; delays of up to 3 ticks still fail after the attempt above.
   `high_bids_within_the_share_are_not_fully_charged_with_only_a_light_source_or_only_jitter` holds its controls, which count none.
+- **Status:** The window still swings, but a bid that wins a block later [no longer sets the fee](AN4-waiting-bid-sets-the-fee.md), and the test is an ordinary one.
