@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use bursa_client::ClientConfig;
-use bursa_protocol::{ClusterMap, NodeInfo};
+use bursa_protocol::{ClusterMap, NodeInfo, NodeState};
 use rcgen::KeyPair;
 
 use super::certificates::Authority;
@@ -65,21 +65,17 @@ impl NodeProvisioner {
         Ok(info)
     }
 
-    /// Renames the directory of the id that `map` assigns next, and returns its new path. It exists
-    /// if a recovery of shard 0 has reverted an addition. Fails if a node runs in it.
-    pub fn rename_stale_directory(&self, map: &ClusterMap) -> anyhow::Result<Option<PathBuf>> {
-        let node = map.nodes.len() as NodeId;
-        let path = get_node_directory(&self.data_directory, node);
-        if !path.exists() {
-            return Ok(None);
+    /// Appends each node that has a directory but no entry to `map`, as a removed one. A recovery of
+    /// shard 0 has lost its addition, and its certificate must not pass for a new node's.
+    pub fn append_lost_nodes(&self, map: &mut ClusterMap) -> anyhow::Result<()> {
+        loop {
+            let path = get_node_directory(&self.data_directory, map.nodes.len() as NodeId);
+            if !path.exists() {
+                return Ok(());
+            }
+            let info = NodeDirectory::load(&path)?.get_node_info().clone();
+            map.nodes.push(NodeInfo { state: NodeState::Removed, ..info });
         }
-        let _lock = lock_directory(&path).with_context(|| {
-            format!("node {node} is not in the cluster map, and must be stopped")
-        })?;
-        let new_path = self.data_directory.join(format!("former-node-{node}-{}", map.version));
-        fs::rename(&path, &new_path)
-            .with_context(|| format!("cannot rename {}", path.display()))?;
-        sync_directory(&self.data_directory).map(|()| Some(new_path))
     }
 
     /// Fails if an addition of `node` has completed.
@@ -113,6 +109,9 @@ impl NodeProvisioner {
         self.config.endpoints[node as usize] =
             format_endpoint(&map.nodes[node as usize], client_tls);
         self.config.removed_nodes.retain(|&it| it != node);
+        self.config.removed_nodes.extend((0..node).filter(|&it| !map.is_member(it)));
+        self.config.removed_nodes.sort_unstable();
+        self.config.removed_nodes.dedup();
         let config_path = get_client_config_path(&self.data_directory);
         replace_file(&config_path, &toml::to_string(&self.config)?, SECRET_MODE)?;
         sync_directory(&self.data_directory)?;

@@ -41,20 +41,22 @@ pub async fn add_node(
     let find_node = |map: &ClusterMap| map.nodes.iter().position(|other| *other == info);
     if let Some(node) = find_node(&map) {
         provisioner.require_no_directory(node as NodeId)?;
-    } else if let Some(path) = provisioner.rename_stale_directory(&map)? {
-        let (node, path) = (map.nodes.len(), path.display());
-        eprintln!("the former node {node} is not in the cluster map; its directory is now {path}");
     }
+    let first_new_node = map.nodes.len() as NodeId;
     let map = context.client.update_map(|map| {
         if find_node(map).is_none() {
             // A command on another machine may have taken the port meanwhile.
             let info = NodeProvisioner::plan_node(map, host, Some(info.client_port));
+            provisioner.append_lost_nodes(map).map_err(|error| format!("{error:#}"))?;
             map.nodes.push(info.map_err(|error| error.to_string())?);
         }
         Ok(())
     });
     let map = map.await?;
     let node = find_node(&map).expect("the committed map has the node") as NodeId;
+    for lost in (first_new_node..node).filter(|&it| !map.is_member(it)) {
+        eprintln!("node {lost} is now removed, because a recovery had lost its addition");
+    }
     let directory = provisioner.write_node(&map, node)?;
     let (host, port) = (&info.host, info.client_port);
     let json = json!({"node": node, "directory": directory, "host": host, "client_port": port,

@@ -261,28 +261,21 @@ fn a_recovery_from_a_removed_node_makes_the_client_accept_its_certificate() {
 }
 
 #[test]
-fn add_node_reuses_the_id_of_a_reverted_addition_and_keeps_the_former_directory() {
+fn add_node_removes_the_node_of_a_reverted_addition_and_issues_a_new_id() {
     let mut cluster = start_cluster_with_reverted_map(false);
     cluster.run_json("status --wait 60s", 0);
     cluster.directory.write_file("bursa-data/node-3/sentinel", "");
     let data_directory = cluster.directory.get_data_directory();
-
-    // The lock of a former node 3 that still runs.
-    let lock = fs::File::open(data_directory.join("node-3")).unwrap();
-    lock.lock().unwrap();
-    let refusal = cluster.run_command("cluster add-node --timeout 60s");
-    refusal.assert_code(2).assert_contains("must be stopped");
     assert_eq!(cluster.block_on(cluster.client.fetch_map()).unwrap().nodes.len(), 3);
-    lock.unlock().unwrap();
 
-    assert_eq!(cluster.add_node(), 3);
+    assert_eq!(cluster.add_node(), 4);
     cluster.run_json("status --wait 60s", 0);
-    let port = cluster.block_on(cluster.client.fetch_map()).unwrap().nodes[3].client_port;
+    let map = cluster.block_on(cluster.client.fetch_map()).unwrap();
+    assert_eq!([3, 4].map(|node| map.is_member(node)), [false, true]);
     let config = ClientConfig::load(data_directory.join("client.toml")).unwrap();
-    assert_eq!(config.endpoints[3..], [format!("https://127.0.0.1:{port}")]);
-    let mut entries = fs::read_dir(data_directory).unwrap().map(Result::unwrap);
-    let former_entry = entries.find(|entry| entry.path().join("sentinel").exists()).unwrap();
-    assert!(former_entry.file_name().to_string_lossy().starts_with("former-node-3-"));
+    assert_eq!(config.endpoints[4..], [format!("https://127.0.0.1:{}", map.nodes[4].client_port)]);
+    assert_eq!(config.removed_nodes, [3]);
+    assert!(data_directory.join("node-3/sentinel").exists());
 }
 
 #[test]
