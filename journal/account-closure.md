@@ -33,8 +33,7 @@ three blocks instead of a few round trips, and bounds the messages per pair and 
   resumes a halted pair, or passes its check of the peers after a restart, only once it has copied up to an end that it heard in this term.
   A handshake of its own would have doubled the messages of every election, also in a cluster without a closed account.
 - **An owner that lost closures** has a log that its peers' positions are not in. It then sends the log from the start, and they keep their sets.
-  Removing the lost accounts would need a period in which the source pays nobody there. So such an account is open on its own shard and
-  refused by the others, until the operator repeats `close`, as after a lost freeze.
+  Such an account was open on its own shard and refused by the others, until version 9 [removed it](recovered-ids.md#lost-closures) when the pair resumes.
 - **A sweep has no client id,** so a rolled-back owner would sweep the same balance again under a new one, and the recovery account would pay for
   one of them. A cross-shard sweep therefore waits until its destination has confirmed this term, which it does not if it holds a lost receipt.
 - **A closed account can still be paid** after data loss. I expected that only from a rollback without a witness, and left the sweep to the operator.

@@ -34,14 +34,14 @@ since 0.3.0 can have stored such ids.
 
 The stride has a second cost, which a test on real nodes found. Two restores of one backup know nothing of each other, so only the clock separates their ids. It advances
 a later asset by 400 accounts per second, against 4,000 before and a million for the first asset. A one-shard cluster that created 48,000 accounts after a restore, and was
-restored again seconds later, issued some of their ids again. This remains open. The whole id space over the clock's 28 years would give only 2,000 per second, and issuing
+restored again seconds later, issued some of their ids again. A restore now [reserves its ids](recovered-ids.md#two-restores-of-one-backup). The whole id space over the clock's 28 years would give only 2,000 per second, and issuing
 no id ahead of the clock would slow every import after a recovery to that rate.
 
 ## How a source knows that a payee exists
 
 For the first asset it compares the payee's index with the destination's account count. One index space for all assets would keep that,
 but a mistyped asset would then name an existing index with no account. So each later asset has its own index space, and the destination
-lists its ranges in its feedback. The source keeps them in memory only, and a new leader waits for the next feedback. Asking per payee would add a round trip.
+lists its ranges in its feedback. A new leader waits for the next feedback. The source [commits them](recovered-ids.md) only for a recovery. Asking per payee would add a round trip.
 
 After a recovery an asset's indexes jump, as the first asset's do. A lost account that a receipt names is created again.
 

@@ -452,3 +452,10 @@ No second model has read these yet.
 | `a_resend_that_sets_the_price` in the simulator's `injected_bugs.rs` | The resends come in every third block, behind higher bids that fill one auction. The assertions are the same. | [AN4](bugs/AN4-waiting-bid-sets-the-fee.md): only a bid's last auction takes a price from it, so the injected bug had no effect on the old script |
 | The expected failure of seed 72073130 | Replaced by a scripted test of the ledger | [KA15](bugs/KA15-uncommitted-base-fee.md): the fix and the new load change that seed's run |
 | The simulator's check of fees | Stricter: the bid that explains a price must fit its payer's balance and limit after the winners, and must not be saved or rejected later | [AN3](bugs/AN3-bids-beyond-a-limit-set-the-fee.md), AN4 |
+
+## Node ids after a recovery of the map
+
+No second model has read this yet.
+
+`add_node_reuses_the_id_of_a_reverted_addition_and_keeps_the_former_directory` required [KA33](bugs/LS11-recovered-map-reissues-asset-and-node-ids.md). It is now
+`add_node_removes_the_node_of_a_reverted_addition_and_issues_a_new_id`. The former directory is no longer renamed, so the refusal while a node runs in it is gone.
