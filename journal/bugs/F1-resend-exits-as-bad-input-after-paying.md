@@ -5,4 +5,4 @@
 - **Cause:** [N21](N21-output-error-after-payment.md) listed the errors that become `unknown` after a write, and the list lacked `Forbidden` and `AccountForbidden`.
 - **Fix:** Every error with exit code 2 gives 4 once any command has sent a write that was not refused. Extending the list was rejected, since the next error would be missed too. The commands that return 2 without an error (`payroll`, `account create --file`) do so before their first write.
 - **Cost:** None.
-- **Test:** `a_missing_permission_after_a_payment_exits_as_unknown`.
+- **Test:** `only_an_admin_token_may_resend`, since such a token can no longer pay anything.

@@ -437,7 +437,7 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 |  | [Payroll paid a row that one conditional rule hid on the fill of another](rule-hides-text-on-fill-of-another-rule.md) | Fixed |
 | UL6 | [Payroll paid `USD.50` as 50.00](UL6-point-after-currency-code.md) | Fixed |
 | UL7 | [A client that was generated from 0.2.0 failed on the new event kinds](UL7-generated-client-fails-on-new-event-kinds.md) | Upgrade step added; a client that is not regenerated: **not reached** |
-| UL8 | [`resend` withholds a lost payment and its refund](UL8-resend-withholds-payment-and-refund.md) | Open: **not reached** |
+| UL8 | [`resend` withholds a lost payment and its refund](UL8-resend-withholds-payment-and-refund.md) | Fixed |
 | UY1 | [The reservation for withheld rows blocks the transfer that would fund them](UY1-reservation-blocks-funding-transfer.md) | Open: **tried and failed** |
 | UY2 | [A withheld file that was paid in stages is unfunded](UY2-file-paid-in-stages-is-unfunded.md) | Open: **tried and failed** |
 | UO1 | [A recovery that waited for disk space was reported as refused, and later rewound a working shard](UO1-pending-recovery-rewinds-later.md) | Narrowed; the rest is [UR4](UR4-repeat-refuses-committed-recovery.md): **tried and failed**, **shown unfixable** |
@@ -458,5 +458,5 @@ The status of a bug that is not wholly fixed says which of these holds for what 
 |  | [Closures took 5 blocks, where the documentation said 2 to 4](closure-takes-five-blocks.md) | Documentation corrected |
 |  | [`resend` ignored a column such as `Refund_of`](resend-ignores-misspelled-column.md) | Fixed |
 |  | [A payroll that failed in its guards kept an earlier `--results` file](payroll-keeps-stale-results.md) | Fixed |
-|  | [A concurrent debit gets a resent transfer rejected](resend-races-with-live-debits.md) | Open: **not reached** |
+|  | [A concurrent debit gets a resent transfer rejected](resend-races-with-live-debits.md) | Fixed |
 |  | [`resend` withholds the refund of a row that a rerun has paid](resend-withholds-refund-of-rerun-row.md) | Open: **not reached** |

@@ -1,6 +1,6 @@
 # UL8: `resend` withholds a lost payment and its refund
 
-**Found by** a model tester of the clients. Open.
+**Found by** a model tester of the clients. Fixed later, as [KA25](KA25-payment-and-refund-fund-each-other.md).
 
 **Symptom.** A customer with 10.00 paid a shop 10.00, got 6.00 back and sent those to another shard. A recovery restored only the last transfer, and
 `resend` withheld the other two with `insufficient_funds`.

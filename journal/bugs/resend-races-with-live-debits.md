@@ -1,6 +1,6 @@
 # A concurrent debit gets a resent transfer rejected
 
-**Found by** a model tester of the clients, by reading the code. Open.
+**Found by** a model tester of the clients, by reading the code. Fixed later, as [KA23](LS4-resend-gets-confirmed-id-rejected.md).
 
 **Symptom.** Another client spent the payer's funds after `resend` had read its balance. The lost transfer was rejected with `insufficient_funds`, which settles its id.
 `resend` lists it and exits with 1.
