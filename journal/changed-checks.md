@@ -459,3 +459,13 @@ No second model has read this yet.
 
 `add_node_reuses_the_id_of_a_reverted_addition_and_keeps_the_former_directory` required [KA33](bugs/LS11-recovered-map-reissues-asset-and-node-ids.md). It is now
 `add_node_removes_the_node_of_a_reverted_addition_and_issues_a_new_id`. The former directory is no longer renamed, so the refusal while a node runs in it is gone.
+
+## The ledger decides each row of `resend`
+
+No second model has read these yet. See [the design](resend-order.md).
+
+| Check | Change | Reason |
+|---|---|---|
+| `resend_uses_no_id_that_the_ledger_would_reject` | Two rows of one payer are now listed in their original order. The assertions are the same. | The command no longer reorders a payer's rows |
+| `a_missing_permission_after_a_payment_exits_as_unknown` | Replaced by `only_an_admin_token_may_resend`, which requires exit code 2 and no payment | Other tokens are refused before the first payment. No test now has `resend` fail after a payment. |
+| The expected failures of KA23 and KA25 | Ordinary tests, which also require the payment | Fixed |
