@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_ledger::StateSize;
 use bursa_protocol::{
     Caller, ClusterMap, ClusterVersion, NodeId, RequestError, ShardId, Time, TokenInfo,
 };
@@ -82,6 +83,8 @@ pub struct NodeContext {
     pub unwritten_count_max: u64,
     /// The outboxes of all replicas whose shards do not commit, as of the last tick.
     pub stalled_outbox_count: u32,
+    /// The sum over all replicas, as of the last tick.
+    pub state_size: StateSize,
     pub limits: SharedLimits,
 }
 
@@ -192,6 +195,14 @@ impl NodeContext {
         let (committed, own) = (self.get_committed_map(machine), self.node_map.get_own());
         let is_same_history = own.recovered_version == committed.recovered_version;
         if is_same_history { own.clone() } else { committed.clone() }
+    }
+
+    /// Returns the least that this node or a reachable one of `peers` has free.
+    pub fn get_free_state(&self, peers: impl IntoIterator<Item = NodeId>) -> StateSize {
+        let peers = peers.into_iter().map(|node| self.peers.get(node));
+        let reports = peers.filter(|peer| peer.is_reachable(self.get_time()));
+        let own = self.options.state_size_max.saturating_sub(self.state_size);
+        reports.filter_map(|peer| peer.free_state).fold(own, StateSize::min)
     }
 
     pub fn is_disk_full(&self) -> bool {

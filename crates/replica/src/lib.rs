@@ -78,6 +78,7 @@ mod wal_status;
 mod wal_writer;
 mod write_failures;
 
+pub use bursa_ledger::StateSize;
 pub use checkpoint::Checkpoint;
 pub use inventory::{LogInventory, read_inventories};
 pub use io::{Completion, Effect, Input, Job};

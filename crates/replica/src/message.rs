@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::PairMessage;
+use bursa_ledger::{PairMessage, StateSize};
 use bursa_protocol::{ClusterMap, IdIndexState, NodeId, NodeVersions, ShardId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -89,6 +89,8 @@ pub enum Message {
     Clock {
         unix_ms: u64,
     },
+    /// How much more state the sender's replicas may take. Needs [`StateSize::REPORT_VERSION`].
+    FreeState(StateSize),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

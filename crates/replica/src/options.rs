@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use bursa_ledger::LeaderOptions;
+use bursa_ledger::{LeaderOptions, StateSize};
 use bursa_protocol::{ClusterMap, NodeId, VersionRange};
 use bursa_storage::{HistoryOptions, ObjectStore, RuntimeStore, WalOptions};
 
@@ -30,6 +30,8 @@ pub struct NodeOptions {
     pub wal: WalOptions,
     pub history: HistoryOptions,
     pub history_cache_bytes: usize,
+    /// Over all of the node's replicas. Their leaders refuse what would exceed it.
+    pub state_size_max: StateSize,
     /// A replica writes a snapshot once it needs WAL records this far behind the end. Bounds the
     /// WAL's size and the restart time.
     pub wal_bytes_max: u64,
@@ -109,6 +111,7 @@ impl Default for NodeOptions {
             wal: WalOptions::default(),
             history: HistoryOptions::default(),
             history_cache_bytes: 256 << 20,
+            state_size_max: StateSize::MAX,
             wal_bytes_max: 768 << 20,
             snapshot_interval: Duration::from_secs(600),
             log_cache_bytes: 96 << 20,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
+use bursa_ledger::StateSize;
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
 use crate::Lane;
@@ -34,6 +35,8 @@ pub struct Peer {
     pub is_down: bool,
     down_at: Duration,
     pub disk_full: bool,
+    /// Absent until it has reported it.
+    pub free_state: Option<StateSize>,
     pub is_congested: bool,
     pub has_fault: bool,
     pub is_avoided: bool,

@@ -62,6 +62,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         is_flooded: false,
         unwritten_count_max: 0,
         stalled_outbox_count: 0,
+        state_size: Default::default(),
         limits: Default::default(),
         options,
         initial_map: map.clone(),

@@ -7,6 +7,7 @@ use bursa_protocol::*;
 use hashbrown::HashMap;
 
 use super::{HoldRecords, OpenHold};
+use crate::StateSize;
 use crate::accounts::PRELOAD_LENGTH;
 use crate::builder::{
     AppliedIds, Attempt, EntryBuilder, Funds, IdKey, PrefetchedId, PrefetchedIds, Role,
@@ -29,6 +30,8 @@ pub struct EntryHolds {
     /// The room for the records that no queue counts: expiries, loans, and the first of a capture's two.
     pub spare_record_count: usize,
     pub created: CreatedHolds,
+    /// How many more the fullest of the shard's nodes can take. `None` is no limit.
+    pub node_free_count: Option<u64>,
 }
 
 /// How many holds an entry creates.
@@ -532,7 +535,10 @@ fn can_create_hold(builder: &EntryBuilder, payer: AccountId) -> bool {
     let unapplied_count: usize = entries().map(|created| created.count).sum();
     let payer_count = builder.ledger.holds.get_total(payer).count;
     let count_own = || entries().filter_map(|it| it.by_payer.get(&payer)).sum::<usize>();
-    let shard_count = builder.ledger.holds.get_count() + unapplied_count;
+    // The shard counts as no emptier than its fullest node.
+    let free_count = builder.holds.node_free_count.unwrap_or(u64::MAX);
+    let node_count = StateSize::MAX.hold_count.saturating_sub(free_count) as usize;
+    let shard_count = builder.ledger.holds.get_count().max(node_count) + unapplied_count;
     // A payer leaves as many free as it has, so the heaviest are refused first.
     let mut count_max =
         SHARD_HOLD_COUNT_MAX.saturating_sub(shard_count).min(ACCOUNT_HOLD_COUNT_MAX);

@@ -55,7 +55,7 @@ use crate::refunds::decide::decide_waiting_refunds;
 use crate::refunds::{RefundRead, RefundTotals, Refunds, Subject, WAITING_REFUNDS_MAX};
 use crate::stream::{Side, StreamPage, StreamRead};
 use crate::transfers::decide::decide_request;
-use crate::{debts, payroll};
+use crate::{StateSize, debts, payroll};
 
 /// The most operations other than transfers in the request queue, weighted by their size.
 const OPERATION_WEIGHT_MAX: usize = 1 << 16;
@@ -71,6 +71,7 @@ pub struct Leader {
     shard: ShardId,
     options: LeaderOptions,
     is_disk_full: bool,
+    node_free_state: StateSize,
     /// The next entry is a barrier if this is above the ledger's version.
     cluster_version: ClusterVersion,
     assets: AnnouncedAssets,
@@ -138,6 +139,7 @@ impl Leader {
             shard: ledger.shard,
             options,
             is_disk_full: false,
+            node_free_state: StateSize::MAX,
             cluster_version: ledger.get_cluster_version(),
             assets: AnnouncedAssets::default(),
             settings: ledger.settings.target,
@@ -340,6 +342,11 @@ impl Leader {
     /// While set, the shard refuses new transfers and grants no window, but keeps crediting.
     pub fn set_disk_full(&mut self, is_full: bool) {
         self.is_disk_full = is_full;
+    }
+
+    /// The shard refuses new holds and payroll data beyond `size`, which its fullest node has free.
+    pub fn set_node_free_state(&mut self, size: StateSize) {
+        self.node_free_state = size;
     }
 
     /// Has the next entry activate `version`, which the cluster must have committed.
@@ -608,6 +615,8 @@ impl Leader {
         let spare_count = get_free_record_count(&self.options) - request_queue.transfer_count;
         builder.spending = EntrySpending::new(&ledger.spending_limits, header.unix_ms);
         builder.holds = EntryHolds::new(header.unix_ms, now, spare_count);
+        builder.holds.node_free_count = Some(self.node_free_state.hold_count);
+        builder.claims.reserved.node_free_bytes = Some(self.node_free_state.payroll_bytes);
         if header.seal.is_some() {
             expire_holds(&mut builder);
             // A full disk refuses new closures, which bounds what sweeps take of its reserve.

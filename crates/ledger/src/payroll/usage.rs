@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 use bursa_protocol::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
 
+use crate::StateSize;
+
 /// The last `SMALL_PAYER_RESERVE_BYTES` of the room are only for payers of at most `SMALL_PAYER_BYTES`.
 const SMALL_PAYER_BYTES: u64 = 256 << 10;
 const SMALL_PAYER_RESERVE_BYTES: u64 = 32 << 20;
@@ -23,7 +25,7 @@ const UNFUNDED_LIMITS: [(u64, u64); 2] = [(8 << 20, 896 << 20), (SMALL_PAYER_BYT
 /// draft, in its run and in the guards.
 const BYTES_PER_MINOR_UNIT: u64 = 128;
 const PAYER_BYTES_MAX: u64 = 256 << 20;
-const SHARD_BYTES_MAX: u64 = 1 << 30;
+const SHARD_BYTES_MAX: u64 = StateSize::MAX.payroll_bytes;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct MemoryUsage {
@@ -92,6 +94,10 @@ impl MemoryUsage {
         self.get_payer(payer).bytes > PAYER_BYTES_MAX
             || self.total_bytes > SHARD_BYTES_MAX
             || reserved.node_free_bytes == Some(0)
+    }
+
+    pub const fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
     }
 
     pub(super) fn add_bytes(&mut self, payer: AccountId, bytes: u64) {

@@ -1,5 +1,6 @@
 //! What the node needs to know about an executor, in a form that outlasts a borrow of it.
 
+use bursa_ledger::StateSize;
 use bursa_protocol::{NodeId, ReplicaStatus, ShardId};
 
 use super::ShardExecutor;
@@ -25,6 +26,7 @@ pub struct ExecutorSummary {
     pub can_hand_over: bool,
     pub stalled_outbox_count: u32,
     pub log_bytes: usize,
+    pub state_size: StateSize,
     pub needed_wal_position: u64,
     /// What the snapshot needs, which a checkpoint advances.
     pub snapshot_wal_position: u64,
@@ -69,6 +71,7 @@ impl ShardExecutor {
             can_hand_over: replica.can_hand_over(),
             stalled_outbox_count: self.follower_delivery.count_stalled_outboxes(replica, context),
             log_bytes: replica.get_log_bytes(),
+            state_size: replica.machine.iter().map(|it| it.ledger.get_state_size()).sum(),
             needed_wal_position: replica.get_needed_wal_position(),
             snapshot_wal_position: replica.files.wal_position,
             is_checkpoint_requested: replica.is_checkpoint_requested(),

@@ -88,6 +88,9 @@ impl LocalReplica {
             );
             leader.set_settings(context.get_committed_map(machine).get_settings());
             leader.set_disk_full(is_disk_full);
+            leader.set_node_free_state(
+                context.get_free_state(self.consensus.get_peer_nodes(context)),
+            );
             leader.set_reopening_allowed(can_reopen);
         }
     }

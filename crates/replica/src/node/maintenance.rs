@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bursa_ledger::StateSize;
 use bursa_protocol::{CLUSTER_MAP_SHARD, IdIndexState, NodeId, NodeState, ReplicaStatus, ShardId};
 use bursa_storage::adjust_reserved_space;
 use rand::seq::IteratorRandom;
@@ -63,6 +64,7 @@ impl Node {
         context.unwritten_count_max =
             writers.map(|summary| summary.history.unwritten_event_count).max().unwrap_or(0);
         context.stalled_outbox_count = summaries.iter().map(|it| it.stalled_outbox_count).sum();
+        context.state_size = summaries.iter().map(|summary| summary.state_size).sum();
         self.send_health(summaries);
         self.store_map();
         self.file_writer.record_recovery_terms(&self.services);
@@ -169,6 +171,9 @@ impl Node {
         for &peer in &self.raft_peers {
             if services.context.map.cluster_version >= CLOCK_REPORT_VERSION {
                 services.send(peer, Message::Clock { unix_ms: services.context.now.unix_ms });
+            }
+            if services.context.map.cluster_version >= StateSize::REPORT_VERSION {
+                services.send(peer, Message::FreeState(services.context.get_free_state([])));
             }
             let link = services.health.create_link_report(peer, &services.context);
             services.send(peer, Message::Health(Box::new(Health { link, ..health.clone() })));
@@ -287,6 +292,7 @@ fn get_reserved_space_bytes(summaries: &[ExecutorSummary]) -> u64 {
     let snapshot_bytes = summaries.iter().filter_map(|summary| {
         Some(
             SNAPSHOT_BASE_BYTES
+                + summary.state_size.payroll_bytes
                 + SNAPSHOT_BYTES_PER_ACCOUNT * summary.status.summary?.account_count
                 + SNAPSHOT_BYTES_PER_EVENT * summary.history.unwritten_event_count,
         )

@@ -69,6 +69,9 @@ impl Node {
             Message::Clock { unix_ms } => {
                 services.context.peers.get_mut(peer).clock_unix_ms = Some(unix_ms)
             }
+            Message::FreeState(size) => {
+                services.context.peers.get_mut(peer).free_state = Some(size)
+            }
             Message::DataProbe { process_nonce, sent_at } => {
                 services.health.receive_probe(peer, process_nonce, sent_at)
             }

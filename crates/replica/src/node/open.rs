@@ -162,6 +162,7 @@ impl Node {
             is_flooded: false,
             unwritten_count_max: 0,
             stalled_outbox_count: 0,
+            state_size: Default::default(),
             limits: SharedLimits::default(),
             options,
             map: map.clone(),

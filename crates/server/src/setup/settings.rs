@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use bursa_protocol::NodeId;
-use bursa_replica::{NodeOptions, OpenStore, Routing, ScrubOptions};
+use bursa_replica::{NodeOptions, OpenStore, Routing, ScrubOptions, StateSize};
 use serde::{Deserialize, Serialize};
 
 use super::{PUBLIC_MODE, check_format, get_node_directory, read_text, replace_file};
@@ -53,6 +53,8 @@ pub struct Tuning {
     pub dead_node_timeout_ms: Option<u64>,
     pub history_cache_mib: Option<u64>,
     pub log_cache_mib: Option<u64>,
+    pub payroll_memory_mib: Option<u64>,
+    pub open_holds_max: Option<u64>,
     pub wal_max_mib: Option<u64>,
     pub disk_reserve_mib: Option<u64>,
     pub scrub_mib_per_second: Option<u64>,
@@ -86,12 +88,15 @@ impl Settings {
 impl Tuning {
     fn validate(&self) -> anyhow::Result<()> {
         const MIB_MAX: u64 = 1 << 30;
+        let StateSize { payroll_bytes, hold_count } = StateSize::MAX;
         let fields: [(&str, Option<u64>, RangeInclusive<u64>); _] = [
             ("entry_interval_ms", self.entry_interval_ms, 1..=1000),
             ("pipelined_records_min", self.pipelined_records_min, 1..=1 << 30),
             ("dead_node_timeout_ms", self.dead_node_timeout_ms, 2000..=1 << 40),
             ("history_cache_mib", self.history_cache_mib, 1..=MIB_MAX),
             ("log_cache_mib", self.log_cache_mib, 0..=MIB_MAX),
+            ("payroll_memory_mib", self.payroll_memory_mib, payroll_bytes >> 20..=MIB_MAX),
+            ("open_holds_max", self.open_holds_max, hold_count..=1 << 40),
             ("wal_max_mib", self.wal_max_mib, 1..=MIB_MAX),
             ("disk_reserve_mib", self.disk_reserve_mib, 0..=MIB_MAX),
             ("scrub_mib_per_second", self.scrub_mib_per_second, 0..=MIB_MAX),
@@ -128,6 +133,13 @@ impl Tuning {
                 .map_or(defaults.dead_node_timeout, Duration::from_millis),
             history_cache_bytes: get_size(self.history_cache_mib, (memory_bytes / 4) as usize),
             log_cache_bytes: get_size(self.log_cache_mib, defaults.log_cache_bytes),
+            state_size_max: StateSize {
+                payroll_bytes: get_bytes(
+                    self.payroll_memory_mib,
+                    defaults.state_size_max.payroll_bytes,
+                ),
+                hold_count: self.open_holds_max.unwrap_or(defaults.state_size_max.hold_count),
+            },
             wal_bytes_max: get_bytes(self.wal_max_mib, defaults.wal_bytes_max),
             disk_reserve_bytes: get_bytes(self.disk_reserve_mib, defaults.disk_reserve_bytes),
             scrub: ScrubOptions {

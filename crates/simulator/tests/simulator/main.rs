@@ -42,6 +42,7 @@ mod routing;
 mod scenario;
 mod seeds;
 mod slow_links;
+mod state_limits;
 mod tokens;
 mod upgrades;
 mod verification;
