@@ -226,7 +226,10 @@ impl Checker {
         }
         match response {
             _ if self.check_payroll_response(&request, response)? => {}
-            Response::Failed(RequestError::Invalid(_)) if self.is_later_payer_cancel(&request) => {}
+            Response::Failed(error) if self.is_later_payer_refusal(&request, error) => {}
+            Response::Failed(error @ RequestError::NotFirstPayer { .. }) => {
+                violate!("response", "{:?} failed with: {error}", request.operation)
+            }
             Response::Failed(RequestError::Invalid(message))
                 if !matches!(request.operation, Operation::UpdateClusterMap(_)) =>
             {

@@ -8,6 +8,9 @@ pub use self::state::{AnnouncedAssets, Assets};
 use crate::ledger::Ledger;
 use crate::receipt::Receipt;
 
+/// Before it, the genesis accounts count as house accounts.
+const GENESIS_GROUP_VERSION: ClusterVersion = ClusterVersion(9);
+
 impl Ledger {
     pub(crate) fn has_asset(&self, asset: AssetId) -> bool {
         usize::from(asset) <= self.assets.fee_ceilings.len()
@@ -40,11 +43,14 @@ impl Ledger {
     }
 
     /// Whether the `payers`, which exist on this shard, may pay in one transaction: all but the house
-    /// accounts are of one group. An account without an external id counts as a house account.
+    /// accounts are of one group. The genesis accounts are a group without a name. System accounts,
+    /// and those that a recovery has recreated without their keys, count as house accounts.
     pub fn are_payers_colocated(&self, payers: impl IntoIterator<Item = AccountId>) -> bool {
-        let mut owners = payers.into_iter().filter_map(|id| match self.accounts.get_group(id)? {
-            AccountGroup::Named(name) => Some(name),
-            AccountGroup::House(_) => None,
+        let has_genesis_group = self.get_cluster_version() >= GENESIS_GROUP_VERSION;
+        let mut owners = payers.into_iter().filter_map(|id| match self.accounts.get_group(id) {
+            Some(AccountGroup::Named(name)) => Some(Some(name)),
+            None if has_genesis_group && id < self.config.account_count => Some(None),
+            _ => None,
         });
         owners.next().is_none_or(|first| owners.all(|owner| owner == first))
     }

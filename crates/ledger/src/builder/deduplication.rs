@@ -256,7 +256,13 @@ impl EntryBuilder<'_> {
             let found = Vec::from_iter(self.chain_decided(key, applied));
             match match_transaction(self, attempt, &found, None) {
                 ResendState::Answered => return None,
-                ResendState::Incomplete { paid_records } => return Some(paid_records),
+                ResendState::Incomplete { paid_records } => {
+                    if !self.has_replaced_payer(context, applied, &paid_records) {
+                        return Some(paid_records);
+                    }
+                    self.report_unsaved(attempt, self.ledger.get_incomplete_result());
+                    return None;
+                }
                 ResendState::Unmatched => {}
             }
         }

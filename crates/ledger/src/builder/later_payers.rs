@@ -42,17 +42,59 @@ impl EntryBuilder<'_> {
         rows.map(|row| self.create_key(row.from, row.id)).collect()
     }
 
-    /// Answers an attempt whose id has records only under other first payers.
-    pub(super) fn report_other_use(&mut self, context: &TransferContext, applied: &AppliedIds) {
+    /// Returns the records of the attempt's id that any of its payers has under another first payer.
+    fn list_other_uses(
+        &self,
+        context: &TransferContext,
+        applied: &AppliedIds,
+    ) -> Vec<DetailedRecord> {
         let keys = self.list_later_keys(&context.attempt);
         let later_uses = keys.iter().flat_map(|key| self.chain_uses(key, &[]));
-        let is_cancelled = self.chain_uses(&context.key, applied).chain(later_uses).all(|found| {
-            matches!(found, PrefetchedId::Settled(it)
-                if it.record.kind == RecordKind::Rejected(RejectReason::Cancelled))
+        let uses = self.chain_uses(&context.key, applied).chain(later_uses);
+        let records = uses.filter_map(|found| match found {
+            PrefetchedId::Settled(it) => Some(it),
+            PrefetchedId::Unreadable => None,
         });
-        let reason = if is_cancelled { RejectReason::Cancelled } else { RejectReason::IdConflict };
-        let result = TransferResult::Rejected { reason, replayed: is_cancelled };
-        self.report_unsaved(&context.attempt, result);
+        records.filter(|it| it.details.get_id_owner(it.record.from) != context.key.from).collect()
+    }
+
+    /// Answers an attempt whose id has records only under other first payers.
+    pub(super) fn report_other_use(&mut self, context: &TransferContext, applied: &AppliedIds) {
+        let TransferContext { attempt, key, .. } = context;
+        let uses = self.list_other_uses(context, applied);
+        let cancel = RecordKind::Rejected(RejectReason::Cancelled);
+        let conflict = uses.iter().find(|it| it.record.kind != cancel);
+        if conflict.is_none() && !uses.is_empty() {
+            return self.report_replay(attempt, &uses[0].record);
+        }
+        // The caller looks a conflict up under its own first payer, which must lead to the first use.
+        if let Some(DetailedRecord { record, details }) = conflict
+            && self.has_request_digests()
+            && !self.requests.is_resend(attempt.slot)
+            && uses.iter().all(|it| it.record.from != key.from)
+        {
+            if self.is_disk_full {
+                return self.refuse(attempt, RetryReason::DiskFull, 0);
+            } else if self.is_full() {
+                return self.refuse(attempt, RetryReason::Congested, 0);
+            }
+            let first_payer = details.get_id_owner(record.from);
+            let owner_key = self.create_key(first_payer, record.id);
+            self.post_reservation(key.from, record.id, &owner_key);
+        }
+        self.report_rejection(attempt, RejectReason::IdConflict);
+    }
+
+    /// Whether a later payer has used the id again since a recovery lost its part of `paid_records`.
+    /// That may have replaced its payment. Records without a digest may always have shared their id.
+    pub(super) fn has_replaced_payer(
+        &self,
+        context: &TransferContext,
+        applied: &AppliedIds,
+        paid_records: &[DetailedRecord],
+    ) -> bool {
+        paid_records[0].details.request_digest.is_some()
+            && !self.list_other_uses(context, applied).is_empty()
     }
 
     /// Returns the first payer of a transaction that has used `key` for a later payer.
@@ -63,18 +105,29 @@ impl EntryBuilder<'_> {
         })
     }
 
-    /// Follows the records of a new transaction, and uses up its id for the later payers without one.
+    /// Follows the last records of a transaction, and uses up its id for the later payers without one.
     pub fn reserve_unused_ids(&mut self, context: &TransferContext) {
-        let TransferContext { attempt: Attempt { transfer, .. }, key, .. } = context;
-        if !self.has_request_digests() {
+        let paid_records = context.get_paid_records();
+        if !self.has_request_digests()
+            || paid_records.first().is_some_and(|it| it.details.request_digest.is_none())
+        {
             return;
         }
         let mut keys = self.list_later_keys(&context.attempt);
-        keys.retain(|key| self.get_shard(key.from) == self.ledger.shard && !self.is_decided(key));
+        keys.retain(|key| {
+            self.get_shard(key.from) == self.ledger.shard
+                && !self.is_decided(key)
+                && paid_records.iter().all(|it| it.record.from != key.from)
+        });
         for IdKey { from, .. } in keys {
-            let record = Record { id: transfer.id, ..Record::new(RecordKind::IdReserved, from, 0) };
-            self.post_record(record, key);
-            self.set_last_details(&Details { first_payer: Some(transfer.from), ..Details::NONE });
+            self.post_reservation(from, context.attempt.transfer.id, &context.key);
         }
+    }
+
+    /// Uses up `id` for `account`, in favor of the request that has `owner_key`.
+    fn post_reservation(&mut self, account: AccountId, id: TransferId, owner_key: &IdKey) {
+        let record = Record { id, ..Record::new(RecordKind::IdReserved, account, 0) };
+        self.post_record(record, owner_key);
+        self.set_last_details(&Details { first_payer: Some(owner_key.from), ..Details::NONE });
     }
 }

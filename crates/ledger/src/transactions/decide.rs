@@ -83,11 +83,14 @@ pub fn validate_sources(
     if payers.clone().any(|payer| builder.get_shard(payer) != ledger.shard) {
         return Err(RejectReason::PayersNotColocated);
     }
+    // An earlier cluster version may have accepted these payers.
+    let was_confirmed =
+        builder.requests.is_resend(context.attempt.slot) || !context.get_paid_records().is_empty();
     // The total of several payers may be in several assets, and so has no limit.
     let transfers = sources.iter().map(|it| &it.transfer).chain(has_one_payer.then_some(summary));
     match transfers.filter_map(|transfer| builder.rules.validate(transfer).err()).min() {
         Some(reason) => Err(reason),
-        None if has_one_payer || ledger.are_payers_colocated(payers) => Ok(()),
+        None if has_one_payer || was_confirmed || ledger.are_payers_colocated(payers) => Ok(()),
         None => Err(RejectReason::PayersNotColocated),
     }
 }
@@ -133,13 +136,17 @@ pub fn post_payments<'a, 'b>(
             });
             let attempt = Attempt { transfer: payment.transfer, ..context.attempt };
             let details = Some(&payment.get_details(context));
-            match savepoint.post_payment(&TransferContext {
-                attempt,
-                key: context.key,
-                details,
-                role,
-            }) {
+            let context = TransferContext { attempt, key: context.key, details, role };
+            match savepoint.post_payment(&context) {
                 Ok(funds) => payment.spare_balance = funds.remaining_balance.min(spare_balance_max),
+                // Whether the later legs are funded depends on this one, so it is posted in a role
+                // without limits. The failure rolls it back.
+                Err(reason @ RejectReason::LimitExceeded) => {
+                    record_failure(reason);
+                    let role = Role::Capture { held_amount: 0 };
+                    (savepoint.post_payment(&TransferContext { role, ..context }))
+                        .expect("the limits are checked last");
+                }
                 Err(reason) => record_failure(reason),
             }
         }
@@ -194,9 +201,9 @@ pub fn report_paid_transaction(
         let Transfer { id, from, to, amount, .. } = transfer;
         Record { kind, id, from, to, amount, fee, sequence }
     };
+    builder.reserve_unused_ids(context);
     match context.get_paid_records() {
         [] => {
-            builder.reserve_unused_ids(context);
             report_transaction(builder, &context.attempt, payments.iter().map(create_record), false)
         }
         paid_records => {

@@ -34,19 +34,25 @@ pub fn match_transaction(
     let mut unpaid_amounts = Vec::from_iter(details.legs.iter().map(|leg| leg.amount));
     let mut sources = Vec::from_iter(details.list_sources(attempt.transfer.from));
     let (mut paid_records, mut has_other_payment, mut is_unreadable) = (Vec::new(), false, false);
-    for found in found {
-        let PrefetchedId::Settled(settled @ DetailedRecord { record, .. }) = found else {
+    // The leg of the previous payment, if that is partial and is not of this transaction.
+    let mut foreign_leg = None;
+    for (position, candidate) in found.iter().enumerate() {
+        let PrefetchedId::Settled(settled @ DetailedRecord { record, .. }) = candidate else {
             is_unreadable = true;
             continue;
         };
-        if !record.kind.debits_payer() || paid_records.contains(settled) {
+        if !record.kind.debits_payer() || found[..position].contains(candidate) {
             continue;
         }
+        let partial_leg = settled.details.leg.filter(|_| settled.details.is_partial);
+        // The rest of another transaction's leg can have the amount of this one's whole leg.
+        let is_foreign = std::mem::replace(&mut foreign_leg, partial_leg)
+            .is_some_and(|leg| settled.details.leg == Some(leg));
         let memo = settled.details.get_memo();
         let is_same = is_captured_with.map_or(memo == details.get_memo(), |is_same| is_same(memo))
             && settled.details.request_digest.zip(digest).is_none_or(|(left, right)| left == right);
         let leg = (settled.details.leg)
-            .filter(|leg| is_same && usize::from(leg.count) == details.legs.len());
+            .filter(|leg| is_same && !is_foreign && usize::from(leg.count) == details.legs.len());
         let source = sources.iter_mut().find(|(index, source)| {
             leg.is_some_and(|leg| leg.index == *index)
                 && (source.account, details.legs[usize::from(*index)].to)
@@ -66,9 +72,12 @@ pub fn match_transaction(
             (unpaid_amounts[index], *max) =
                 (unpaid_amounts[index] - amount, max.map(|it| it - amount));
             paid_records.push(*settled);
+            foreign_leg = None;
         } else {
             // A shard that did not know of its rewind may have paid a whole leg a second time.
-            has_other_payment |= unpaid_amounts[index] > 0 || amount > details.legs[index].amount;
+            let is_repeated = unpaid_amounts[index] == 0 && amount <= details.legs[index].amount;
+            has_other_payment |= !is_repeated;
+            foreign_leg = foreign_leg.filter(|_| !is_repeated);
         }
     }
     let has_invalid_leg = details.legs.iter().any(|leg| leg.amount == 0);

@@ -6,6 +6,7 @@ use bursa_protocol::*;
 use crate::harness::*;
 
 mod changed_resends;
+mod final_outcomes;
 mod statuses;
 
 const NO_MAX: Option<Amount> = None;
@@ -98,6 +99,19 @@ fn freeze_account(cluster: &mut Cluster, account: AccountId, frozen: bool) {
     cluster.execute(0, LedgerOperation::SetFrozen { account, frozen, freeze_version });
 }
 
+/// Returns a new account of shard 0 with a balance of 100, which account 30 has paid.
+fn create_funded_account(cluster: &mut Cluster, group: AccountGroup) -> AccountId {
+    let key = AccountKey { group: Some(group), external_id: "funded".into() };
+    let accounts = vec![NewAccount { key, asset: FIRST_ASSET }];
+    let account = match cluster.execute(0, LedgerOperation::CreateGroupAccounts { accounts }) {
+        Response::AccountsCreated(accounts) => accounts[0].id,
+        response => panic!("{response:?}"),
+    };
+    let funding = create_transfer(account, 30, account, 100).into();
+    assert_eq!(execute_row(cluster, None, &funding), "credited");
+    account
+}
+
 fn get_changes<const N: usize>(cluster: &Cluster, accounts: [AccountId; N]) -> [i64; N] {
     accounts.map(|account| cluster.get_balance(account) as i64 - BALANCE as i64)
 }
@@ -176,9 +190,10 @@ fn two_customers_of_one_shard_cannot_pay_together_but_either_can_with_a_house_ac
         panic!("no accounts")
     };
     let [first, second] = [0, 1].map(|index| (created[index].id, NO_MAX));
+    let house = (create_funded_account(&mut cluster, AccountGroup::House(0)), NO_MAX);
     let rows = [
-        create_transaction(1, &[(&[first, second, (0, NO_MAX)], 1, 5)]),
-        create_transaction(2, &[(&[first, (0, NO_MAX)], 1, 5)]),
+        create_transaction(1, &[(&[first, second, house], 1, 5)]),
+        create_transaction(2, &[(&[first, house], 1, 5)]),
     ];
     assert_eq!(execute_rows(&mut cluster, None, &rows), ["payers_not_colocated", "credited"]);
 }
@@ -295,6 +310,7 @@ fn a_partly_restored_transaction_is_incomplete_until_a_funded_resend() {
 #[test]
 fn a_restored_payment_recreates_the_lost_account_that_owns_its_id() {
     let mut cluster = create_cluster(100);
+    let house = create_funded_account(&mut cluster, AccountGroup::House(0));
     let backup = cluster.shards[0].clone();
     let mut keys = (0..).map(|number| format!("bonus-{number}"));
     let external_ids = Vec::from_iter(keys.find(|key| get_external_id_shard(key, 3) == 0));
@@ -302,12 +318,12 @@ fn a_restored_payment_recreates_the_lost_account_that_owns_its_id() {
         Response::AccountsCreated(accounts) => accounts[0].id,
         response => panic!("{response:?}"),
     };
-    let row = create_transaction(1, &[(&[(first_payer, NO_MAX), (3, NO_MAX)], 1, 20)]);
+    let row = create_transaction(1, &[(&[(first_payer, NO_MAX), (house, NO_MAX)], 1, 20)]);
     assert_eq!(execute_row(&mut cluster, None, &row), "credited");
     rewind_shard(&mut cluster, backup);
     assert!(cluster.get_ledger(0).get_account(first_payer).is_some());
     assert_eq!(execute_row(&mut cluster, None, &row), "credited");
-    assert_eq!(get_changes(&cluster, [3, 1]), [-20, 20]);
+    assert_eq!((cluster.get_balance(house), get_changes(&cluster, [1])), (80, [20]));
 }
 
 #[test]

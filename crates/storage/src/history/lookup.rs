@@ -211,7 +211,7 @@ impl IdSearcher {
     fn find_only_debit(&self) -> Option<Event> {
         let &[(from, id)] = &self.ids[..] else { return None };
         // The records of a hold are in no statement.
-        let is_useful = self.role != IdRole::Refunded
+        let is_useful = self.role.has_decisive_debit()
             && !self.may_have_reused_ids
             && !self.may_have_captures
             && self.estimate_page_reads() > 0;
@@ -228,7 +228,7 @@ impl IdSearcher {
             && (block_offset > 0 || !self.may_have_captures)
             && !self.may_have_reused_ids
             && event.details.leg.is_none()
-            && self.role != IdRole::Refunded
+            && self.role.has_decisive_debit()
     }
 }
 

@@ -16,6 +16,14 @@ pub enum IdRole {
     Refunded,
 }
 
+impl IdRole {
+    /// Whether one debit without legs can answer a lookup. Before cluster version 9, its payer could
+    /// use the same id as a later payer of a transaction, and a refund needs those payments too.
+    pub(super) fn has_decisive_debit(self) -> bool {
+        matches!(self, Self::Settled | Self::Used)
+    }
+}
+
 /// The records that a query is for.
 #[derive(Clone, Copy, Debug)]
 pub enum Selector {

@@ -4,10 +4,10 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bursa_protocol::{AccountId, Event, RecordBatch, RecordKind};
+use bursa_protocol::{AccountId, Details, Event, LegPosition, Record, RecordBatch, RecordKind};
 use bursa_storage::{
-    Archive, Disk, HistoryView, OpenMode, StatementBacklog, StatementIndexJob, StorageError,
-    get_segment_name, parse_statement_index_name,
+    Archive, Disk, HistoryView, IdRole, OpenMode, StatementBacklog, StatementIndexJob,
+    StorageError, get_segment_name, parse_statement_index_name,
 };
 use proptest::prelude::{ProptestConfig, prop, proptest};
 use rand::Rng;
@@ -406,6 +406,28 @@ fn a_lookup_finds_a_recent_debit_of_its_payer_in_the_runs_unless_the_id_may_have
     for lookup in [plan_lookup(debit.record.to, ids[0]), plan_lookup(999, ids[1])] {
         assert_eq!(lookup.with_archive(archive.clone()).find_all().unwrap(), [[]]);
     }
+}
+
+#[test]
+fn the_lookup_of_a_refund_finds_a_posting_beside_a_transfer_with_the_same_id() {
+    let mut indexed = IndexedModel::with_segments(7, 5);
+    let id = indexed.model.create_id();
+    let leg = Some(LegPosition { index: 0, count: 1 });
+    let details = Details { leg, first_payer: Some(998), ..Details::NONE };
+    let record = Record { id, amount: 1, ..Record::new(RecordKind::Local, 999, 0) };
+    let (index, stamp) = (indexed.model.events.len() as u64, indexed.model.stamp);
+    let posting = Event { index, stamp, record, details };
+    indexed.replay_events(&[posting]);
+    let transfer = indexed.model.append_kind(RecordKind::Local, 999, id);
+    indexed.add_segments(5);
+    indexed.evict_segments(u64::MAX);
+    indexed.add_segments(10);
+    indexed.rewind();
+    indexed.run_all_jobs();
+
+    let archive = Arc::new(Archive::new(Arc::new(indexed.model.store.clone()), 7));
+    let lookup = indexed.model.history.plan_role_lookup(IdRole::Paid, &[(999, id)]);
+    assert_eq!(lookup.with_archive(archive).find_all().unwrap(), [[posting, transfer]]);
 }
 
 #[test]

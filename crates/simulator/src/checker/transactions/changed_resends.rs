@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    DetailedTransfer, HoldAction, LedgerOperation, Operation, RecordKind, RejectReason, ShardId,
-    TransferResult,
+    DetailedTransfer, HoldAction, LedgerOperation, Operation, RecordKind, RejectReason,
+    RequestError, ShardId, TransferResult,
 };
 
 use super::list_sources;
@@ -18,14 +18,20 @@ pub type Answers = BTreeMap<TransferKey, Vec<(Request, bool)>>;
 type Request = (Option<HoldAction>, DetailedTransfer);
 
 impl Checker {
-    /// Whether `request` cancels a transaction as a payer that is not its first.
-    pub(in crate::checker) fn is_later_payer_cancel(&self, request: &OpenRequest) -> bool {
+    /// Whether `request` cancels a transaction as a later payer, and `error` names its first.
+    pub(in crate::checker) fn is_later_payer_refusal(
+        &self,
+        request: &OpenRequest,
+        error: &RequestError,
+    ) -> bool {
         let Operation::Ledger(LedgerOperation::Cancel { from, id }) = request.operation else {
             return false;
         };
-        let mut events = self.model.get_events(request.shard).iter();
-        events.any(|it| {
-            (it.record.from, it.record.id) == (from, id) && it.details.first_payer.is_some()
+        let events = self.model.get_events(request.shard).iter();
+        let uses = events.filter(|it| (it.record.from, it.record.id) == (from, id));
+        uses.filter_map(|it| it.details.first_payer).any(|first_payer| {
+            let expected = RequestError::NotFirstPayer { account: from, first_payer, id };
+            *error == expected || *error == RequestError::Invalid(expected.to_string())
         })
     }
 

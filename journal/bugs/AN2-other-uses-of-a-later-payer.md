@@ -1,0 +1,22 @@
+# AN2, continued: ways around the binding of later payers
+
+A model found these when it read [request digests](../request-digests.md). Their tests are in `crates/ledger/tests/ledger/transactions/final_outcomes.rs`.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| A resend with a new first source got `id_conflict`, but its lookup got 404, and that source could then pay the id | The conflict left no record under the new first payer | It gets an `id_reserved` event that names the first use's payer | `a_conflict_under_a_later_payer_binds_…` |
+| A recovery lost a later payer's posting. That payer paid it alone or cancelled it, and the transaction's resend paid it too. | A completion looked only at its own records | It stays `incomplete` if its records have a digest and any payer has another use of the id | `a_lost_posting_is_not_paid_after_…` |
+| A completed transaction left its id free for its unused sources | Only a new transaction reserved it | A completion does too | `a_resend_that_completes_a_transaction_binds_…` |
+
+They cost one event for a conflict that names a new first payer.
+
+## Still open
+
+A recovery restores a transaction from its receipts, and those do not name the sources that paid nothing. If a resend then names none of the restored payers and not the first one, it is paid again.
+The test is `known_issue_a_recovery_frees_the_id_for_an_unused_source_of_a_restored_transaction`. These designs were considered, and none was built:
+
+| Design | Why not |
+|---|---|
+| Reserve the id for the first payer's whole group | It misses house accounts and groups that the recovery lost, adds up to 1,023 events per payment, and refuses the resend of other members' confirmed transfers with that id |
+| One unused source in each payment's details | It covers only as many sources as there are restored payments, and enlarges every `Details` |
+| A list of sources beside the receipts | It is exact, but changes the messages between shards, the outbox, the snapshot and the destination's history, which a recovery reads them from |
