@@ -469,3 +469,11 @@ No second model has read these yet. See [the design](resend-order.md).
 | `resend_uses_no_id_that_the_ledger_would_reject` | Two rows of one payer are now listed in their original order. The assertions are the same. | The command no longer reorders a payer's rows |
 | `a_missing_permission_after_a_payment_exits_as_unknown` | Replaced by `only_an_admin_token_may_resend`, which requires exit code 2 and no payment | Other tokens are refused before the first payment. No test now has `resend` fail after a payment. |
 | The expected failures of KA23 and KA25 | Ordinary tests, which also require the payment | Fixed |
+
+## Payroll outcomes in 0.5.0
+
+| Check | Change | Reason |
+|---|---|---|
+| The tests of retried rows, and of a rewritten external id | A spending limit of 0 rejects their rows, instead of a freeze | A freeze now delays every run ([PY10](bugs/PY10-freeze-rejects-unreserved-payroll.md)) |
+| A committed draft expires a week after its run | It requires the run's summary to remain, instead of to be absent | [PY17](bugs/PY17-complete-payroll-reads-cancelled.md) |
+| The simulator allowed no record of `payee_already_paid` | It allows one for a payroll id, and checks its replay like that of any rejection | [PY4](bugs/PY4-rejected-row-is-paid-later.md) |

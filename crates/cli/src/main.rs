@@ -2,6 +2,7 @@
 
 mod account_argument;
 mod allocator;
+mod cancelled_runs;
 mod commands;
 mod context;
 mod details;

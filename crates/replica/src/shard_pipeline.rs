@@ -216,6 +216,9 @@ impl ShardPipeline {
     /// Submits the rows of payroll runs that are due.
     pub fn poll_payroll(&mut self, context: &mut PipelineContext) {
         let Some(leader) = &mut self.leader else { return };
+        if let Some(map) = &context.machine.map {
+            leader.payroll_scheduler.set_tokens(map);
+        }
         for (id, operation) in leader.payroll_scheduler.take_requests(&context.machine.ledger) {
             self.submit_to_leader(id, operation, context);
         }

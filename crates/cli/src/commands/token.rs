@@ -1,10 +1,11 @@
-use bursa_client::Revocation;
-use bursa_protocol::{NodeId, Scope, ShardId, TokenInfo};
+use bursa_client::{ClientError, Revocation};
+use bursa_protocol::{CancelledRun, NodeId, Scope, ShardId, TokenInfo};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::future::try_join_all;
 use serde_json::{Value, json};
 
 use crate::account_argument::AccountArgument;
+use crate::cancelled_runs::{create_runs_json, format_runs};
 use crate::context::{ClientOptions, Context};
 use crate::exit::{Exit, NotFound};
 use crate::table::format_table;
@@ -82,21 +83,43 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
                 Revocation::Pending { shards, nodes } => (shards, nodes),
             };
             let is_complete = pending_shards.is_empty() && pending_nodes.is_empty();
+            let cancelled = list_cancelled_runs(&context, &pending_shards).await;
             let json = json!({
                 "name": name,
                 "revoked": is_complete,
                 "recorded": true,
                 "pending_shards": pending_shards,
                 "pending_nodes": pending_nodes,
+                "cancelled_batches": cancelled.as_deref().ok().map(create_runs_json),
             });
-            context.print_result(&json, || match is_complete {
+            let summary = match is_complete {
                 true => format!("revoked token {name:?}"),
                 false => describe_pending_revocation(&name, &pending_shards, &pending_nodes),
+            };
+            context.print_result(&json, || match cancelled.as_deref() {
+                Ok([]) => summary,
+                Ok(runs) => format!(
+                    "{summary}\nThese payrolls are cancelled, because their token is revoked. If one \
+                     is meant, its payer must commit or run it again.\n{}",
+                    format_runs(runs)
+                ),
+                Err(error) => format!("{summary}\nThe payrolls that this has cancelled are not listed: {error}"),
             })?;
             return Ok(if is_complete { Exit::Done } else { Exit::Unknown });
         }
     }
     Ok(Exit::Done)
+}
+
+/// Omits `pending_shards`, which may not answer.
+async fn list_cancelled_runs(
+    context: &Context,
+    pending_shards: &[ShardId],
+) -> Result<Vec<CancelledRun>, ClientError> {
+    let shards = (0..context.client.get_shard_count()).filter(|it| !pending_shards.contains(it));
+    Ok(try_join_all(shards.map(|shard| context.client.list_revocation_cancels(shard)))
+        .await?
+        .concat())
 }
 
 pub fn print_created_token(

@@ -21,17 +21,35 @@ pub struct DraftPages {
 
 impl Client {
     /// Returns the batches of `shard` that a recovery or a restore has cancelled, and that have not
-    /// been run or committed since. The shard keeps them for 7 days.
+    /// been run or committed since. The shard lists them for 7 days.
     pub async fn list_recovery_cancels(
         &self,
         shard: ShardId,
+    ) -> Result<Vec<CancelledRun>, ClientError> {
+        self.list_cancels(shard, |after| RunAction::ListRecoveryCancels { after }).await
+    }
+
+    /// Like [`Self::list_recovery_cancels`], for the batches that a token's revocation has cancelled.
+    pub async fn list_revocation_cancels(
+        &self,
+        shard: ShardId,
+    ) -> Result<Vec<CancelledRun>, ClientError> {
+        if self.get_map().cluster_version < RUN_TOKEN_VERSION {
+            return Ok(Vec::new());
+        }
+        self.list_cancels(shard, |after| RunAction::ListRevocationCancels { after }).await
+    }
+
+    async fn list_cancels(
+        &self,
+        shard: ShardId,
+        create_action: impl Fn(Option<(AccountId, String)>) -> RunAction,
     ) -> Result<Vec<CancelledRun>, ClientError> {
         let payroll_client = self.create_payroll_client(get_fee_account(shard), "");
         let mut runs: Vec<CancelledRun> = Vec::new();
         loop {
             let after = runs.last().map(|run| (run.payer, run.batch_name.clone()));
-            let page = match payroll_client.call_run(RunAction::ListRecoveryCancels { after }).await
-            {
+            let page = match payroll_client.call_run(create_action(after)).await {
                 Err(ClientError::Request(RequestError::VersionInactive { .. })) => Vec::new(),
                 response => {
                     match_response!(response?, PayrollResponse::CancelledRuns(page) => page)?

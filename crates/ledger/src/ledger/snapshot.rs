@@ -42,6 +42,7 @@ enum SnapshotSection {
     HoldLifetimes,
     PeerAssetAccounts,
     ReplacedClosures,
+    PayrollTokens,
 }
 
 impl SnapshotSection {
@@ -62,6 +63,7 @@ impl SnapshotSection {
         Self::HoldLifetimes,
         Self::PeerAssetAccounts,
         Self::ReplacedClosures,
+        Self::PayrollTokens,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -82,6 +84,7 @@ impl SnapshotSection {
             Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
+            Self::PayrollTokens => bursa_protocol::RUN_TOKEN_VERSION,
         }
     }
 
@@ -184,6 +187,9 @@ impl Ledger {
             SnapshotSection::PayrollRuns => {
                 builder.encode_value(&self.payroll.runs, self.payroll.runs.iter_buffers())
             }
+            SnapshotSection::PayrollTokens => {
+                encode_value(&self.payroll.runs.token_digests, output)
+            }
             SnapshotSection::Assets => self.encode_assets(output),
             SnapshotSection::SpendingLimits => encode_value(&self.spending_limits, output),
             SnapshotSection::Holds => self.holds.encode(output),
@@ -219,6 +225,9 @@ impl Ledger {
             }
             SnapshotSection::PayrollRuns => {
                 Arc::make_mut(&mut self.payroll).runs = take_value(input)?
+            }
+            SnapshotSection::PayrollTokens => {
+                Arc::make_mut(&mut self.payroll).runs.token_digests = take_value(input)?
             }
             SnapshotSection::Assets => self.decode_assets(input)?,
             SnapshotSection::SpendingLimits => self.spending_limits = take_value(input)?,

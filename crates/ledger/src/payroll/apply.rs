@@ -82,7 +82,8 @@ impl Ledger {
     }
 
     pub(crate) fn expire_payroll(&mut self, cutoffs: Cutoffs) {
-        Arc::make_mut(&mut self.payroll).expire_state(cutoffs);
+        let version = self.get_cluster_version();
+        Arc::make_mut(&mut self.payroll).expire_state(cutoffs, version);
     }
 }
 
@@ -235,9 +236,9 @@ impl PayrollBatches {
         Ok(())
     }
 
-    pub fn expire_state(&mut self, cutoffs: Cutoffs) {
+    pub fn expire_state(&mut self, cutoffs: Cutoffs, version: ClusterVersion) {
         let Cutoffs { rows_unix_ms, claims_unix_ms } = cutoffs;
-        self.expire_runs(cutoffs);
+        self.expire_runs(cutoffs, version);
         self.restored_debits.retain(|_, debits| debits.last_unix_ms >= claims_unix_ms);
         for (key, claims) in
             self.claims.extract_if(.., |_, claims| claims.used_unix_ms < claims_unix_ms)

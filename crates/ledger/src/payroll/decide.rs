@@ -228,7 +228,7 @@ pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
         header.seal.is_some() && ledger.get_height().is_multiple_of(EXPIRY_INTERVAL_BLOCKS);
     if is_due
         && let cutoffs = get_cutoffs(ledger, header)
-        && ledger.payroll.has_expired_state(cutoffs)
+        && ledger.payroll.has_expired_state(cutoffs, ledger.get_cluster_version())
     {
         header.account_updates.push(AccountUpdate::ExpirePayrollState(cutoffs));
     }
@@ -244,7 +244,7 @@ fn get_recovery_count(ledger: &Ledger) -> u32 {
     ledger.get_last_recovery().map_or(0, |recovery| recovery.recovery_count)
 }
 
-fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {
+pub(super) fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {
     let now = Stamp { height: ledger.get_height(), unix_ms: header.unix_ms };
     ledger.payroll.get_cutoffs(now, ledger.config.block_interval_ms.into())
 }

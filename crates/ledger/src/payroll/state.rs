@@ -237,12 +237,12 @@ impl PayrollBatches {
         self.records.get(key).map_or(0, BatchRecord::get_bytes) + self.get_claim_bytes(key)
     }
 
-    pub fn has_expired_state(&self, cutoffs: Cutoffs) -> bool {
+    pub fn has_expired_state(&self, cutoffs: Cutoffs, version: ClusterVersion) -> bool {
         let Cutoffs { rows_unix_ms, claims_unix_ms } = cutoffs;
         self.claims.values().any(|claims| claims.used_unix_ms < claims_unix_ms)
             || self.restored_debits.values().any(|debits| debits.last_unix_ms < claims_unix_ms)
             || self.rows.find_expired_files(&self.records, rows_unix_ms).next().is_some()
-            || self.runs.find_expired(cutoffs).next().is_some()
+            || self.runs.find_expired(cutoffs, version).next().is_some()
     }
 }
 

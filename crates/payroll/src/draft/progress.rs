@@ -39,6 +39,10 @@ pub struct BatchProgress {
     /// Whether only [`super::Draft::recount_rows`] gives the counts of the committed draft. A recovery
     /// restores debits without their run, and the run of a file may have other rows.
     pub needs_recount: bool,
+    /// Whether the shard has no draft whose rows could be recounted.
+    pub(super) lacks_rows: bool,
+    /// Whether rows that count as unpaid may be paid. See [`super::Draft::check_counts`].
+    pub may_omit_payments: bool,
     /// See [`PayrollStatus::get_revision`].
     pub revision: u64,
 }
@@ -76,6 +80,7 @@ impl BatchProgress {
             (_, None) => return status.batch.as_ref().map(Self::from_record),
         };
         progress.revision = status.get_revision();
+        progress.lacks_rows = status.draft.is_none();
         progress.needs_recount = match progress.state {
             _ if status.draft.is_none() => false,
             BatchState::Draft | BatchState::Scheduled | BatchState::Paying => false,
@@ -101,7 +106,14 @@ impl BatchProgress {
         // The draft has no pages left, but a file or an earlier draft may have paid rows.
         let paid = record.map(|record| Self::from_record(record).paid).unwrap_or_default();
         let state = BatchState::Cancelled(Some(CancelCause::Request));
-        Self { state, uploaded: paid, paid, already_paid_count: paid.row_count, ..progress }
+        Self {
+            state,
+            lacks_rows: true,
+            uploaded: paid,
+            paid,
+            already_paid_count: paid.row_count,
+            ..progress
+        }
     }
 
     /// Returns why the batch was cancelled, or why a row last had to wait.
@@ -141,6 +153,8 @@ impl BatchProgress {
             committed_unix_ms: Some(run.started_unix_ms),
             retry_reason: run.retry_reason.filter(|_| run.state == RunState::Paying),
             needs_recount: false,
+            lacks_rows: false,
+            may_omit_payments: false,
             revision: 0,
         }
     }
@@ -183,6 +197,14 @@ impl BatchProgress {
         };
         let total = [paid, cancelled].into_iter().sum();
         let state = if *is_complete { BatchState::Complete } else { BatchState::Cancelled(None) };
-        Self { state, expected: total, uploaded: total, paid, cancelled, ..Self::default() }
+        Self {
+            state,
+            lacks_rows: true,
+            expected: total,
+            uploaded: total,
+            paid,
+            cancelled,
+            ..Self::default()
+        }
     }
 }

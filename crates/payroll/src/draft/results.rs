@@ -1,7 +1,8 @@
 //! The results of a draft's rows, from lookups of their ids.
 
 use bursa_protocol::{
-    AccountId, BATCH_LENGTH_MAX, DraftStage, RowTotal, RunRefusal, TransferId, TransferResult,
+    AccountId, BATCH_LENGTH_MAX, CancelCause, DraftStage, RowTotal, RunRefusal, TransferId,
+    TransferResult,
 };
 
 use super::pages::decode_page;
@@ -60,6 +61,21 @@ impl Draft {
             DraftRowResult { account: entry.account, id: entry.id, result, row: entry.row.into() }
         });
         Ok((results.collect(), next_cursor))
+    }
+
+    /// Returns `progress` with [`BatchProgress::may_omit_payments`]. A restored debit names no batch,
+    /// so without a draft, only the batch's file can tell which rows are paid.
+    pub async fn check_counts(&self, progress: BatchProgress) -> Result<BatchProgress, DraftError> {
+        let may_omit_payments = progress.lacks_rows
+            && match progress.state {
+                BatchState::Cancelled(Some(CancelCause::Recovery)) => true,
+                BatchState::Complete if progress.paid == progress.uploaded => false,
+                BatchState::Complete | BatchState::Cancelled(_) => {
+                    self.batch_client.get_batch().await?.has_restored_debits
+                }
+                BatchState::Draft | BatchState::Scheduled | BatchState::Paying => false,
+            };
+        Ok(BatchProgress { may_omit_payments, ..progress })
     }
 
     /// Returns `progress` with the counts of the rows' results. See [`BatchProgress::needs_recount`].

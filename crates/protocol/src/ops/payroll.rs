@@ -24,7 +24,10 @@ fn authorize_request(token: &TokenInfo, request: &RunRequest) -> Result<(), Requ
     )?;
     match &request.action {
         RunAction::StorePayments { transfers, .. } => token.authorize_transfers(transfers),
-        RunAction::ListRecoveryCancels { .. } => token.require_whole_cluster(Scope::Read),
+        RunAction::StartForToken { .. } => {
+            Err(RequestError::Invalid("only a node may name the token of a run".into()))
+        }
+        action if action.is_list() => token.require_whole_cluster(Scope::Read),
         _ => Ok(()),
     }
 }
@@ -48,7 +51,7 @@ fn estimate_cost(action: &RunAction) -> RequestCost {
         RunAction::StorePayments { transfers, .. } => {
             RequestCost::for_list(transfers.len(), 2 * size_of::<Transfer>(), 0)
         }
-        RunAction::ListRecoveryCancels { .. } => {
+        action if action.is_list() => {
             RequestCost::for_page(PAYROLL_PAGE_LENGTH_MAX, 2 * PAYROLL_NAME_BYTES_MAX)
         }
         _ => RequestCost::for_page(1, 2 * PAYROLL_NAME_BYTES_MAX),

@@ -26,6 +26,9 @@ pub const CANCEL_REVISION_VERSION: ClusterVersion = ClusterVersion(9);
 /// batch's latest run.
 pub const RUN_OUTCOME_VERSION: ClusterVersion = ClusterVersion(9);
 
+/// From this version on, a run ends when the token that started it is revoked.
+pub const RUN_TOKEN_VERSION: ClusterVersion = ClusterVersion(9);
+
 /// Below every revision of a draft, which starts from the Unix time in milliseconds.
 const RUN_REVISION_MAX: u64 = 1 << 40;
 
@@ -94,6 +97,15 @@ pub enum RunAction {
     RefuseCommit {
         draft_version: u64,
         commit_revision: u64,
+    },
+    /// The form in which a node hands `Start` to its leader. No client may send it.
+    StartForToken {
+        start: Box<RunStart>,
+        token_digest: [u8; 32],
+    },
+    /// Like `ListRecoveryCancels`, for [`CancelCause::TokenRevoked`]. Needs [`RUN_TOKEN_VERSION`].
+    ListRevocationCancels {
+        after: Option<(AccountId, String)>,
     },
 }
 
@@ -229,6 +241,8 @@ pub enum CancelCause {
     PayerClosed,
     /// A command that paid or followed the run has stopped. Any other command resumes the batch.
     Interrupted,
+    /// The token that started the run was revoked. A commit or a file resumes the batch.
+    TokenRevoked,
 }
 
 /// Why a request has changed neither the draft nor the run.
@@ -266,10 +280,12 @@ pub enum RunRefusal {
 
 impl RunAction {
     pub const fn is_write(&self) -> bool {
-        !matches!(
-            self,
-            Self::GetStatus | Self::ReadDraftPages { .. } | Self::ListRecoveryCancels { .. }
-        )
+        !matches!(self, Self::GetStatus | Self::ReadDraftPages { .. }) && !self.is_list()
+    }
+
+    /// Whether the action reads the batches of all the shard's payers.
+    pub const fn is_list(&self) -> bool {
+        matches!(self, Self::ListRecoveryCancels { .. } | Self::ListRevocationCancels { .. })
     }
 }
 
@@ -332,6 +348,7 @@ impl CancelCause {
             Self::Recovery => "recovery",
             Self::PayerClosed => "payer_closed",
             Self::Interrupted => "interrupted",
+            Self::TokenRevoked => "token_revoked",
         }
     }
 }

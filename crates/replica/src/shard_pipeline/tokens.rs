@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, Caller, ClusterMap, Operation, RequestError, Response, Scope,
+    CLUSTER_MAP_SHARD, Caller, ClusterMap, LedgerOperation, Operation, RequestError, Response,
+    RunAction, Scope,
 };
 
 use super::{PipelineContext, ShardPipeline, push_bounded};
@@ -60,7 +61,7 @@ impl ShardPipeline {
         &mut self,
         id: RequestId,
         caller: Caller,
-        operation: Operation,
+        mut operation: Operation,
         context: &mut PipelineContext,
     ) {
         if self.leader.is_none() {
@@ -70,6 +71,12 @@ impl ShardPipeline {
         }
         if let Err(error) = self.authorize_caller(&caller, &operation, context) {
             return context.output.fail_request(id, error);
+        }
+        if let Operation::Ledger(LedgerOperation::PayrollRun(request)) = &mut operation
+            && let RunAction::Start(start) = &mut request.action
+        {
+            let (start, token_digest) = (mem::take(start), caller.token_digest);
+            request.action = RunAction::StartForToken { start, token_digest };
         }
         if let Operation::Ledger(_) = operation {
             self.tokens.callers.push((id, caller));
@@ -137,7 +144,8 @@ impl ShardPipeline {
     }
 
     /// A confirmation also waits for the requests that a revoked token sent in time, since its
-    /// transfers may wait for their destination before they are saved.
+    /// transfers may wait for their destination before they are saved, and for the cancel of its
+    /// payroll runs.
     fn answer_confirmations(&mut self, context: &mut PipelineContext) {
         if self.tokens.confirmations.is_empty() {
             return;
@@ -147,7 +155,10 @@ impl ShardPipeline {
         let is_revoked = |digest: &_| map.as_ref().is_some_and(|map| map.is_revoked(digest));
         let TokenState { callers, confirmations, .. } = &mut self.tokens;
         confirmations.retain(|&Confirmation { request, digest, deadline }| {
-            if is_revoked(&digest) && !callers.iter().any(|(_, it)| is_revoked(&it.token_digest)) {
+            if is_revoked(&digest)
+                && !callers.iter().any(|(_, it)| is_revoked(&it.token_digest))
+                && !context.machine.ledger.has_payroll_run_of_token(&digest)
+            {
                 context.output.respond(request, Response::RevocationConfirmed);
             } else if context.node.get_time() >= deadline {
                 let message = "the revocation is not committed yet".into();

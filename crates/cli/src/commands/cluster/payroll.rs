@@ -5,8 +5,8 @@ use bursa_protocol::{CancelledRun, ShardId};
 use futures::future::try_join_all;
 use serde_json::json;
 
-use crate::context::{Context, format_time};
-use crate::table::format_table;
+use crate::cancelled_runs::{create_runs_json, format_runs};
+use crate::context::Context;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -34,12 +34,8 @@ pub async fn release_payroll(
         try_join_all(shards.into_iter().map(release_shard)).await?.into_iter().unzip();
     let (released, cancelled) =
         (Vec::from_iter(released.into_iter().flatten()), cancelled.concat());
-    let create_json = |run: &CancelledRun| {
-        let execute_at = run.execute_at_ms.map(format_time);
-        json!({"payer": run.payer, "name": run.batch_name, "execute_at": execute_at})
-    };
-    let cancelled_json = Vec::from_iter(cancelled.iter().map(create_json));
-    let json = json!({"released_shards": released, "cancelled_batches": cancelled_json});
+    let json =
+        json!({"released_shards": released, "cancelled_batches": create_runs_json(&cancelled)});
     Ok(context.print_result(&json, || format_release(&released, &cancelled))?)
 }
 
@@ -51,13 +47,9 @@ fn format_release(released: &[ShardId], cancelled: &[CancelledRun]) -> String {
     if cancelled.is_empty() {
         return summary;
     }
-    let rows = cancelled.iter().map(|run| {
-        let execute_at = run.execute_at_ms.map_or("-".into(), format_time);
-        [run.payer.to_string(), format!("{:?}", run.batch_name), execute_at]
-    });
     format!(
         "{summary}\nThe recovery has cancelled these payrolls. Tell their payers to commit or run \
          them again.\n{}",
-        format_table(["payer", "batch", "execute at"], rows)
+        format_runs(cancelled)
     )
 }

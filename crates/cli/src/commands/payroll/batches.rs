@@ -2,7 +2,7 @@
 
 use bursa_client::ClientError;
 use bursa_payroll::{BatchProgress, BatchState, Draft, DraftError, are_similar_names};
-use bursa_protocol::{AccountId, PayrollBatch, RequestError, RunRefusal};
+use bursa_protocol::{AccountId, CancelCause, PayrollBatch, PayrollPage, RequestError, RunRefusal};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 
@@ -19,8 +19,9 @@ pub async fn list_batches(context: &mut Context, from: &AccountArgument) -> anyh
     batches.sort_by_key(get_start_time);
     let runs = stream::iter(&batches).map(|batch| read_run(context, payer, &batch.name));
     let runs: Vec<_> = runs.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+    let page = context.client.create_payroll_client(payer, "").get_batch().await?;
     let batches = batches.iter().zip(runs);
-    let json = batches.clone().map(|(batch, run)| create_batch_json(batch, run));
+    let json = batches.clone().map(|(batch, run)| create_batch_json(batch, run, &page));
     let json = json!({"batches": Vec::from_iter(json)});
     let rows = batches.map(|(batch, run)| {
         [
@@ -29,7 +30,7 @@ pub async fn list_batches(context: &mut Context, from: &AccountArgument) -> anyh
             get_status_name(batch).into(),
             batch.content.row_count.to_string(),
             context.format_amount(batch.content.total),
-            batch.paid.count.to_string(),
+            format_paid_count(batch.paid.count, may_omit_payments(batch, run, &page)),
             context.format_amount(batch.paid.total),
             format_run(run),
         ]
@@ -63,12 +64,12 @@ pub async fn show_batch(
         ("rows", batch.content.row_count.to_string()),
         ("total", context.format_amount(batch.content.total)),
         ("digest", format_digest(batch)),
-        ("paid rows", batch.paid.count.to_string()),
+        ("paid rows", format_paid_count(batch.paid.count, may_omit_payments(batch, run, &page))),
         ("paid", context.format_amount(batch.paid.total)),
         ("first paid", format_payment_time(batch.paid.first_unix_ms)),
         ("last paid", format_payment_time(batch.paid.last_unix_ms)),
     ];
-    context.print_result(&create_batch_json(batch, run), || format_fields(fields))?;
+    context.print_result(&create_batch_json(batch, run, &page), || format_fields(fields))?;
     Ok(Exit::Done)
 }
 
@@ -81,23 +82,26 @@ pub async fn cancel_batch(
     let draft = Draft::new(&context.client, payer, name);
     let progress = match draft.cancel().await {
         Ok(progress) if progress.needs_recount => draft.recount_rows(progress).await,
-        progress => progress,
+        Ok(progress) => draft.check_counts(progress).await,
+        error => error,
     };
-    let BatchProgress { state, paid, cancelled, .. } = progress.map_err(|error| match error {
-        DraftError::Client(error) => anyhow::Error::from(error),
-        DraftError::Refused(RunRefusal::NoDraft) => NotFound(format!("batch {name:?}")).into(),
-        error => error.into(),
-    })?;
+    let BatchProgress { state, paid, cancelled, may_omit_payments, .. } =
+        progress.map_err(|error| match error {
+            DraftError::Client(error) => anyhow::Error::from(error),
+            DraftError::Refused(RunRefusal::NoDraft) => NotFound(format!("batch {name:?}")).into(),
+            error => error.into(),
+        })?;
     let json = json!({
         "name": name,
         "state": state.get_name(),
         "paid": {"rows": paid.row_count, "amount": paid.amount.to_string()},
         "cancelled": {"rows": cancelled.row_count, "amount": cancelled.amount.to_string()},
+        "may_omit_payments": may_omit_payments,
     });
     let fields = [
         ("batch", format!("{name:?}")),
         ("state", state.get_name().into()),
-        ("paid rows", paid.row_count.to_string()),
+        ("paid rows", format_paid_count(paid.row_count, may_omit_payments)),
         ("cancelled rows", cancelled.row_count.to_string()),
     ];
     context.print_result(&json, || format_fields(fields))?;
@@ -132,7 +136,23 @@ fn format_run(run: Option<BatchProgress>) -> String {
     }
 }
 
-fn create_batch_json(batch: &PayrollBatch, run: Option<BatchProgress>) -> Value {
+/// A record counts a restored debit only once a run or a commit of its rows has claimed it.
+fn may_omit_payments(batch: &PayrollBatch, run: Option<BatchProgress>, page: &PayrollPage) -> bool {
+    let is_recovered =
+        run.is_some_and(|run| run.state == BatchState::Cancelled(Some(CancelCause::Recovery)));
+    !batch.is_complete && (is_recovered || page.has_restored_debits)
+}
+
+fn format_paid_count(count: u64, may_omit_payments: bool) -> String {
+    if may_omit_payments { format!("at least {count}") } else { count.to_string() }
+}
+
+fn create_batch_json(
+    batch: &PayrollBatch,
+    run: Option<BatchProgress>,
+    page: &PayrollPage,
+) -> Value {
+    let may_omit_payments = may_omit_payments(batch, run, page);
     let run = run.map(|run| {
         json!({
             "state": run.state.get_name(),
@@ -149,6 +169,7 @@ fn create_batch_json(batch: &PayrollBatch, run: Option<BatchProgress>) -> Value 
         "total": {"rows": batch.content.row_count, "amount": batch.content.total.to_string()},
         "digest": format_digest(batch),
         "paid": {"rows": batch.paid.count, "amount": batch.paid.total.to_string()},
+        "may_omit_payments": may_omit_payments,
         "first_paid_at": get_payment_time(batch, batch.paid.first_unix_ms),
         "last_paid_at": get_payment_time(batch, batch.paid.last_unix_ms),
     })

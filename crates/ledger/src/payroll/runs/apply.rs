@@ -45,6 +45,10 @@ pub enum RunUpdate {
     },
     /// See [`RunAction::RefuseCommit`].
     RefuseCommit,
+    /// Follows `Start`. Needs [`RUN_TOKEN_VERSION`].
+    SetToken {
+        digest: [u8; 32],
+    },
 }
 
 /// The rows of one run that an entry settles. It is in the entry of their debits, so the
@@ -73,6 +77,11 @@ impl PayrollBatches {
         digest: u64,
     ) -> Result {
         self.change_payout(key, |payout| payout.apply_update(update, unix_ms, digest))?;
+        if let RunUpdate::SetToken { digest } = *update
+            && self.runs.unfinished.contains(key)
+        {
+            self.runs.token_digests.insert(key.clone(), digest);
+        }
         let Some(Run { summary, .. }) = self.runs.get_run(key) else { return Ok(()) };
         let is_progress = matches!(update, RunUpdate::Progress(_));
         if summary.is_unfinished() && matches!(update, RunUpdate::Start { .. } | RunUpdate::Refresh)
@@ -104,15 +113,17 @@ impl PayrollBatches {
         }
     }
 
-    pub(crate) fn expire_runs(&mut self, cutoffs: Cutoffs) {
-        for key in Vec::from_iter(self.runs.find_expired(cutoffs).cloned()) {
+    pub(crate) fn expire_runs(&mut self, cutoffs: Cutoffs, version: ClusterVersion) {
+        for key in Vec::from_iter(self.runs.find_expired(cutoffs, version).cloned()) {
             self.change_payout(&key, |payout| {
                 payout.uploads.retain(|_, upload| !upload.is_expired(cutoffs));
                 if payout.is_draft_expired(cutoffs) {
                     payout.draft = None;
                 }
                 if payout.is_run_expired(cutoffs) {
-                    payout.run = None;
+                    // Only its summary has the batch's state and counts.
+                    payout.run.take_if(|_| version < RUN_OUTCOME_VERSION);
+                    payout.run.iter_mut().for_each(|run| run.last_sequences.clear());
                 }
             });
         }
@@ -137,10 +148,12 @@ impl PayrollBatches {
             total => runs.reserved.insert(key.0, total),
         };
         runs.begun_count += u64::from(state == Some(RunState::Paying) && state != old_state);
-        match state {
-            Some(_) => runs.unfinished.insert(key.clone()),
-            None => runs.unfinished.remove(key),
-        };
+        if state.is_some() {
+            runs.unfinished.insert(key.clone());
+        } else {
+            runs.unfinished.remove(key);
+            runs.token_digests.remove(key);
+        }
         if bytes == 0 {
             runs.payouts.remove(key);
         }
@@ -176,7 +189,7 @@ impl Payout {
                     run.summary.state = RunState::Paying;
                 }
             }
-            RunUpdate::Refresh => {}
+            RunUpdate::Refresh | RunUpdate::SetToken { .. } => {}
             RunUpdate::Progress(ref progress) => {
                 return self.run.as_mut().ok_or("has no run")?.add_progress(progress, unix_ms);
             }

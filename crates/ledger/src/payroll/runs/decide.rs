@@ -9,14 +9,14 @@ use crate::builder::EntryBuilder;
 use crate::entry::{AccountUpdate, Header};
 use crate::leader::operations::{Query, check_range};
 use crate::ledger::Ledger;
-use crate::payroll::decide::{needs_release, reserve_memory};
+use crate::payroll::decide::{get_cutoffs, needs_release, reserve_memory};
 use crate::payroll::{BatchKey, BatchUpdate};
 
 /// The batch of an unfinished run counts as active again after this time.
 const REFRESH_INTERVAL_MS: u64 = 3600 * 1000;
 
 /// The most runs that one seal changes.
-const SEAL_UPDATES_MAX: usize = 4096;
+pub(super) const SEAL_UPDATES_MAX: usize = 4096;
 
 /// This many bytes of a page weigh as much as a small request.
 const PAGE_BYTES_PER_WEIGHT: usize = 128;
@@ -29,7 +29,7 @@ enum Failure {
 /// Returns the request's weight against the request queue limits. The caller checks the payer's shard.
 pub fn validate_request(request: &RunRequest) -> Result<usize, String> {
     let name_bytes = request.batch_name.len();
-    let needs_name = !matches!(request.action, RunAction::ListRecoveryCancels { .. });
+    let needs_name = !request.action.is_list();
     let name_range = needs_name.into()..=PAYROLL_NAME_BYTES_MAX;
     check_range("the byte length of the batch name", name_bytes, name_range)?;
     let check_index =
@@ -57,7 +57,8 @@ pub fn validate_request(request: &RunRequest) -> Result<usize, String> {
             check_range("the length of transfers", transfers.len(), 1..=BATCH_LENGTH_MAX)?;
             size_of_val(&transfers[..])
         }
-        RunAction::ListRecoveryCancels { after: Some((_, name)) } => {
+        RunAction::ListRecoveryCancels { after: Some((_, name)) }
+        | RunAction::ListRevocationCancels { after: Some((_, name)) } => {
             check_range("the byte length of after", name.len(), 0..=PAYROLL_NAME_BYTES_MAX)?
         }
         _ => 0,
@@ -101,8 +102,10 @@ pub fn plan_request(
             return Query::Payroll(read_draft_pages(payout, first_index, row_count));
         }
         RunAction::ListRecoveryCancels { after } => {
-            let runs = ledger.payroll.runs.list_recovery_cancels(after);
-            return Query::Payroll(PayrollResponse::CancelledRuns(runs));
+            return planner.list_cancels(CancelCause::Recovery, after);
+        }
+        RunAction::ListRevocationCancels { after } => {
+            return planner.list_cancels(CancelCause::TokenRevoked, after);
         }
         RunAction::OpenDraft { terms, replaces_committed, revision } => {
             planner.open_draft(terms, replaces_committed, revision)
@@ -113,9 +116,9 @@ pub fn plan_request(
         RunAction::StorePayments { run_id, index, transfers } => {
             planner.store_payments(run_id, index, &transfers)
         }
-        RunAction::Start(start) => {
-            let run_id = start.id;
-            planner.start_run(start, now).inspect_err(|_| planner.cancel(Some(run_id)))
+        RunAction::Start(start) => planner.start_or_drop_run(start, None, now),
+        RunAction::StartForToken { start, token_digest } => {
+            planner.start_or_drop_run(start, Some(token_digest), now)
         }
         RunAction::Cancel { run_id } => {
             planner.cancel(run_id);
@@ -263,7 +266,28 @@ impl Planner<'_, '_> {
         Ok(())
     }
 
-    fn start_run(&mut self, start: Box<RunStart>, now: Time) -> Result<(), Failure> {
+    fn list_cancels(&self, cause: CancelCause, after: Option<BatchKey>) -> Query {
+        let ledger = self.builder.ledger;
+        let runs = ledger.payroll.runs.list_cancels(cause, after, get_cutoffs(ledger, self.header));
+        Query::Payroll(PayrollResponse::CancelledRuns(runs))
+    }
+
+    fn start_or_drop_run(
+        &mut self,
+        start: Box<RunStart>,
+        token_digest: Option<[u8; 32]>,
+        now: Time,
+    ) -> Result<(), Failure> {
+        let run_id = start.id;
+        self.start_run(start, token_digest, now).inspect_err(|_| self.cancel(Some(run_id)))
+    }
+
+    fn start_run(
+        &mut self,
+        start: Box<RunStart>,
+        token_digest: Option<[u8; 32]>,
+        now: Time,
+    ) -> Result<(), Failure> {
         if self.is_latest_run(start.id) {
             return Ok(());
         }
@@ -277,6 +301,11 @@ impl Planner<'_, '_> {
         };
         let is_from_file = start.draft_version.is_none();
         self.add_update(RunUpdate::Start { is_due: is_due(&start, now), has_reservation, start });
+        if let Some(digest) = token_digest
+            && self.builder.ledger.get_cluster_version() >= RUN_TOKEN_VERSION
+        {
+            self.add_update(RunUpdate::SetToken { digest });
+        }
         if is_from_file && self.payout.draft.is_some() {
             self.advance_revision(false);
         }

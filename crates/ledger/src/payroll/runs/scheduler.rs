@@ -11,7 +11,7 @@ use bursa_protocol::*;
 
 use super::RunUpdate;
 use super::apply::RunProgress;
-use super::decide::create_update;
+use super::decide::{SEAL_UPDATES_MAX, create_update};
 use super::pages::{list_segments, read_transfers};
 use crate::entry::AccountUpdate;
 use crate::leader::RequestId;
@@ -43,6 +43,11 @@ pub struct PayrollScheduler {
     requests: BTreeMap<RequestId, RowRequest>,
     request_count: u64,
     queued_row_count: usize,
+    /// The digests of the tokens that the cluster map with `map_version` revokes.
+    revoked_tokens: BTreeSet<[u8; 32]>,
+    map_version: u64,
+    /// The height from which an entry compares the runs' tokens with `revoked_tokens` again.
+    token_check_height: u64,
 }
 
 /// The rows of one run to one destination, so that a congested or dead one delays only its own. It
@@ -69,6 +74,15 @@ struct RowRequest {
 }
 
 impl PayrollScheduler {
+    /// Has the next entry cancel the runs of the tokens that the committed `map` revokes.
+    pub fn set_tokens(&mut self, map: &ClusterMap) {
+        if self.map_version != map.version {
+            let revoked = map.tokens.iter().filter(|token| token.is_revoked);
+            self.revoked_tokens = revoked.map(|token| token.digest).collect();
+            (self.map_version, self.token_check_height) = (map.version, 0);
+        }
+    }
+
     /// Removes the responses to its requests from `responses`.
     pub fn take_responses(&mut self, ledger: &Ledger, responses: &mut Vec<(RequestId, Response)>) {
         if !self.requests.is_empty() {
@@ -110,7 +124,8 @@ impl PayrollScheduler {
     }
 
     /// Takes the results that the entry being built has decided, and adds them to its `updates`.
-    /// They were decided against the applied runs, so they go before the other updates.
+    /// They were decided against the applied runs, so they go before the other updates. Then
+    /// appends the cancels of the runs whose token is revoked.
     pub(crate) fn plan_progress(
         &mut self,
         ledger: &Ledger,
@@ -136,6 +151,25 @@ impl PayrollScheduler {
         });
         let create_progress = |(key, progress)| create_update(&key, RunUpdate::Progress(progress));
         updates.splice(..0, progress_by_batch.into_iter().map(create_progress));
+        self.plan_revocations(ledger, updates);
+    }
+
+    /// It repeats in each block, since a start may have been on its way at the revocation.
+    fn plan_revocations(&mut self, ledger: &Ledger, updates: &mut Vec<AccountUpdate>) {
+        if ledger.get_height() < self.token_check_height
+            || ledger.get_recovery_phase() != RecoveryPhase::Open
+        {
+            return;
+        }
+        self.token_check_height = ledger.get_height() + 1;
+        let runs = &ledger.payroll.runs;
+        let revoked =
+            runs.token_digests.iter().filter(|(_, digest)| self.revoked_tokens.contains(*digest));
+        let cancels = revoked.filter_map(|(key, _)| {
+            let run_id = Some(runs.get_run(key)?.summary.start.id);
+            Some(create_update(key, RunUpdate::Cancel { run_id, cause: CancelCause::TokenRevoked }))
+        });
+        updates.extend(cancels.take(SEAL_UPDATES_MAX));
     }
 
     fn add_queues(&mut self, ledger: &Ledger) {

@@ -24,6 +24,9 @@ pub struct PayrollRuns {
     pub(crate) reserved: BTreeMap<AccountId, Amount>,
     /// Increases whenever a run enters [`RunState::Paying`].
     pub(super) begun_count: u64,
+    /// The token that started each unfinished run. Has its own section of a snapshot.
+    #[serde(skip)]
+    pub(crate) token_digests: BTreeMap<BatchKey, [u8; 32]>,
 }
 
 /// What the shard holds of one batch, besides its record.
@@ -100,11 +103,17 @@ impl PayrollRuns {
     }
 
     /// Returns one page. See [`RunAction::ListRecoveryCancels`].
-    pub(super) fn list_recovery_cancels(&self, after: Option<BatchKey>) -> Vec<CancelledRun> {
+    pub(super) fn list_cancels(
+        &self,
+        cause: CancelCause,
+        after: Option<BatchKey>,
+        cutoffs: Cutoffs,
+    ) -> Vec<CancelledRun> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
         let runs = self.payouts.range((start, Bound::Unbounded)).filter_map(|(key, payout)| {
             let RunSummary { state, start, .. } = &payout.run.as_ref()?.summary;
-            (*state == RunState::Cancelled(CancelCause::Recovery)).then(|| CancelledRun {
+            let is_listed = *state == RunState::Cancelled(cause) && !payout.is_run_expired(cutoffs);
+            is_listed.then(|| CancelledRun {
                 payer: key.0,
                 batch_name: key.1.clone(),
                 execute_at_ms: start.execute_at_ms,
@@ -122,10 +131,16 @@ impl PayrollRuns {
         })
     }
 
-    pub fn find_expired(&self, cutoffs: Cutoffs) -> impl Iterator<Item = &BatchKey> {
+    pub fn find_expired(
+        &self,
+        cutoffs: Cutoffs,
+        version: ClusterVersion,
+    ) -> impl Iterator<Item = &BatchKey> {
         let payouts = self.payouts.iter().filter(move |(_, payout)| {
+            let has_expiring_state =
+                |run: &Run| version < RUN_OUTCOME_VERSION || !run.last_sequences.is_empty();
             payout.is_draft_expired(cutoffs)
-                || payout.is_run_expired(cutoffs)
+                || payout.is_run_expired(cutoffs) && payout.run.iter().any(has_expiring_state)
                 || payout.uploads.values().any(|upload| upload.is_expired(cutoffs))
         });
         payouts.map(|(key, _)| key)
@@ -155,7 +170,7 @@ impl Payout {
         self.run.as_ref().filter(|run| run.summary.is_unfinished())
     }
 
-    /// A committed draft has the references of the results, so it stays as long as the run.
+    /// A committed draft has the references of the results, so it expires with the run.
     pub fn is_draft_expired(&self, cutoffs: Cutoffs) -> bool {
         self.draft.as_ref().is_some_and(|draft| match draft.stage {
             DraftStage::Open | DraftStage::Discarded => {
@@ -165,6 +180,7 @@ impl Payout {
         })
     }
 
+    /// From [`RUN_OUTCOME_VERSION`] on, an expired run keeps its summary.
     pub fn is_run_expired(&self, cutoffs: Cutoffs) -> bool {
         let ended_unix_ms = self.run.as_ref().and_then(|run| run.summary.ended_unix_ms);
         ended_unix_ms.is_some_and(|unix_ms| unix_ms < cutoffs.claims_unix_ms)
@@ -229,6 +245,11 @@ pub fn get_draft_page_bytes(page: &DraftPage) -> u64 {
 }
 
 impl Ledger {
+    /// Whether the token with `digest` has started a run that is unfinished.
+    pub fn has_payroll_run_of_token(&self, digest: &[u8; 32]) -> bool {
+        self.payroll.runs.token_digests.values().any(|other| other == digest)
+    }
+
     /// Returns each destination of the batch's paid rows, with the highest of their sequences.
     pub(crate) fn list_last_receipts(
         &self,

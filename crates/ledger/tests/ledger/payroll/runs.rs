@@ -1,6 +1,7 @@
 //! Drafts, and the runs that a shard reserves and pays by itself.
 
 mod memory;
+mod outcomes;
 
 use super::*;
 
@@ -302,7 +303,7 @@ fn an_open_draft_expires_after_a_day_and_a_committed_one_a_week_after_its_run() 
             ["open", "jan"].map(|it| cluster.send_action(it, RunAction::GetStatus).unwrap());
         assert_eq!(statuses.map(|status| status.draft.is_some()), expected);
     }
-    assert_eq!(cluster.send_action("jan", RunAction::GetStatus).unwrap().run, None);
+    assert_eq!(cluster.get_run("jan").state, RunState::Complete);
 }
 
 #[test]

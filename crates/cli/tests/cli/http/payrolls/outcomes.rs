@@ -123,3 +123,29 @@ fn a_row_may_give_an_account_of_a_group_with_its_external_id() {
     assert_eq!(portal.read_statuses("jan"), ["credited"]);
     assert_eq!(cluster.get_balance(ann), 7);
 }
+
+#[test]
+fn a_revocation_stops_the_payrolls_of_its_token_until_another_commits_them() {
+    // The quota stretches the run over 100 blocks or more, so that the revocation lands inside it.
+    let cluster = start_cluster("--receipt-quota 2");
+    let api = Api::new(&cluster, 0);
+    let token = cluster.run_json("token create leaked --scope transfer", 0)["token"].take();
+    let leaked = api.with_token(token.as_str().unwrap());
+    api.schedule_rows("other", &[create_row("a", 2000, 1)], "");
+    leaked.schedule_rows("later", &[create_row("a", 2000, 2)], "");
+    leaked.upload_rows("jan", &create_rows(1..=800));
+    leaked.commit_draft("jan", "");
+
+    let expected = json!([
+        {"payer": 0, "name": "jan", "execute_at": null},
+        {"payer": 0, "name": "later", "execute_at": EXECUTE_AT},
+    ]);
+    assert_eq!(cluster.run_json("token revoke leaked", 0)["cancelled_batches"], expected);
+    let payroll = api.get_payroll("jan");
+    assert_eq!([&payroll["state"], &payroll["reason"]], ["cancelled", "token_revoked"]);
+    assert_eq!(payroll["paid_total"], (FUNDS - cluster.get_balance(0)).to_string());
+    assert_eq!((&api.get_payroll("other")["state"], get_held(&cluster)), (&json!("scheduled"), 1));
+
+    assert_eq!(api.commit_draft("later", "")["state"], "scheduled");
+    assert_eq!(api.commit_draft("jan", "")["already_paid_count"], payroll["paid_count"]);
+}
