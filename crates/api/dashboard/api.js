@@ -17,9 +17,9 @@ let token;
 let acceptedMs;
 
 export class ApiError extends Error {
-  constructor(status, detail) {
-    super(detail);
-    this.status = status;
+  constructor(status, problem) {
+    super(problem.detail);
+    [this.status, this.problem] = [status, problem];
   }
 }
 
@@ -77,7 +77,7 @@ export async function fetchJson(path, abortSignal) {
   const response = await fetch(path, { headers, signal, cache: "no-store" });
   if (response.status === 401) signOut("That token is unknown or revoked.");
   const body = parseJson(await response.text());
-  if (!response.ok) throw new ApiError(response.status, body.detail);
+  if (!response.ok) throw new ApiError(response.status, body);
   acceptedMs = Date.now();
   return body;
 }

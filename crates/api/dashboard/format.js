@@ -41,6 +41,11 @@ export function formatMoney(minorUnits, decimals) {
   return format.format(`${minorUnits}e-${decimals}`);
 }
 
+/** A shard's fee is in the first asset, whatever its payers use. */
+export function formatShardFee(minorUnits, cluster) {
+  return [formatMoney(minorUnits, cluster.currency_decimals), cluster.fee_asset].filter(Boolean).join(" ");
+}
+
 /** Takes an account's id, or the name of a system account. */
 export function getAssetId(account) {
   if (!/^\d+$/.test(account)) return Number(account.split("@")[1] ?? 0);

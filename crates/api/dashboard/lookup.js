@@ -8,6 +8,8 @@ import { createStatement, findCredit } from "./statement.js";
 
 const ACCOUNT_PATTERN = /^(\d+|(issuer|recovery|fees:\d+)(@\d+)?)$/;
 const UUID_PATTERN = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}";
+/** As on the command line. Without an external id, it names all accounts of the group or shard. */
+const MEMBER_PATTERN = /^(?<kind>group|shard):(?<name>.+)$/s;
 /** One space separates the parts. Any other white space may belong to an external id. */
 const TRANSFER_PATTERNS = [`^(?<account>.+)\\s(?<id>${UUID_PATTERN})\\s*$`, `^\\s*(?<id>${UUID_PATTERN})\\s(?<account>.+)$`].map(
   (pattern) => new RegExp(pattern, "i"),
@@ -15,13 +17,15 @@ const TRANSFER_PATTERNS = [`^(?<account>.+)\\s(?<id>${UUID_PATTERN})\\s*$`, `^\\
 
 const STAGE_DESCRIPTIONS = {
   in_outbox: "Saved, and on its way to the payee's shard",
-  queued: "Saved, and queued at the payee's shard",
+  queued: "Saved, and at the payee's shard, which has not reported its credit",
   credited: "Credited",
   destination_unavailable: "Saved, and waiting for the payee's shard to have a leader",
   pair_halted: "Saved, and waiting for the halted pair of shards",
   rejected: "Rejected",
   incomplete: "A recovery has lost some legs, and a resend pays them",
 };
+const HOLD_ENDINGS = { voided: "Voided, and its funds were released", expired: "Expired, and its funds were released" };
+const LISTED_ACCOUNT_COUNT_MAX = 100;
 
 /**
  * Each reading of the text may be on another shard. So each is shown as soon as it is found, and
@@ -95,24 +99,39 @@ export class Search {
     note.replaceWith(createElement("p", "verbatim", describeNoMatch(query.text)));
   }
 
-  /** Returns nothing for a 404, and for a 400, which a text that is too long for an id gets. */
+  /** Returns nothing for a 404 that explains nothing, and for a 400, which a text that is too long for an id gets. */
   async #fetchOptional(path) {
     try {
       return await this.fetchJson(path);
     } catch (error) {
+      if (error.problem?.unpaid_row_of != null) return error.problem;
       if (![400, 404].includes(error.status)) throw error;
     }
   }
 
-  async #createSections({ path, transferId }) {
+  async #createSections({ path, description, transferId }) {
     const account = await this.#fetchOptional(path);
     if (!account) return [];
+    if (account.accounts) return this.#createGroupSections(description, account.accounts);
     const reference = account.name ?? account.id;
     const key = `${reference} ${transferId}`;
     if (this.#shownKeys.has(key)) return [];
     this.#shownKeys.add(key);
     await this.#loadAssets([reference]);
     return [transferId ? await this.#createTransferSection(reference, transferId) : this.#createAccountSection(reference, account)];
+  }
+
+  /** A group of one account that has its name is just that account. */
+  async #createGroupSections(description, accounts) {
+    if (accounts.length <= 1 && accounts.every((account) => account.group === account.external_id)) return [];
+    const listed = accounts.slice(0, LISTED_ACCOUNT_COUNT_MAX);
+    await this.#loadAssets(listed.map((account) => account.id));
+    const fields = listed.map(({ id, external_id: externalId, balance, asset }) => [
+      createElement("bdi", "verbatim", formatExternalId(externalId)),
+      createElement("span", null, this.createAccountLink(id), `: ${this.formatAmount(balance, id)}${asset === "default" ? "" : ` ${asset}`}`),
+    ]);
+    const notes = listed.length < accounts.length ? [createElement("p", "note", `The first ${listed.length} of ${formatCount(accounts.length, "account")}.`)] : [];
+    return [createSection(`Accounts of ${description}`, fields, ...notes)];
   }
 
   #createAccountSection(reference, account) {
@@ -144,9 +163,17 @@ export class Search {
     const fetchHold = (payer) => this.#fetchOptional(`v1/accounts/${payer}/holds/${id}`);
     const createOutcomeSection = async (trace, hold) => {
       await this.#loadAssets([trace, ...(trace.legs ?? [])].map(getPayer));
-      return createSection(`${hold ? "Hold" : "Transfer"} ${id}`, this.#listTraceFields(trace, hold));
+      const kind = hold ? "Hold" : trace.is_seizure ? "Seizure" : trace.is_sweep ? "Sweep" : "Transfer";
+      return createSection(`${kind} ${id}`, this.#listTraceFields(trace, hold));
     };
     let ownTrace = await fetchTrace(account);
+    if (ownTrace?.unpaid_row_of != null) {
+      return createSection(`Payroll row ${id}`, [
+        ["Payer", this.createAccountLink(account)],
+        ["Payroll", createElement("bdi", "verbatim", ownTrace.unpaid_row_of)],
+        ["Stage", "Still to be paid by this payroll. Do not pay it another way."],
+      ]);
+    }
     const hold = await fetchHold(account);
     if (hold?.state === "held") return createSection(`Hold ${id}`, this.#listHoldFields(hold));
     // An open hold has no trace, and one that has just ended has one now.
@@ -154,7 +181,7 @@ export class Search {
     // A cancel that names the payee stores its rejection there, although the transfer is paid.
     if (ownTrace && ownTrace.result.reason !== "cancelled") return createOutcomeSection(ownTrace, hold);
     const { line, searchedCount, isWhole } = await findCredit(account, id, this);
-    const payer = line?.from_name ?? line?.from;
+    const payer = line?.first_payer ?? line?.from_name ?? line?.from;
     const trace = line && (await fetchTrace(payer));
     if (trace) return createOutcomeSection(trace, await fetchHold(payer));
     const extent = isWhole ? "" : ` in its newest ${formatCount(searchedCount, "line")}`;
@@ -181,17 +208,33 @@ export class Search {
   /** `hold` is present if the trace is that of a hold's ending. */
   #listTraceFields(trace, hold) {
     const { result, stage } = trace;
-    const fields = [["Payer", this.createAccountLink(trace.from_name ?? trace.from)]];
-    // A cancelled id has no payee and no amount.
-    if (trace.legs) {
-      fields.push(["Amount", this.formatAmount(trace.amount, getPayer(trace))]);
-      for (const leg of trace.legs) {
-        const payee = this.createAccountLink(leg.to_name ?? leg.to);
-        fields.push([`Leg ${leg.leg_index}`, createElement("span", null, `${this.formatAmount(leg.amount, getPayer(leg))} to `, payee, `: ${STAGE_DESCRIPTIONS[leg.stage] ?? leg.stage}`)]);
+    const hasSeveralAssets = new Set(trace.legs?.map((leg) => getAssetId(getPayer(leg)))).size > 1;
+    const formatAmount = (amount, payer) => this.formatAmount(amount, payer) + (hasSeveralAssets ? ` ${this.#assets[getAssetId(payer)].code}` : "");
+    const legsByPayer = Map.groupBy(trace.legs ?? [], getPayer);
+    const hasRejectedLegs = stage === "rejected" && trace.leg_count > 1;
+    const [payerLabel, payeeLabel, amountLabel] = hasRejectedLegs ? ["First payer", "First payee", "Total"] : ["Payer", "Payee", "Amount"];
+    const fields = [];
+    if (legsByPayer.size > 1) {
+      for (const [payer, legs] of legsByPayer) {
+        const total = legs.reduce((sum, leg) => sum + BigInt(leg.amount), 0n);
+        fields.push(["Payer", createElement("span", null, this.createAccountLink(payer), ` paid ${formatAmount(total, payer)}`)]);
       }
-    } else if (result.reason !== "cancelled") {
-      fields.push(["Payee", this.createAccountLink(trace.to_name ?? trace.to)], ["Amount", this.formatAmount(trace.amount, getPayer(trace))]);
+    } else {
+      fields.push([payerLabel, this.createAccountLink(getPayer(trace))]);
+      // A cancelled id has no payee and no amount.
+      if (result.reason !== "cancelled") {
+        if (!trace.legs) fields.push([payeeLabel, this.createAccountLink(trace.to_name ?? trace.to)]);
+        fields.push([amountLabel, formatAmount(trace.amount, getPayer(trace))]);
+      }
     }
+    for (const leg of trace.legs ?? []) {
+      const parts = [`${formatAmount(leg.amount, getPayer(leg))} to `, this.createAccountLink(leg.to_name ?? leg.to), `: ${STAGE_DESCRIPTIONS[leg.stage] ?? leg.stage}`];
+      if (legsByPayer.size > 1) parts.push(", paid by ", this.createAccountLink(getPayer(leg)));
+      fields.push([`Leg ${leg.leg_index}`, createElement("span", null, ...parts)]);
+    }
+    if (hasRejectedLegs) fields.push(["Legs", `${trace.leg_count}, none paid. Only their total and the first payer and payee are kept.`]);
+    if (trace.is_seizure) fields.push(["Made by", "an admin"]);
+    if (trace.is_sweep) fields.push(["Made by", "the closure of the account"]);
     if (hold?.state === "captured") {
       const releasedAmount = BigInt(hold.amount) - BigInt(hold.captured_amount);
       fields.push(["Captured from", `a hold of ${this.formatAmount(hold.amount, hold.from)}`], ["Released", this.formatAmount(`${releasedAmount}`, hold.from)]);
@@ -199,9 +242,9 @@ export class Search {
     if (trace.refund_of) fields.push(["Refund of", this.createTransferLink(trace.to_name ?? trace.to, trace.refund_of)]);
     if (trace.reference != null) fields.push(["Reference", createElement("bdi", null, trace.reference)]);
     const feePayer = getPayer(trace.legs?.find((leg) => leg.source_shard !== leg.destination_shard) ?? trace);
-    if (result.fee != null) fields.push(["Fee", this.formatAmount(result.fee, feePayer)], ["Shards", `${trace.source_shard} → ${trace.destination_shard}`]);
+    if (result.fee != null) fields.push(["Fee", formatAmount(result.fee, feePayer)], ["Shards", `${trace.source_shard} → ${trace.destination_shard}`]);
     fields.push(["Recorded", `${formatTime(trace.unix_ms)}, block ${formatInteger(trace.height)}`]);
-    fields.push(["Stage", (STAGE_DESCRIPTIONS[stage] ?? stage) + (result.reason ? `: ${result.reason}` : "")]);
+    fields.push(["Stage", HOLD_ENDINGS[hold?.state] ?? (STAGE_DESCRIPTIONS[stage] ?? stage) + (result.reason ? `: ${result.reason}` : "")]);
     if (trace.receipts_ahead != null) {
       fields.push(["Receipts ahead", formatInteger(trace.receipts_ahead)]);
       fields.push(["Blocks left", `at most ${formatInteger(trace.blocks_left_max)} after its save`]);
@@ -218,7 +261,9 @@ function getPayer(trace) {
 function listReadings({ text, account, transferId }) {
   if (account != null) return [{ ...createIdReading(account), transferId }];
   const transferReadings = parseTransferQueries(text).flatMap(({ account, id }) =>
-    listAccountReadings(account).map((reading) => ({ ...reading, transferId: id.toLowerCase() })),
+    listAccountReadings(account)
+      .filter((reading) => !reading.isList)
+      .map((reading) => ({ ...reading, transferId: id.toLowerCase() })),
   );
   return [...listAccountReadings(text), ...transferReadings];
 }
@@ -243,11 +288,26 @@ function formatExternalId(externalId) {
 /** `123` may be one account's id and another's external id. External ids are compared exactly, white space included. */
 function listAccountReadings(text) {
   const externalIds = (text.startsWith("@") ? [text.slice(1), text] : [text]).filter(Boolean);
-  const readings = externalIds.map((id) => ({
-    path: `v1/accounts?${new URLSearchParams({ external_id: id })}`,
-    description: `external id “${id}”`,
-  }));
+  const readings = externalIds.map((id) => createKeyReading({ external_id: id }, `external id “${id}”`));
+  readings.push(...listGroupReadings(text));
   return ACCOUNT_PATTERN.test(text.trim()) ? [createIdReading(text.trim()), ...readings] : readings;
+}
+
+/** Any text may name a group. A group's name may contain `/@`, so each one gives a reading. */
+function listGroupReadings(text) {
+  const readings = [createKeyReading({ group: text }, `group “${text}”`)];
+  const { kind, name } = text.match(MEMBER_PATTERN)?.groups ?? {};
+  if (!kind) return readings;
+  readings.push(createKeyReading({ [kind]: name }, `${kind} “${name}”`));
+  for (const { index } of name.matchAll("/@")) {
+    const [group, id] = [name.slice(0, index), name.slice(index + 2)];
+    readings.push(createKeyReading({ [kind]: group, external_id: id }, `external id “${id}” of ${kind} “${group}”`));
+  }
+  return readings;
+}
+
+function createKeyReading(parameters, description) {
+  return { path: `v1/accounts?${new URLSearchParams(parameters)}`, description, isList: parameters.external_id == null };
 }
 
 function createIdReading(account) {

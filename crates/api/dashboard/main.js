@@ -15,7 +15,7 @@ const AGE_INTERVAL_MS = 250;
 const HISTORY_MS = 180_000;
 /** A live node answers a poll within the 3 s that it waits for a silent peer. */
 const STALE_MS = 3700;
-/** A silent node cannot report a revocation, so results last only as long as a node's token lease. */
+/** A silent node cannot report a revocation, so results, totals and hot accounts last only as long as a node's token lease. */
 const UNCONFIRMED_TOKEN_MS_MAX = 10_000;
 
 class RemovedNodeError extends Error {}
@@ -101,6 +101,10 @@ function expireResults() {
   if (acceptedMs === expiredAcceptedMs || Date.now() - acceptedMs < UNCONFIRMED_TOKEN_MS_MAX) return;
   expiredAcceptedMs = acceptedMs;
   discardResults("The results were discarded, because the node has stopped confirming the token.");
+  hotAccounts = { isForbidden: hotAccounts.isForbidden, note: "the node has stopped confirming the token" };
+  if (!status) return;
+  status = { ...status, audit: null };
+  renderPage();
 }
 
 /** Resolves when the next poll is due, which is at once when the tab is shown again. */

@@ -1,7 +1,7 @@
 // The table of the most urgent shards, with their heaviest accounts.
 
 import { createElement, createRow, setContent } from "./dom.js";
-import { formatInteger, formatMoney, formatPercent } from "./format.js";
+import { formatInteger, formatPercent, formatShardFee } from "./format.js";
 import { SEVERITIES, getShardConditions } from "./health.js";
 
 const SHARD_ROW_COUNT = 6;
@@ -55,7 +55,7 @@ export function renderShards(cluster, status, hotAccounts) {
       formatInteger(shard.credited_per_second),
       formatPercent(shard.quota_percent),
       shard.serving ? formatInteger(shard.backlog_peak) : "–",
-      shard.serving ? formatMoney(shard.current_fee, cluster.currency_decimals) : "–",
+      shard.serving ? formatShardFee(shard.current_fee, cluster) : "–",
       createAccountList(payers),
       createAccountList(payees),
     );

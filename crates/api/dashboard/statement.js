@@ -73,12 +73,12 @@ function createLineRow(line, search) {
   const [payer, payee, isDebit] = [line.from_name ?? line.from, line.to_name ?? line.to, line.kind === "debit"];
   const row = createRow(
     formatTime(line.unix_ms),
-    line.refund_of ? `${line.kind} (refund)` : line.kind,
+    line.kind + (line.refund_of ? " (refund)" : line.is_seizure ? " (seizure)" : ""),
     search.createAccountLink(isDebit ? payee : payer),
     search.formatAmount(isDebit ? `-${line.amount}` : line.amount, payer),
     isDebit ? search.formatAmount(line.fee, payer) : "",
     search.formatAmount(line.balance, payer),
-    search.createTransferLink(payer, line.id),
+    search.createTransferLink(line.first_payer ?? payer, line.id),
     createElement("bdi", null, line.reference ?? ""),
   );
   COLUMNS.forEach((name, index) => (row.cells[index].dataset.label = name));

@@ -2,7 +2,7 @@
 
 import { HEAT_COLORS, drawHeatMap, drawShardBars, drawTimeSeries } from "./charts.js";
 import { createElement, createRow, setContent } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatList, formatMoney, formatPercent } from "./format.js";
+import { formatBytes, formatCompact, formatCount, formatDuration, formatInteger, formatList, formatMoney, formatPercent, formatShardFee } from "./format.js";
 import { SEVERITIES, findProblems, getHealthName, getNodeAddress, getNodeSeverity, isAuditCurrent } from "./health.js";
 import { renderShards, selectVisibleItems, sortByRank } from "./shards.js";
 
@@ -171,7 +171,7 @@ export function renderCharts(cluster, status, samples) {
     ["credited-bars", "credited_per_second", "info", formatCompact],
     ["delay-bars", "queueing_delay_ms", "critical", formatDuration],
     ["backlog-bars", "backlog_peak", "accent", formatCompact],
-    ["fee-bars", "current_fee", "warning", (fee) => formatMoney(fee, cluster.currency_decimals)],
+    ["fee-bars", "current_fee", "warning", (fee) => formatShardFee(fee, cluster)],
   ]) {
     const values = status.shards.map((shard) => Number(shard[key] ?? 0));
     setContent(`${id}-peak`, drawShardBars(document.getElementById(id), values, color, format));

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bursa_client::ClientError;
-use bursa_protocol::{CloseError, RequestError};
+use bursa_protocol::{CloseError, RequestError, UnpaidRow};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -29,6 +29,10 @@ pub struct Problem {
     /// With status 428, the current value of the version parameter that `field` names.
     #[serde(skip_serializing_if = "Option::is_none")]
     current_version: Option<u64>,
+    /// With status 404 of a trace, the scheduled or running payroll that has yet to pay the id.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    unpaid_row_of: Option<Box<str>>,
 }
 
 impl Problem {
@@ -40,6 +44,7 @@ impl Problem {
             detail: truncate_text(detail),
             field: None,
             current_version: None,
+            unpaid_row_of: None,
         }
     }
 
@@ -75,6 +80,11 @@ impl Problem {
         );
         let problem = Self::for_field(StatusCode::PRECONDITION_REQUIRED, field, detail);
         Self { current_version: Some(current_version), ..problem }
+    }
+
+    pub(crate) fn for_unpaid_row(row: UnpaidRow) -> Self {
+        let problem = Self::not_found("uuid", format_args!("it is {row}"));
+        Self { unpaid_row_of: Some(row.batch_name.into()), ..problem }
     }
 
     pub(crate) fn unavailable(detail: impl Display) -> Self {

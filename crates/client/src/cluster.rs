@@ -38,6 +38,11 @@ impl Client {
     /// Returns the current fee and delay of a transfer between two accounts. The fee is in the asset
     /// of `from`.
     pub async fn get_quote(&self, from: AccountId, to: AccountId) -> Result<Quote, ClientError> {
+        if !bursa_protocol::have_same_asset(from, to) {
+            let [from, to] = [from, to].map(bursa_protocol::format_account);
+            let message = format!("accounts {from} and {to} have different assets");
+            return Err(RequestError::Invalid(message).into());
+        }
         let query = ops::transfers::GetQuote { destination: self.get_shard(to) };
         let quote = self.call(self.get_shard(from), query).await?;
         let assets = self.load_assets([from]).await?;

@@ -35,6 +35,13 @@ pub fn format_account_amount(
     }
 }
 
+/// Formats a shard's fee, which is in the first asset whatever its payers use, and so names that asset
+/// unless it is the only one.
+pub fn format_shard_fee(assets: &[Asset], fee: Amount) -> String {
+    let amount = Currency { decimals: assets[0].decimals }.format_amount(fee);
+    if assets.len() > 1 { format!("{amount} {}", assets[0].code) } else { amount }
+}
+
 impl Currency {
     /// `assets` are indexed by id.
     pub fn for_account(assets: &[Asset], account: AccountId) -> Option<Self> {

@@ -10,6 +10,7 @@
 //! statement cursor of another cluster id is also compared with the account's own lines.
 
 mod descending;
+pub mod list;
 
 use std::fmt::Write;
 

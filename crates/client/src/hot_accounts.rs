@@ -70,9 +70,19 @@ impl Client {
         let end = self.call(shard, head).await?.event_count;
         let read_window =
             |Range { start, end }| self.get_events(shard, start, (end - start) as u32);
-        let windows = select_windows(end.saturating_sub(span)..end);
-        Ok(try_join_all(windows.into_iter().map(read_window)).await?.concat())
+        let mut windows = select_windows(end.saturating_sub(span)..end);
+        windows.extend(windows.last().map(|_| end - 1..end));
+        Ok(keep_recent_events(try_join_all(windows.into_iter().map(read_window)).await?.concat()))
     }
+}
+
+/// Removes the last of `events`, which is the shard's newest, and those that are much older. After a
+/// pause, the newest few events reach back to accounts that are idle now.
+fn keep_recent_events(mut events: Vec<Event>) -> Vec<Event> {
+    let newest_ms = events.pop().map_or(0, |event| event.stamp.unix_ms);
+    let start_ms = newest_ms.saturating_sub((SAMPLED_SECONDS * 1000.0) as u64);
+    events.retain(|event| event.stamp.unix_ms >= start_ms);
+    events
 }
 
 /// Divides `span` equally, and returns a window at a random offset in each part.
@@ -133,6 +143,17 @@ mod tests {
             assert!(windows.windows(2).all(|pair| pair[0].end <= pair[1].start));
             assert!(windows.iter().all(|it| 7 <= it.start && it.end <= 7 + length));
         }
+    }
+
+    #[test]
+    fn a_sample_omits_the_events_before_a_pause() {
+        let events = [1_000, 1_001, 57_000, 60_000, 60_000].map(|unix_ms| Event {
+            index: 0,
+            stamp: Stamp { unix_ms, ..Stamp::default() },
+            record: Record::new(RecordKind::Credit, 1, 2),
+            details: Details::NONE,
+        });
+        assert_eq!(keep_recent_events(events.to_vec()), events[2..4]);
     }
 
     #[test]

@@ -67,8 +67,9 @@ pub use config::ClientConfig;
 pub use connection::{Connection, Connector};
 pub use crypto::create_crypto_provider;
 pub use csv_cell::{format_csv_cell, strip_leading_escape, unescape_cell};
-pub use currency::{AmountError, Currency, format_account_amount};
+pub use currency::{AmountError, Currency, format_account_amount, format_shard_fee};
 pub use cursor::Page;
+pub use cursor::list::decode_list_cursor;
 pub use error::ClientError;
 pub use feed::{
     AccountWatch, FEED_WAIT_MAX, FeedPage, FeedPlan, LATEST_FEED_CURSOR, ShardSelection,
@@ -81,6 +82,6 @@ pub use statement::{LineKind, StatementLine, create_statement_lines};
 pub use statement_search::{FoundLines, SEARCH_PAGE_LENGTH, StatementSearch};
 pub use timestamp::{Timestamp, TimestampError, create_period, format_time};
 pub use tokens::{Revocation, generate_token, get_token_digest};
-pub use trace::{Trace, TraceStage};
+pub use trace::{Trace, TraceOutcome, TraceStage};
 pub use transfers::{Submission, TransferOutcomes, create_transfer_id};
 pub use write_log::WriteLog;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    AccountId, Amount, ShardId, ShardStatus, TransferId, TransferResult, TransferStatus,
-    combine_results, have_same_asset,
+    AccountId, Amount, Event, IdOwner, RequestError, ShardId, ShardStatus, TransferId,
+    TransferResult, TransferStatus, UnpaidRow, combine_results, have_same_asset, ops,
 };
 use futures::future::try_join_all;
 
@@ -23,6 +23,16 @@ pub struct Trace {
     pub stage: TraceStage,
     /// Empty unless the transfer is a paid split.
     pub legs: Vec<Trace>,
+    /// The closure of the payer has made the payment.
+    pub is_sweep: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TraceOutcome {
+    Found(Box<Trace>),
+    UnpaidRow(UnpaidRow),
+    /// The id has no committed outcome yet.
+    Absent,
 }
 
 impl Trace {
@@ -32,6 +42,18 @@ impl Trace {
         let legs = self.legs.iter().map(|leg| leg.status.event.record);
         let amounts = legs.filter(|leg| have_same_asset(leg.to, first.to)).map(|leg| leg.amount);
         amounts.reduce(Amount::saturating_add).unwrap_or(first.amount)
+    }
+
+    /// Returns each payer of a paid split or transaction once, with the total that it has paid.
+    pub fn list_payer_totals(&self) -> Vec<(AccountId, Amount)> {
+        let mut totals = Vec::<(_, Amount)>::new();
+        for record in self.legs.iter().map(|leg| leg.status.event.record) {
+            match totals.iter_mut().find(|(payer, _)| *payer == record.from) {
+                Some((_, total)) => *total = total.saturating_add(record.amount),
+                None => totals.push((record.from, record.amount)),
+            }
+        }
+        totals
     }
 
     /// Returns an account of the asset of the result's fee, which is that of the first cross-shard leg.
@@ -97,15 +119,67 @@ impl Client {
         from: AccountId,
         id: TransferId,
     ) -> Result<Option<Trace>, ClientError> {
-        let Some(mut status) = self.get_transfer(from, id).await? else { return Ok(None) };
-        if status.event.details.leg.is_none() || status.event.record.is_rejection() {
-            return match status.result {
-                // An open hold.
-                TransferResult::Unknown { .. } => Ok(None),
-                _ => self.trace_record(status).await.map(Some),
-            };
+        Ok(match self.locate_transfer(from, id).await? {
+            TraceOutcome::Found(trace) => Some(*trace),
+            TraceOutcome::UnpaidRow(_) | TraceOutcome::Absent => None,
+        })
+    }
+
+    /// Like [`Self::trace`], and tells an id that a payroll will pay from an unused one. For a
+    /// transaction, `from` may be any of its payers.
+    pub async fn locate_transfer(
+        &self,
+        mut from: AccountId,
+        id: TransferId,
+    ) -> Result<TraceOutcome, ClientError> {
+        let mut status = self.get_transfer(from, id).await?;
+        // Version 0.4.0 let a later payer cancel the id of a paid transaction.
+        if status.is_none_or(|status| status.event.record.is_rejection()) {
+            match self.find_id_owner(from, id).await? {
+                Some(IdOwner::Payer(owner)) if owner != from || status.is_none() => {
+                    (from, status) = (owner, self.get_transfer(owner, id).await?);
+                }
+                Some(IdOwner::Payroll(row)) => return Ok(TraceOutcome::UnpaidRow(row)),
+                _ => {}
+            }
         }
-        let statuses = self.get_legs(from, id).await?;
+        let trace = match status {
+            Some(status @ TransferStatus { event, .. })
+                if event.details.leg.is_some() && !event.record.is_rejection() =>
+            {
+                self.trace_legs(from, status).await?
+            }
+            // An open hold is unknown.
+            None | Some(TransferStatus { result: TransferResult::Unknown { .. }, .. }) => {
+                return Ok(TraceOutcome::Absent);
+            }
+            Some(status) => {
+                let is_sweep =
+                    has_sweep_id(&status.event) && self.get_closure(from).await?.is_some();
+                Trace { is_sweep, ..self.trace_record(status).await? }
+            }
+        };
+        Ok(TraceOutcome::Found(trace.into()))
+    }
+
+    async fn find_id_owner(
+        &self,
+        account: AccountId,
+        id: TransferId,
+    ) -> Result<Option<IdOwner>, ClientError> {
+        match self.call(self.get_shard(account), ops::transfers::FindIdOwner { account, id }).await
+        {
+            Err(ClientError::Request(RequestError::VersionInactive { .. })) => Ok(None),
+            result => result,
+        }
+    }
+
+    async fn trace_legs(
+        &self,
+        from: AccountId,
+        mut status: TransferStatus,
+    ) -> Result<Trace, ClientError> {
+        let statuses = self.get_legs(from, status.event.record.id).await?;
         let legs =
             try_join_all(statuses.iter().flatten().map(|&leg| self.trace_record(leg))).await?;
         let stages = legs.iter().map(|leg| leg.stage).filter(|_| legs.len() == statuses.len());
@@ -117,7 +191,7 @@ impl Client {
         }
         let [source_shard, destination_shard] =
             [from, status.event.record.to].map(|id| self.get_shard(id));
-        Ok(Some(Trace { status, source_shard, destination_shard, stage, legs }))
+        Ok(Trace { status, source_shard, destination_shard, stage, legs, is_sweep: false })
     }
 
     async fn trace_record(&self, status: TransferStatus) -> Result<Trace, ClientError> {
@@ -133,7 +207,14 @@ impl Client {
             TransferResult::Credited { .. } => TraceStage::Credited,
             _ => TraceStage::Rejected,
         };
-        Ok(Trace { status, source_shard, destination_shard, stage, legs: Vec::new() })
+        Ok(Trace {
+            status,
+            source_shard,
+            destination_shard,
+            stage,
+            legs: Vec::new(),
+            is_sweep: false,
+        })
     }
 
     /// Returns `None` if `shard` has no leader, or one that does not answer.
@@ -146,6 +227,13 @@ impl Client {
             () = self.router.wait_for_outage(shard, DESTINATION_TIMEOUT) => Ok(None),
         }
     }
+}
+
+/// A sweep's record has no mark but its id: version 7, with the time of its own entry and then 12
+/// zero bits.
+fn has_sweep_id(Event { record, stamp, details, .. }: &Event) -> bool {
+    let is_plain = record.kind.debits_payer() && details.is_empty();
+    is_plain && record.id.as_u64_pair().0 == stamp.unix_ms << 16 | 0x7000
 }
 
 /// Never returns `Credited`: only the source may say that, or its next answer could be `saved`.

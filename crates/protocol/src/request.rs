@@ -136,6 +136,7 @@ pub enum Response {
     /// An element is absent for an unknown account.
     Limits(Vec<Option<AccountLimits>>),
     Settings(crate::ShardSettings),
+    IdOwner(Option<crate::IdOwner>),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

@@ -40,6 +40,29 @@ pub enum TransferResult {
     Unknown { reason: UnknownReason },
 }
 
+/// What has taken an id that an account pays under.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IdOwner {
+    /// The id's records are scoped to this payer.
+    Payer(AccountId),
+    Payroll(UnpaidRow),
+}
+
+/// A row that an unfinished run of a payroll will pay or reject.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnpaidRow {
+    pub batch_name: String,
+    pub is_scheduled: bool,
+}
+
+impl std::fmt::Display for UnpaidRow {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let state = if self.is_scheduled { "scheduled" } else { "running" };
+        let name = &self.batch_name;
+        write!(formatter, "a row that is still to be paid by the {state} payroll {name:?}")
+    }
+}
+
 /// A transaction has the sum of its payments' fees and the first of their sequences, and is credited
 /// once every payment is.
 pub fn combine_results(

@@ -551,6 +551,7 @@ export interface components {
       from: bigint;
       from_name?: string | null;
       height: bigint;
+      is_sweep?: boolean;
       legs?: components["schemas"]["Trace"][];
       receipts_ahead?: bigint | null;
       result: components["schemas"]["TransferResult"];

@@ -26,6 +26,9 @@ pub(super) struct Cluster {
     fee_ceiling: Decimal,
     /// A major unit is 10 to this power minor units.
     currency_decimals: u8,
+    /// The code of the first asset, in which the shards' fees are given. Absent if it is the only asset.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fee_asset: Option<String>,
     /// The system account that pays mints and receives burns.
     issuer_account: u64,
     issuer_account_name: String,
@@ -59,6 +62,7 @@ pub(super) async fn get_cluster(
         zone: info.zone.clone(),
         state: info.state,
     };
+    let assets = map.get_assets();
     axum::Json(Cluster {
         cluster_id: map.cluster_id,
         map_version: map.version,
@@ -67,6 +71,7 @@ pub(super) async fn get_cluster(
         receipt_quota: map.get_settings().receipt_quota,
         fee_ceiling: map.get_settings().fee_ceiling.into(),
         currency_decimals: map.currency_decimals,
+        fee_asset: (assets.len() > 1).then(|| assets[0].code.clone()),
         issuer_account: ISSUER_ACCOUNT,
         issuer_account_name: format_account(ISSUER_ACCOUNT),
         nodes: map.get_members().map(create_node).collect(),

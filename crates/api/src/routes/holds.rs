@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use axum::extract::{Request, State};
 use axum::response::Response;
+use bursa_client::decode_list_cursor;
 use bursa_protocol::{
     AccountId, Capture, DetailedHold, DetailedTransfer, Details, HOLD_LIFETIME_MS_MAX,
     HOLD_PAGE_LENGTH_MAX, Hold, HoldAction, HoldStatus, Wait, create_void_row,
@@ -209,7 +210,7 @@ pub(super) struct HoldPage {
     holds: Vec<HoldView>,
     /// Null on the last page.
     #[schema(required)]
-    next_cursor: Option<Uuid>,
+    next_cursor: Option<String>,
 }
 
 /// Reserve funds
@@ -370,14 +371,15 @@ pub(super) async fn list_holds(
     Path(AccountPath { id: AccountParameter(from) }): Path<AccountPath>,
     Query(HoldListQuery { cursor, limit }): Query<HoldListQuery>,
 ) -> Result<axum::Json<HoldPage>, Problem> {
+    let list = format!("the holds of account {from}");
     let first_id = match cursor.as_str() {
         "" => Uuid::nil(),
-        text => {
-            text.parse().map_err(|_| Problem::invalid("cursor", "not a next_cursor of holds"))?
-        }
+        text => (decode_list_cursor(&list, text).and_then(|id| id.parse().ok()))
+            .ok_or_else(|| Problem::invalid("cursor", format!("not a next_cursor of {list}")))?,
     };
     let page =
         access.client.list_holds(from, first_id, limit.unwrap_or(HOLD_PAGE_LENGTH_MAX)).await;
-    let (holds, next_cursor) = page.map_err(|error| Problem::from_client_error("limit", error))?;
+    let (holds, next_id) = page.map_err(|error| Problem::from_client_error("limit", error))?;
+    let next_cursor = next_id.map(|id| access.client.encode_list_cursor(&list, id));
     Ok(axum::Json(HoldPage { holds: holds.into_iter().map(HoldView::from).collect(), next_cursor }))
 }

@@ -4,7 +4,7 @@ mod jobs;
 mod refusals;
 mod views;
 
-use bursa_client::Timestamp;
+use bursa_client::{Timestamp, decode_list_cursor};
 use bursa_payroll::{BatchProgress, Draft, DraftRow, Overrides, Payee};
 use bursa_protocol::{
     BATCH_LENGTH_MAX, CANCEL_REVISION_VERSION, DRAFT_ROW_COUNT_MAX, DraftTerms,
@@ -340,12 +340,24 @@ async fn get_payroll_rows(
     Path(path): Path<PayrollPath>,
     Query(RowQuery { cursor, limit }): Query<RowQuery>,
 ) -> Result<axum::Json<RowPage>, Refusal> {
-    let cursor = cursor.filter(|text| !text.is_empty()).map_or(Some(0), |text| parse_digits(&text));
-    let cursor = cursor.ok_or_else(|| Problem::invalid("cursor", "it is not a next_cursor"))?;
+    let list = format!("the rows of account {}'s payroll {:?}", path.id.0, path.batch);
+    let position = match cursor.as_deref() {
+        None | Some("") => 0,
+        Some(text) => {
+            (decode_list_cursor(&list, text).and_then(parse_digits)).ok_or_else(|| {
+                Problem::invalid("cursor", format!("it is not a next_cursor of {list}"))
+            })?
+        }
+    };
     let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
     check_range("limit", "the count", limit.into(), BATCH_LENGTH_MAX as u64)?;
     let draft = path.create_draft(&access.client)?;
-    let read = async move || draft.read_results(cursor, limit as usize).await.map(RowPage::from);
+    let client = access.client.clone();
+    let read = async move || {
+        draft.read_results(position, limit as usize).await.map(|(results, next)| {
+            RowPage::new(results, next.map(|next| client.encode_list_cursor(&list, next)))
+        })
+    };
     Ok(axum::Json(run_job(limit.into(), read).await??))
 }
 

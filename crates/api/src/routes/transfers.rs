@@ -7,7 +7,7 @@ use axum::body::HttpBody;
 use axum::extract::{Request, State};
 use axum::http::header::{CONTENT_TYPE, HeaderValue};
 use axum::response::{IntoResponse, Response};
-use bursa_client::{ClientError, Trace, TraceStage, TransferOutcomes};
+use bursa_client::{ClientError, Trace, TraceOutcome, TraceStage, TransferOutcomes};
 use bursa_gateway::{BatchEnd, RequestClass};
 use bursa_protocol::{
     AccountId, Details, HoldAction, HoldResult, RequestError, ShardId, TransferResult,
@@ -356,7 +356,8 @@ pub(super) async fn cancel_transfer(
 #[schema(as = Trace)]
 pub(super) struct TraceView {
     result: ResultView,
-    /// `in_outbox` at the source, `queued` at the destination, `credited` or `rejected`. With
+    /// `in_outbox` at the source, `queued` at the destination until the source has heard of the
+    /// credit, `credited`, or `rejected`, which includes a voided or expired hold. With
     /// `destination_unavailable` the receipt waits for a leader, and with `pair_halted` for a rewound
     /// shard to reconcile. An `incomplete` transaction has lost a posting in a recovery.
     #[schema(
@@ -384,14 +385,21 @@ pub(super) struct TraceView {
     #[serde(flatten)]
     #[schema(inline)]
     details: DetailsView,
-    /// For a paid split or transaction. Its own `to` is the first leg's, its `amount` is the total, and its `stage`
-    /// is that of the leg that is furthest from its credit.
+    /// Present if the closure of `from` has made the payment.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    is_sweep: bool,
+    /// For a paid split or transaction. Its own `from` and `to` are the first leg's, its `amount` is the total of
+    /// all payers, and its `stage` is that of the leg that is furthest from its credit. A rejected one has no
+    /// `legs`, but a `leg_count`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(no_recursion, required = false)]
     legs: Vec<TraceView>,
 }
 
 /// Locate a transfer between its shards
+///
+/// Any payer of a transaction finds it. The 404 for a row that a payroll has yet to pay has `unpaid_row_of`.
 #[utoipa::path(get, path = "/v1/accounts/{id}/transfers/{uuid}/trace", tag = "transfers",
     security(("token" = ["read"])), params(TransferPath),
     responses((status = OK, description = "The transfer and its stage.", body = TraceView)))]
@@ -399,8 +407,11 @@ pub(super) async fn trace_transfer(
     access: ReadAccess,
     Path(path): Path<TransferPath>,
 ) -> Result<axum::Json<TraceView>, Problem> {
-    let trace = access.client.trace(path.id.0, path.uuid).await?;
-    let trace = trace.ok_or_else(|| path.create_not_found())?;
+    let trace = match access.client.locate_transfer(path.id.0, path.uuid).await? {
+        TraceOutcome::Found(trace) => trace,
+        TraceOutcome::UnpaidRow(row) => return Err(Problem::for_unpaid_row(row)),
+        TraceOutcome::Absent => return Err(path.create_not_found()),
+    };
     access.get_token().authorize_records(trace.legs.iter().map(|leg| &leg.status))?;
     Ok(axum::Json(TraceView::new(&trace)))
 }
@@ -416,7 +427,12 @@ impl TraceView {
         };
         let event = trace.status.event;
         let is_leg = trace.legs.is_empty() && !event.record.is_rejection();
-        let details = Details { leg: event.details.leg.filter(|_| is_leg), ..event.details };
+        let mut details = DetailsView::from(Details {
+            leg: event.details.leg.filter(|_| is_leg),
+            ..event.details
+        });
+        details.leg_count =
+            event.details.leg.filter(|_| trace.legs.is_empty()).map(|leg| leg.count);
         Self {
             result: ResultView::new(event.record.id, trace.status.result),
             stage: trace.stage.get_name(),
@@ -431,7 +447,8 @@ impl TraceView {
             unix_ms: event.stamp.unix_ms,
             receipts_ahead,
             blocks_left_max,
-            details: details.into(),
+            details,
+            is_sweep: trace.is_sweep,
             legs: trace.legs.iter().map(Self::new).collect(),
         }
     }
@@ -467,7 +484,8 @@ pub(super) async fn get_quote(
     access: LookupAccess,
     Query(QuoteQuery { from, to }): Query<QuoteQuery>,
 ) -> Result<axum::Json<QuoteView>, Problem> {
-    let quote = access.client.get_quote(from.0, to.0).await?;
+    let quote = access.client.get_quote(from.0, to.0).await;
+    let quote = quote.map_err(|error| Problem::from_client_error("to", error))?;
     let block_interval_ms = u64::from(access.client.get_map().ledger.block_interval_ms);
     Ok(axum::Json(QuoteView {
         fee: quote.fee.into(),

@@ -92,7 +92,10 @@ fn format_destination(context: &Context, destination: Option<&ShardStatus>) -> S
         ("leader", format!("node {leader}")),
         ("backlog", format!("{} receipts", summary.backlog)),
         ("quota", format!("{} receipts per block", summary.receipt_quota)),
-        ("base fee", context.format_amount(summary.base_fee)),
+        (
+            "base fee",
+            bursa_client::format_shard_fee(&context.client.get_assets(), summary.base_fee),
+        ),
         ("delay bound", format!("{} blocks", summary.delay_bound_blocks)),
     ])
 }

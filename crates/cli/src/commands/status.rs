@@ -456,7 +456,9 @@ fn format_shards(context: &Context, overview: &Overview, row_limit: usize) -> St
             leader.format_queueing_delay(),
             leader.get_admission().shed_count.to_string(),
             leader.get_backlog_peak().to_string(),
-            congestion_fee.map_or("-".into(), |fee| context.format_amount(fee)),
+            congestion_fee.map_or("-".into(), |fee| {
+                bursa_client::format_shard_fee(&context.client.get_assets(), fee)
+            }),
             summary.halted_pair_count.to_string(),
         ];
         let is_busy = congestion_fee.is_some() || leader.get_admission().is_shedding;

@@ -1,5 +1,5 @@
-use bursa_client::{Trace, TraceStage};
-use bursa_protocol::{Event, Record, TransferId};
+use bursa_client::{Trace, TraceOutcome, TraceStage};
+use bursa_protocol::{Event, Record, RecordKind, TransferId};
 use serde_json::{Value, json};
 
 use crate::account_argument::{AccountArgument, add_account_name, format_account};
@@ -23,8 +23,8 @@ pub struct Arguments {
 pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result<Exit> {
     let mut context = client.connect().await?;
     let from = context.select_account(&account).await?;
-    let mut trace = context.client.trace(from, id).await?;
-    if trace.is_none()
+    let mut outcome = context.client.locate_transfer(from, id).await?;
+    if outcome == TraceOutcome::Absent
         && let Some(hold) = context.client.get_hold(from, id).await?
     {
         if let Some(unix_ms) = hold.expires_at_ms {
@@ -38,17 +38,22 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
             return Ok(Exit::Unknown);
         }
         // The hold has ended since the first read.
-        trace = context.client.trace(from, id).await?;
+        outcome = context.client.locate_transfer(from, id).await?;
     }
-    let trace = trace.ok_or_else(|| {
-        let subject = format!("transfer {id} from account {}", format_account(from));
-        NoOutcome(subject, format_cancel_command(from, id))
-    })?;
-    // The legs of a transaction may have other assets than its first payer.
+    let subject = format!("transfer {id} from account {}", format_account(from));
+    let trace = match outcome {
+        TraceOutcome::Found(trace) => trace,
+        TraceOutcome::UnpaidRow(row) => {
+            eprintln!("error: {subject} is {row}. Do not pay it another way");
+            return Ok(Exit::Unknown);
+        }
+        TraceOutcome::Absent => {
+            return Err(NoOutcome(subject, format_cancel_command(from, id)).into());
+        }
+    };
+    // The payers of a transaction may have different assets.
     context.client.load_assets(trace.legs.iter().map(|leg| leg.status.event.record.from)).await?;
-    if !trace.legs.is_empty() {
-        context.select_account(&AccountArgument::Id(trace.get_fee_payer())).await?;
-    }
+    context.select_account(&AccountArgument::Id(trace.get_fee_payer())).await?;
     let (json, fields) = describe_trace(&context, &trace);
     context.print_result(&json, || format_fields(fields))?;
     Ok(Exit::Done)
@@ -58,6 +63,7 @@ pub async fn run(Arguments { account, id, client }: Arguments) -> anyhow::Result
 fn describe_trace(context: &Context, trace: &Trace) -> (Value, Vec<(&'static str, String)>) {
     let Event { record: record @ Record { id, from, .. }, stamp, mut details, .. } =
         trace.status.event;
+    let rejected_leg_count = details.leg.filter(|_| record.is_rejection()).map(|leg| leg.count);
     details.leg = details.leg.filter(|_| trace.legs.is_empty() && !record.is_rejection());
     let mut json = create_result_json(id, &trace.status.result);
     json["from"] = json!(from);
@@ -69,14 +75,32 @@ fn describe_trace(context: &Context, trace: &Trace) -> (Value, Vec<(&'static str
     json["destination_shard"] = json!(trace.destination_shard);
     json["height"] = json!(stamp.height);
     json["stage"] = json!(trace.stage.get_name());
+    let format_payer = |payer| format!("{} (shard {})", format_account(payer), trace.source_shard);
     let mut fields = vec![
-        ("from", format!("{} (shard {})", format_account(from), trace.source_shard)),
+        ("from", format_payer(from)),
         ("to", format!("{} (shard {})", format_account(record.to), trace.destination_shard)),
         ("amount", context.format_account_amount(from, trace.get_amount())),
         ("recorded", format!("{} (block {})", format_time(stamp.unix_ms), stamp.height)),
-        ("result", format_result(context, &trace.status.result)),
-        ("stage", trace.stage.get_name().into()),
     ];
+    if let RecordKind::Hold(state) = record.kind {
+        fields.push(("hold", format!("{}, so its funds were released", state.get_name())));
+    } else {
+        fields.push(("result", format_result(context, &trace.status.result)));
+        fields.push(("stage", trace.stage.get_name().into()));
+    }
+    if details.is_seizure {
+        fields.insert(0, ("kind", "seizure by an admin".into()));
+    }
+    if trace.is_sweep {
+        json["is_sweep"] = json!(true);
+        fields.insert(0, ("kind", "sweep by the closure of the account".into()));
+    }
+    if let Some(count) = rejected_leg_count {
+        json["leg_count"] = json!(count);
+        let note =
+            format!("{count}, none paid; only their total and the first payer and payee are kept");
+        fields.extend((count > 1).then_some(("legs", note)));
+    }
     if let TraceStage::InOutbox { receipts_ahead, blocks_left_max }
     | TraceStage::Queued { receipts_ahead, blocks_left_max } = trace.stage
     {
@@ -91,17 +115,25 @@ fn describe_trace(context: &Context, trace: &Trace) -> (Value, Vec<(&'static str
     if !trace.legs.is_empty() {
         json["legs"] = trace.legs.iter().map(|leg| describe_trace(context, leg).0).collect();
         fields.retain(|(name, _)| *name != "to");
+        let totals = trace.list_payer_totals();
+        let has_several_payers = totals.len() > 1;
+        if has_several_payers {
+            fields.retain(|(name, _)| !["from", "amount"].contains(name));
+            let format_total = |(payer, total)| {
+                let total = context.format_account_amount(payer, total);
+                ("from", format!("{} paid {total}", format_payer(payer)))
+            };
+            fields.splice(..0, totals.into_iter().map(format_total));
+        }
         fields.extend(trace.legs.iter().map(|leg| {
             let Record { from, to, amount, .. } = leg.status.event.record;
             let (payee, amount) = (format_account(to), context.format_account_amount(from, amount));
-            (
-                "leg",
-                format!(
-                    "{amount} to {payee} (shard {}): {}",
-                    leg.destination_shard,
-                    leg.stage.get_name()
-                ),
-            )
+            let (shard, stage) = (leg.destination_shard, leg.stage.get_name());
+            let mut text = format!("{amount} to {payee} (shard {shard}): {stage}");
+            if has_several_payers {
+                text += &format!(", paid by {}", format_account(from));
+            }
+            ("leg", text)
         }));
     }
     (json, fields)

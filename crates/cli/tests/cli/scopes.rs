@@ -375,6 +375,7 @@ fn list_history_cases() -> Vec<(HistoryQuery, &'static str)> {
         cases.extend([
             (GetTransfer { from: account, id }, lookup),
             (GetLegs { from: account, id }, read),
+            (FindIdOwner { account, id }, read),
             (GetHold { from: account, id }, read),
             (GetDetailedHold { from: account, id }, read),
             (ListHolds { from: account, first_id: id, limit: 1 }, read),

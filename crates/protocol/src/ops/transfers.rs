@@ -144,6 +144,16 @@ define_operations! {
             authorize: |token| token.require_account(Scope::Read, *from),
             cost: RequestCost::for_page(SOURCE_COUNT_MAX as u32, TRANSFER_STATUS_BYTES),
         }
+
+        /// Also finds what `GetTransfer` does not: a transaction that has `account` as a later payer,
+        /// and a payroll that has yet to pay the id.
+        FindIdOwner { account: AccountId, id: TransferId } = 97 {
+            since: 9,
+            is_write: false,
+            response: Option<IdOwner> = Response::IdOwner(owner) => owner,
+            authorize: |token| token.require_account(Scope::Read, *account),
+            cost: RequestCost::for_page(1, PAYROLL_NAME_BYTES_MAX),
+        }
     }
 }
 

@@ -7,10 +7,11 @@ use std::time::Duration;
 use bursa_ledger::{Leader, ResultReader, UncertainCredit};
 use bursa_protocol::{
     ACCOUNT_PAGE_LENGTH_MAX, AccountId, BATCH_LENGTH_MAX, Caller, DetailedHold, Event,
-    FEED_HEAD_WAIT_MS_MAX, FIRST_ASSET, FeedHead, HOLD_PAGE_LENGTH_MAX, HistoryQuery, LedgerConfig,
-    Operation, PAGE_LENGTH_MAX, RequestError, Response, ShardId, TokenInfo, TransferId, get_shard,
+    FEED_HEAD_WAIT_MS_MAX, FIRST_ASSET, FeedHead, HOLD_PAGE_LENGTH_MAX, HistoryQuery, IdOwner,
+    LedgerConfig, Operation, PAGE_LENGTH_MAX, RequestError, Response, ShardId, TokenInfo,
+    TransferId, get_shard,
 };
-use bursa_storage::{HistoryView, IdLookup, StorageError};
+use bursa_storage::{HistoryView, IdLookup, IdRole, StorageError};
 
 use super::PendingRead;
 use super::jobs::{JobAnswer, JobKind, JobPlan};
@@ -139,6 +140,7 @@ impl<'a> ReadEvaluator<'a> {
         };
         match *query {
             GetTransfer { from, id } | GetLegs { from, id } => self.look_up_id(query, from, id),
+            FindIdOwner { account, id } => self.plan_owner_search(account, id),
             GetHold { from, id } | GetDetailedHold { from, id } => {
                 match ledger.get_open_hold(from, id) {
                     Some(hold) => Evaluation::Answer(create_hold_response(query, Some(hold))),
@@ -233,6 +235,24 @@ impl<'a> ReadEvaluator<'a> {
         Evaluation::Job(JobPlan { kind, line_count, work })
     }
 
+    fn plan_owner_search(&self, account: AccountId, id: TransferId) -> Evaluation {
+        let StateMachine { history, ledger, .. } = self.machine;
+        let rows = ledger.plan_unpaid_row_search(account, id);
+        let (kind, line_count) =
+            if rows.is_some() { (JobKind::Scan, PAGE_LENGTH_MAX) } else { (JobKind::Lookup, 32) };
+        let lookup = (history.plan_role_lookup(IdRole::Used, &[(account, id)]))
+            .with_reused_ids(ledger.may_have_reused_ids());
+        let work = Box::new(move |archive: Option<_>| {
+            let lookup = archive.into_iter().fold(lookup.clone(), IdLookup::with_archive);
+            let owner = match lookup.run()?[0] {
+                Some(event) => Some(IdOwner::Payer(event.details.get_id_owner(event.record.from))),
+                None => rows.as_ref().and_then(|rows| rows.find_row()).map(IdOwner::Payroll),
+            };
+            Ok(JobAnswer::Complete(Response::IdOwner(owner)))
+        });
+        Evaluation::Job(JobPlan { kind, line_count, work })
+    }
+
     /// Takes the `events` of each id of the lookup `read`. The state may be newer than they are.
     pub fn complete_lookup(&self, read: &PendingRead, events: Vec<Vec<Event>>) -> Evaluation {
         let Operation::History(query) = &read.operation else { unreachable!("it is a lookup") };
@@ -316,6 +336,7 @@ fn validate_query(
         | GetStatement { account, .. }
         | GetAnchoredStatement { account, .. }
         | GetEventStamp { account, .. }
+        | FindIdOwner { account, .. }
         | GetBalanceBefore { account, .. }
         | GetStatementBefore { account, .. }
             if get_shard(account, config.shard_count) != shard =>

@@ -114,8 +114,8 @@ impl PayrollView {
     }
 }
 
-impl From<(Vec<DraftRowResult>, Option<u64>)> for RowPage {
-    fn from((results, next_cursor): (Vec<DraftRowResult>, Option<u64>)) -> Self {
+impl RowPage {
+    pub fn new(results: Vec<DraftRowResult>, next_cursor: Option<String>) -> Self {
         let create_view = |DraftRowResult { row, account, id, result }| RowView {
             external_id: row.payee.get_external_id().map(String::from),
             reference: row.reference.into(),
@@ -127,6 +127,6 @@ impl From<(Vec<DraftRowResult>, Option<u64>)> for RowPage {
             fee: result.fee.map(Decimal::from),
         };
         let rows = results.into_iter().map(create_view).collect();
-        Self { rows, next_cursor: next_cursor.map(|cursor| cursor.to_string()) }
+        Self { rows, next_cursor }
     }
 }

@@ -45,7 +45,7 @@ pub async fn run(Arguments { interval, client }: Arguments) -> anyhow::Result<Ex
     let sampler = tokio::spawn(send_samples(client, interval, sender));
 
     let mut terminal = ratatui::try_init()?;
-    let result = show_samples(&mut terminal, View::new(context.currency), &samples);
+    let result = show_samples(&mut terminal, View::new(), &samples);
     ratatui::try_restore()?;
     if result? == Stop::SamplerFailed {
         sampler.await??;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 
-use bursa_client::{Currency, HotAccount, HotAccounts};
+use bursa_client::{HotAccount, HotAccounts, format_shard_fee};
 use bursa_protocol::{HealthVerdict, ShardId};
 use indicatif::HumanCount;
 use ratatui::Frame;
@@ -39,7 +39,6 @@ const SHARD_ORDERS: [ShardOrder; 5] = [
 ];
 
 pub struct View {
-    currency: Currency,
     sample: Option<Sample>,
     /// Credited transfers per second, newest first.
     history: VecDeque<u64>,
@@ -48,14 +47,8 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(currency: Currency) -> Self {
-        Self {
-            currency,
-            sample: None,
-            history: VecDeque::new(),
-            order_index: 0,
-            first_shard_row: 0,
-        }
+    pub fn new() -> Self {
+        Self { sample: None, history: VecDeque::new(), order_index: 0, first_shard_row: 0 }
     }
 
     pub fn add_sample(&mut self, sample: Sample) {
@@ -115,6 +108,7 @@ impl View {
         shards.sort_by_key(|&((_, leader), &rates)| {
             leader.map(|leader| Reverse(get_key(leader, rates)))
         });
+        let assets = sample.overview.map.get_assets();
         let visible = shards.into_iter().skip(self.first_shard_row).take(area.height.into());
         let rows = visible.map(|((shard, leader), rates)| {
             let Some(leader @ ShardLeader { node, summary, .. }) = leader else {
@@ -133,7 +127,7 @@ impl View {
                 leader.format_queueing_delay(),
                 HumanCount(leader.get_backlog_peak()).to_string(),
                 HumanCount(summary.outbox_receipts).to_string(),
-                congestion_fee.map_or("-".into(), |fee| self.currency.format_amount(fee)),
+                congestion_fee.map_or("-".into(), |fee| format_shard_fee(&assets, fee)),
                 format_share(hot_accounts.payers.first()),
                 format_share(hot_accounts.payees.first()),
             ]);

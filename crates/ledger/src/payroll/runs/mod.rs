@@ -6,6 +6,7 @@ pub mod decide;
 mod pages;
 mod scheduler;
 mod state;
+mod unpaid_rows;
 
 pub use self::apply::RunUpdate;
 pub use self::scheduler::PayrollScheduler;
