@@ -211,3 +211,10 @@ def test_statement_is_read_newest_first(client: Client) -> None:
     assert list(client.iterate_statement(2, cursor=page.next_cursor, order="desc")) == expected[3:]
     with pytest.raises(ApiError, match="cursor"):
         client.get_statement(2, cursor=page.next_cursor)
+
+
+def test_a_list_with_a_value_that_cannot_be_encoded_pays_nothing(client: Client) -> None:
+    references = ["order"] * 2100 + ["\ud83c"]
+    with pytest.raises(UnicodeEncodeError):
+        client.send_transfers(Transfer(0, 2, 1, reference=it) for it in references)
+    assert get_balance(client, 0) == INITIAL_BALANCE

@@ -174,6 +174,40 @@ def test_a_payroll_is_paid_once_through_a_kill(connect: Connect, cluster: LocalC
     assert get_balance(submit, 0) == INITIAL_BALANCE - 2 * row_count
 
 
+def test_a_refusal_of_a_later_request_is_the_reason_of_its_rows(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    rows = [create_transfer(0, 4, 1) for _ in range(16_385)]
+    rows[-1]["reference"] = "x" * 65
+    *paid, refused = connect(cluster)("sendTransfers", rows).result()
+    assert {result["status"] for result in paid} <= {"saved", "credited"}
+    assert (refused["status"], refused["reason"]) == ("unknown", "refused")
+    assert "index 16384" in refused["detail"]
+    assert "reference" in refused["detail"]
+
+
+def test_an_upload_reports_the_pages_that_it_has_replaced_and_empties_later_ones(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    submit = connect(cluster)
+
+    def call_payroll(name: str, *arguments: object) -> Any:
+        return submit(f"payroll.{name}", 0, "march", *arguments).result()
+
+    rows = [{"reference": f"E-{index}", "account": 1, "amount": 1} for index in range(20_001)]
+    call_payroll("openDraft", {"row_count": 20_001, "expected_total": 20_001})
+    invalid_row = {"reference": "2-Jan", "account": 1, "amount": 1}
+    with pytest.raises(ApiError):
+        call_payroll("uploadRows", [invalid_row])
+    with pytest.raises(UnavailableError, match="looks like a date"):
+        call_payroll("uploadRows", [*rows[:10_000], invalid_row])
+    assert call_payroll("uploadRows", rows) == 3
+    call_payroll("openDraft", {"row_count": 2, "expected_total": 2})
+    for row_count in (3, 2):
+        assert call_payroll("uploadRows", rows[:row_count]) == 1
+        assert call_payroll("getStatus")["uploaded_count"] == row_count
+
+
 def test_delayed_requests_neither_change_nor_commit_a_corrected_payroll(
     connect: Connect, cluster: LocalCluster
 ) -> None:
@@ -411,7 +445,7 @@ def test_no_later_answer_hides_a_transfer_whose_response_was_lost(
     with run_proxy(cluster.endpoints[0], lose_response) as url:
         submit = connect(cluster, 60 if later_answer is None else 3, endpoints=[url])
         result = submit("sendTransfer", transfer).result()
-        expected_reason = None if later_answer is None else "timeout"
+        expected_reason = later_answer and ("refused" if later_answer.is_error else "timeout")
         assert (result["status"], result.get("reason")) == (expected_status, expected_reason)
         assert is_saved.wait(60)
     submit = connect(cluster)

@@ -1,4 +1,4 @@
-import { UnavailableError } from "./errors.js";
+import { ApiError, createUnknownOutcome, UnavailableError } from "./errors.js";
 import { iteratePages } from "./pages.js";
 import type { Transport } from "./transport.js";
 import type { AccountId, Body, Query } from "./types.js";
@@ -24,19 +24,27 @@ export class PayrollBatch {
     return this.transport.send("open_payroll", { path: this.path, query, body: terms });
   }
 
-  /** Replaces the draft's pages from `firstPage` on. Returns the number of the next page. */
+  /**
+   * Replaces the draft's pages from `firstPage` on, and empties later ones while the draft has more
+   * rows than its `row_count`. Returns the number of the next page.
+   */
   async uploadRows(rows: Body<"upload_payroll_rows">["rows"], firstPage = 0): Promise<number> {
     const query = { revision: await this.readRevision() };
-    let page = firstPage;
-    for (let start = 0; start < rows.length; start += PAGE_LENGTH) {
-      const body = { rows: rows.slice(start, start + PAGE_LENGTH) };
-      await this.transport.send("upload_payroll_rows", {
-        path: { ...this.path, page: page++ },
-        query,
-        body,
-      });
+    const pageCount = Math.ceil(rows.length / PAGE_LENGTH);
+    let previousCount;
+    for (let index = 0; pageCount > 0; index++) {
+      const path = { ...this.path, page: firstPage + index };
+      const body = { rows: rows.slice(index * PAGE_LENGTH, (index + 1) * PAGE_LENGTH) };
+      const { uploaded_count: count, row_count: countMax } = await this.transport
+        .send("upload_payroll_rows", { path, query, body })
+        .catch((error: unknown) => {
+          throw error instanceof ApiError && index > 0 ? createUnknownOutcome(error) : error;
+        });
+      const wasEmpty = index >= pageCount && count === previousCount;
+      if (index >= pageCount - 1 && (count <= countMax || wasEmpty)) break;
+      previousCount = count;
     }
-    return page;
+    return firstPage + pageCount;
   }
 
   /** Throws `ApiError` with the status 409 if the totals, the funds or a guard refuse the draft. */

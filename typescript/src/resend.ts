@@ -9,8 +9,10 @@ export function isUnsettled(result: TransferResult): boolean {
   return result.status === "unknown" && result.reason !== "incomplete";
 }
 
-export function createTimeoutResult(id: string): TransferResult {
-  return { id, status: "unknown", reason: "timeout", replayed: false };
+/** Without the `detail` of a refusal, the reason is the timeout. */
+export function createUnknownResult(id: string, detail?: string): TransferResult {
+  const cause = detail === undefined ? { reason: "timeout" } : { reason: "refused", detail };
+  return { id, status: "unknown", ...cause, replayed: false };
 }
 
 export type SendAttempt<Row> = (
@@ -46,6 +48,7 @@ export async function settleRows<Row extends { id: string }>(
     }
   };
   const settlePart = async (part: readonly Row[], attempts: AttemptSchedule): Promise<void> => {
+    let refusal: string | undefined;
     for await (const msLeft of attempts) {
       try {
         const answers = await sendAttempt(part, msLeft, recordAnswer);
@@ -55,6 +58,7 @@ export async function settleRows<Row extends { id: string }>(
         }
       } catch (error) {
         if (error instanceof ApiError) {
+          refusal = error.message;
           await handleRefusal(part, error, msLeft);
           break;
         }
@@ -66,7 +70,7 @@ export async function settleRows<Row extends { id: string }>(
     }
     for (const row of part.filter((row) => openRows.delete(row))) {
       const shedResult = doubtfulRows.has(row) ? undefined : shedResults.get(row);
-      reportResult(row, shedResult ?? createTimeoutResult(row.id));
+      reportResult(row, shedResult ?? createUnknownResult(row.id, refusal));
     }
   };
   const handleRefusal = async (part: readonly Row[], error: ApiError, msLeft: number) => {

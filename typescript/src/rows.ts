@@ -4,7 +4,7 @@ import { ApiError } from "./errors.js";
 import { SHAPES } from "./generated/routes.js";
 import { decodeJson, encodeJson } from "./json.js";
 import { createRequest } from "./request.js";
-import { createTimeoutResult, isUnsettled, type SendAttempt, settleRows } from "./resend.js";
+import { createUnknownResult, isUnsettled, type SendAttempt, settleRows } from "./resend.js";
 import type { Transport } from "./transport.js";
 import type { AccountId, AccountReference, Schemas, TransferResult, WaitOptions } from "./types.js";
 
@@ -100,15 +100,18 @@ export class RowSender {
       json: encodeJson(it),
     }));
     const results = new Map<Row, TransferResult>();
+    let detail: string | undefined;
     try {
       for (const batch of splitRows(rows)) {
         await this.sendBatch(operation, options, batch, (row, result) => results.set(row, result));
       }
     } catch (error) {
       if (results.size === 0) throw error;
+      const cause = error instanceof Error ? error.message : String(error);
+      detail = `the request that starts at index ${results.size} got ${cause}`;
     }
     return rows.map(
-      (row) => results.get(row) ?? this.recordResult(row, createTimeoutResult(row.id)),
+      (row) => results.get(row) ?? this.recordResult(row, createUnknownResult(row.id, detail)),
     );
   }
 

@@ -18,7 +18,10 @@ export type AccountReference =
   AccountId | `issuer${string}` | `recovery${string}` | `fees:${string}`;
 
 export type Transfer = Input<Schemas["NewPayment"]>;
-export type TransferResult = Schemas["TransferResult"];
+export type TransferResult = Schemas["TransferResult"] & {
+  /** With the reason `refused`: the node's error, if this client has it. */
+  detail?: string;
+};
 
 export interface WaitOptions {
   /** Defaults to "saved". */

@@ -121,6 +121,8 @@ class TransferResult(Struct, frozen=True, gc=False):
     # With the status `held`: the hold's current state, and its expiry while it is open.
     state: HoldState | str | None = None
     expires_at_ms: int | None = None
+    # With the reason `refused`: the node's error, if this client has it.
+    detail: str | None = None
 
     @property
     def is_paid(self) -> bool:

@@ -60,10 +60,12 @@ class Settlement:
                 self._report_outcome(index, result)
 
     async def settle_indexes(self, indexes: list[int], attempts: AttemptSchedule) -> None:
+        refusal: str | None = None
         async for seconds_left in attempts:
             try:
                 answers = await self._send_attempt(indexes, seconds_left)
             except ApiError as error:
+                refusal = str(error)
                 if self._report_outcome is None:
                     if not self.results and not self._doubtful_indexes:
                         raise
@@ -92,5 +94,6 @@ class Settlement:
                 break
         for index in indexes:
             shed_result = None if index in self._doubtful_indexes else self._shed_results.get(index)
-            timeout_result = TransferResult(self._ids[index], "unknown", "timeout")
-            self._record_result(index, shed_result or timeout_result)
+            reason = "timeout" if refusal is None else "refused"
+            unknown_result = TransferResult(self._ids[index], "unknown", reason, detail=refusal)
+            self._record_result(index, shed_result or unknown_result)

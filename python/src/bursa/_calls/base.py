@@ -7,6 +7,8 @@ from dataclasses import replace
 from itertools import islice
 from typing import TypeVar
 
+from msgspec import json
+
 from bursa._errors import ApiError, UnavailableError
 from bursa._models import Account, AccountReference
 from bursa._transport import Request, Transport
@@ -91,3 +93,11 @@ def split_batches(items: Iterable[T], length: int) -> Iterator[list[T]]:
     iterator = iter(items)
     while batch := list(islice(iterator, length)):
         yield batch
+
+
+def validate_batches(batches: Iterable[list[T]]) -> list[list[T]]:
+    """Raise the errors of the caller's iterator and values now, instead of after a write."""
+    validated = list(batches)
+    for batch in validated[1:]:
+        json.encode(batch)
+    return validated

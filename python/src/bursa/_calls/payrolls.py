@@ -8,10 +8,10 @@ from uuid import UUID
 
 from msgspec import Struct
 
-from bursa._calls.base import BaseCalls, get_account_path, split_batches
+from bursa._calls.base import BaseCalls, get_account_path, split_batches, validate_batches
 from bursa._calls.statements import _format_time
 from bursa._errors import ApiError, UnavailableError
-from bursa._transport import Request
+from bursa._transport import Request, create_unknown_outcome
 
 PayrollState = Literal["draft", "scheduled", "paying", "complete", "cancelled"]
 PayrollOverride = Literal[
@@ -104,13 +104,31 @@ class PayrollCalls(BaseCalls):
     async def upload_payroll_rows(
         self, payer: int, batch: str, rows: Iterable[PayrollRow], *, first_page: int = 0
     ) -> int:
-        """Replace the draft's pages from `first_page` on. Return the number of the next page."""
-        page, query = first_page, await self._create_precondition(payer, batch)
-        for page_rows in split_batches(rows, PAGE_LENGTH):
+        """Replace the draft's pages from `first_page` on. Return the number of the next page.
+
+        Later pages are emptied while the draft has more rows than its `row_count`.
+        """
+        if not (pages := validate_batches(split_batches(rows, PAGE_LENGTH))):
+            return first_page
+        query = await self._create_precondition(payer, batch)
+
+        async def store_page(page: int, page_rows: list[PayrollRow]) -> Payroll:
             path = f"{_get_payroll_path(payer, batch)}/rows/{page}"
-            await self._transport.send(Request("PUT", path, {"rows": page_rows}, query), Payroll)
-            page += 1
-        return page
+            request = Request("PUT", path, {"rows": page_rows}, query)
+            try:
+                return await self._transport.send(request, Payroll)
+            except ApiError as error:
+                if page > first_page:
+                    raise create_unknown_outcome(request, error) from error
+                raise
+
+        for page, page_rows in enumerate(pages, first_page):
+            payroll = await store_page(page, page_rows)
+        while (count := payroll.uploaded_count) > payroll.row_count:
+            payroll = await store_page(page := page + 1, [])
+            if payroll.uploaded_count == count:
+                break
+        return first_page + len(pages)
 
     async def commit_payroll(
         self, payer: int, batch: str, *, overrides: Iterable[PayrollOverride] = ()

@@ -8,7 +8,7 @@ from uuid import UUID
 
 from msgspec import Struct, json
 
-from bursa._calls.base import BaseCalls, split_batches
+from bursa._calls.base import BaseCalls, split_batches, validate_batches
 from bursa._errors import ApiError
 from bursa._models import AccountReference, Transaction, TransferResult, Wait
 from bursa._resend import ReportOutcome, Settlement, settle_transfers
@@ -50,15 +50,15 @@ class RowCalls(BaseCalls):
         self, path: str, key: str, rows: Iterable[Row], wait: Wait
     ) -> list[TransferResult]:
         results: list[TransferResult] = []
-        batches = _split_rows(rows)
-        for batch in batches:
+        for batch in (batches := iter(validate_batches(_split_rows(rows)))):
             try:
                 results += await self._send_batch(path, key, wait, batch)
-            except ApiError:
+            except ApiError as error:
                 if not results:
                     raise
+                detail = f"the request that starts at index {len(results)} got {error}"
                 for row in chain(batch, chain.from_iterable(batches)):
-                    results.append(TransferResult(row.id, "unknown", "timeout"))
+                    results.append(TransferResult(row.id, "unknown", "refused", detail=detail))
                     self._record_result(row.payer, results[-1])
         return results
 

@@ -58,7 +58,8 @@ class TransferCalls(RowCalls):
         """Send any number of transfers, and return one result for each, in order.
 
         The timeout applies to each batch of 16,384. `ApiError` means that nothing was saved. A
-        refusal that follows other results ends the call with the remaining ones `unknown`.
+        refusal that follows other results ends the call with the remaining ones `unknown`, whose
+        `reason` is `refused` and whose `detail` is the error.
         """
         return await self._send_rows("/v1/transfers", "transfers", transfers, wait)
 
