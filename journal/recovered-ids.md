@@ -25,7 +25,8 @@ report is then final. The barrier to version 9 commits what the leader had heard
 
 `restores/N` is created only if it is absent, so concurrent restores get different ranges. The clock is now only a lower bound, for the recoveries that the lost
 cluster made after the backup. The distance to it stays a whole number of steps, so restores from two copies of a store still differ by the clock, as they did.
-`restore` reads each checkpoint twice, because one id must be above those of all shards before any shard is written.
+The first version read each checkpoint twice, to find one id above those of all shards. The test of a slow store showed that cost. A shard whose ids are too high for the
+reservation now makes another.
 
 15 digits hold about 420 such restores. Reusing the oldest range would never refuse, but would issue ids twice without a word. So `restore` refuses, and drills
 pass `--without-reservation`, which a read-only store needs too.

@@ -1,16 +1,15 @@
 //! Reserves the account ids of a restored cluster in the backup store.
 //!
 //! Two restores of one backup have the same input, so only a record outside it can keep their ids
-//! apart. The object `restores/N` holds the first id of the store's Nth restore, in decimal.
+//! apart. The object `restores/N` holds the first id of the store's Nth reservation, in decimal.
 
 use std::io::ErrorKind;
+use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use bursa_protocol::{AccountId, FIRST_ASSET_ID_END, RECOVERY_ID_STEP, Time};
 use bursa_storage::{ObjectStore, StorageError};
-use rayon::prelude::*;
 
-use crate::manifest::Manifest;
 use crate::store::BackupStore;
 
 const DIRECTORY: &str = "restores";
@@ -21,26 +20,34 @@ const RESERVED_ID_COUNT: u64 = 2 * RECOVERY_ID_STEP;
 /// The first id of 16 digits, which a spreadsheet rounds.
 const EXACT_ID_END: AccountId = 10_u64.pow(15);
 
-/// Returns the first new account id of a cluster that is restored from `manifest`.
-pub fn reserve_account_ids(
-    store: &BackupStore,
-    manifest: &Manifest,
-    now: Time,
-) -> anyhow::Result<AccountId> {
-    let read_id_end = |shard| {
-        let checkpoint = store.inspect_checkpoint(manifest, shard);
-        let checkpoint = checkpoint.with_context(|| format!("cannot restore shard {shard}"))?;
-        anyhow::Ok(checkpoint.ledger.get_account_id_end())
-    };
-    let id_ends = (0..manifest.ledger.shard_count).into_par_iter().map(read_id_end);
-    let id_end =
-        crate::create_reader_pool()?.install(|| id_ends.try_reduce(|| 0, |a, b| Ok(a.max(b))))?;
-    write_reservation(&*store.store, id_end, now.get_recovery_account_id()).with_context(|| {
-        format!(
-            "cannot reserve account ids in {} (if it is read-only, pass --without-reservation)",
-            store.url
-        )
-    })
+/// The shards of one restore share a reservation, unless one's ids are too high for it.
+pub struct AccountIdReserver<'a> {
+    store: &'a BackupStore,
+    clock_id: AccountId,
+    /// That of the latest reservation, or zero.
+    first_id: Mutex<AccountId>,
+}
+
+impl<'a> AccountIdReserver<'a> {
+    pub fn new(store: &'a BackupStore, now: Time) -> Self {
+        Self { store, clock_id: now.get_recovery_account_id(), first_id: Mutex::new(0) }
+    }
+
+    /// Returns the first new account id of a restored shard whose ids are below `id_end`.
+    pub(crate) fn reserve_ids(&self, id_end: AccountId) -> anyhow::Result<AccountId> {
+        let mut first_id = self.first_id.lock().expect("a reservation has panicked");
+        if *first_id < id_end + RECOVERY_ID_STEP {
+            let result = write_reservation(&*self.store.store, id_end, self.clock_id);
+            *first_id = result.with_context(|| {
+                format!(
+                    "cannot reserve account ids in {} (if it is read-only, pass \
+                     --without-reservation)",
+                    self.store.url
+                )
+            })?;
+        }
+        Ok(*first_id)
+    }
 }
 
 /// `id_end` is above the backup's ids, and `clock_id` above those that recoveries took from the clock.
@@ -66,7 +73,7 @@ fn write_reservation(
         };
         ensure!(
             first_id + RESERVED_ID_COUNT < id_limit,
-            "{number} restores have used up the account ids below {id_limit}. Delete the newest \
+            "{number} reservations have used up the account ids below {id_limit}. Delete the newest \
              objects in {DIRECTORY}/, as far as they belong to drills"
         );
         number += 1;
@@ -110,6 +117,15 @@ mod tests {
             assert!(first_id >= previous_id.max(id_end).max(clock_id) + RESERVED_ID_COUNT);
             previous_id = first_id;
         }
+    }
+
+    #[test]
+    fn shards_share_a_reservation_unless_their_ids_are_too_high_for_it() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = BackupStore::open(&format!("file://{}", directory.path().display())).unwrap();
+        let reserver = AccountIdReserver::new(&store, Time::default());
+        let ids = [9, 500, CLOCK_ID].map(|id_end| reserver.reserve_ids(id_end).unwrap());
+        assert!(ids[0] == ids[1] && ids[2] >= CLOCK_ID + RESERVED_ID_COUNT, "{ids:?}");
     }
 
     #[test]

@@ -17,7 +17,7 @@ mod restore;
 mod store;
 mod verify;
 
-pub use account_ids::reserve_account_ids;
+pub use account_ids::AccountIdReserver;
 pub use archive_move::complete_archive_copy;
 pub use create::{create_backup, record_backup};
 pub use cut::UploadFailure;

@@ -3,22 +3,23 @@
 use std::sync::Arc;
 
 use anyhow::Context;
-use bursa_protocol::{AccountId, Audit, AuditCapture, ClusterMap, NodeId, ShardId};
+use bursa_protocol::{Audit, AuditCapture, ClusterMap, NodeId, ShardId};
 use bursa_storage::Disk;
 use rayon::prelude::*;
 
+use crate::account_ids::AccountIdReserver;
 use crate::manifest::Manifest;
 use crate::store::BackupStore;
 
 /// Writes each shard to the disks of the nodes that `map` places it on, and its archived history to
 /// the archive of `map`, if there is one. Returns the totals at the cut.
 ///
-/// Without a reserved `first_account_id`, each shard chooses one as after a recovery.
+/// Without a `reserver`, each shard chooses its new account ids as after a recovery.
 pub fn restore_shards(
     store: &BackupStore,
     manifest: &Manifest,
     map: &ClusterMap,
-    first_account_id: Option<AccountId>,
+    reserver: Option<&AccountIdReserver>,
     open_disk: impl Fn(NodeId) -> anyhow::Result<Arc<dyn Disk>> + Sync,
 ) -> anyhow::Result<Audit> {
     let archive = map.archive.as_ref().map(|it| bursa_archive::open_store(&it.url)).transpose()?;
@@ -28,6 +29,8 @@ pub fn restore_shards(
             nodes.map(|&node| Ok((node, open_disk(node)?))).collect::<anyhow::Result<Vec<_>>>()?;
         let checkpoint = store.read_checkpoint(manifest, shard, disks[0].1.clone())?;
         let capture = checkpoint.ledger.capture_audit();
+        let id_end = checkpoint.ledger.get_account_id_end();
+        let first_account_id = reserver.map(|it| it.reserve_ids(id_end)).transpose()?;
         checkpoint.restore(map, shard, &disks, archive.as_deref(), first_account_id)?;
         Ok(capture)
     };

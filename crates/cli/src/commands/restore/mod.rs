@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context as _, ensure};
-use bursa_backup::{BackupStore, LaterHistory, Manifest, reserve_account_ids, restore_shards};
+use bursa_backup::{AccountIdReserver, BackupStore, LaterHistory, Manifest, restore_shards};
 use bursa_client::Currency;
 use bursa_protocol::{Audit, Time, TokenInfo};
 use bursa_server::{
@@ -127,9 +127,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         init_cluster_with(&options, &kept_tokens, manifest.settings, |map, open_disk| {
             let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             let now = Time { unix_ms, ..Time::default() };
-            let reserve_ids = || reserve_account_ids(&store, &manifest, now);
-            let first_id = (!arguments.without_reservation).then(reserve_ids).transpose()?;
-            let audit = restore_shards(&store, &manifest, map, first_id, open_disk)?;
+            let reserver =
+                (!arguments.without_reservation).then(|| AccountIdReserver::new(&store, now));
+            let audit = restore_shards(&store, &manifest, map, reserver.as_ref(), open_disk)?;
             persist_export().map(|()| Some(audit))
         })
     };
