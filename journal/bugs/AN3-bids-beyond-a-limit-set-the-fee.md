@@ -8,4 +8,4 @@
 - **Cost:** A waiting transfer is 8 bytes larger. An uncontended transfer does no new lookup. A transaction with a cross-shard leg allocates a list of its payers.
 - **What remains:** Demand is counted by destination, and apart for transfers and transactions, so funds for one transfer can count once in each.
 - **Test:** `amounts_that_exceed_a_spending_limit_together_set_no_price` and the tests that end in `are_no_demand`, in the ledger's `fees.rs`.
-  The simulator's runs with assets draw floods with such bids, and `a_bid_beyond_a_spending_limit_that_sets_the_price` checks that its checker finds the bug.
+  The simulator's runs with assets draw floods with such bids. 5 of 200 such seeds found the injected bug, and 2 with longer floods, so `a_bid_beyond_a_spending_limit_that_sets_the_price` scripts it.

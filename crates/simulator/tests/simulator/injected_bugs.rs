@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bursa_ledger::{InjectedBug, set_injected_bug};
 use bursa_memory_storage::MemoryDisk;
-use bursa_protocol::{ReplicaStatus, Role, Wait};
+use bursa_protocol::{DebitLimits, LedgerOperation, Operation, ReplicaStatus, Role, Wait};
 use bursa_replica::create_state;
 use bursa_simulator::DataLossScenario::*;
 use bursa_simulator::Focus::{self, DataLoss, Faults};
@@ -63,22 +63,44 @@ fn a_limit_that_ignores_unapplied_payments() {
     assert_detected_with(Some(InjectedBug::UnappliedSpendingIgnored), overrides, &["limits"]);
 }
 
-/// Other faults end most floods before their auctions.
-#[track_caller]
-fn assert_wrong_fee_detected(bug: InjectedBug) {
-    let (shard_count, focus) = (Some(2), Some(Faults(&["faults/slow history reads"])));
-    let overrides = SeedOverrides { has_assets: true, shard_count, focus, ..Default::default() };
-    assert_detected_with(Some(bug), overrides, &["fees"]);
-}
-
-#[test]
-fn a_bid_beyond_a_spending_limit_that_sets_the_price() {
-    assert_wrong_fee_detected(InjectedBug::BidBeyondLimitSetsPrice);
-}
-
 #[test]
 fn a_bid_that_sets_the_price_and_wins_the_next_auction() {
-    assert_wrong_fee_detected(InjectedBug::WaitingBidSetsPrice);
+    // Other faults end most floods before their auctions.
+    let (shard_count, focus) = (Some(2), Some(Faults(&["faults/slow history reads"])));
+    let overrides = SeedOverrides { has_assets: true, shard_count, focus, ..Default::default() };
+    assert_detected_with(Some(InjectedBug::WaitingBidSetsPrice), overrides, &["fees"]);
+}
+
+/// Floods shard 1 with low bids, beside a payer whose limit allows 5 of its 200 high bids. Returns
+/// the promise that the checker finds broken.
+fn run_flood_with_limited_payer(bug: Option<InjectedBug>) -> Option<&'static str> {
+    set_injected_bug(bug);
+    let mut scenario = Scenario::new(2, 3);
+    let result = (0..150).try_for_each(|round| {
+        if round == 50 {
+            let limits = DebitLimits([None, Some(5)]);
+            let operation = LedgerOperation::SetLimits { account: 2, version: 0, limits };
+            scenario.send(0, Operation::Ledger(operation));
+        }
+        // The first 85 fill one auction, so that the limit lasts until the last one of the 200.
+        let high_bids = [(4, 85, 1_000), (2, 200, 500)].into_iter().filter(|_| round == 90);
+        for (from, count, max_fee) in high_bids.chain([(0, 64, 10)]) {
+            let mut transfers = scenario.create_transfers(from, 1, count);
+            transfers.iter_mut().for_each(|it| (it.amount, it.max_fee) = (1, max_fee));
+            scenario.send_transfers(&transfers, Wait::Saved);
+        }
+        scenario.run_for(BLOCK_INTERVAL / 10)
+    });
+    set_injected_bug(None);
+    result.err().map(|violation| violation.promise)
+}
+
+/// About one seed in 40 finds it, so this one is scripted.
+#[test]
+fn a_bid_beyond_a_spending_limit_that_sets_the_price() {
+    let bug = InjectedBug::BidBeyondLimitSetsPrice;
+    assert_eq!(run_flood_with_limited_payer(Some(bug)), Some("fees"));
+    assert_eq!(run_flood_with_limited_payer(None), None);
 }
 
 #[test]
