@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::closures::ClosureStep;
 use crate::heights::HeightUpdate;
+use crate::holds::rejected_captures::RejectedCapture;
 use crate::ledger::RecoveryStep;
 use crate::pair::{Halt, Window};
 use crate::payroll::{BatchKey, BatchUpdate, Cutoffs};
@@ -143,6 +144,8 @@ pub enum AccountUpdate {
         account: AccountId,
         limits: DebitLimits,
     },
+    /// Has no effect if a later record of the entry has ended the hold.
+    RejectCapture(RejectedCapture),
 }
 
 /// Ends the open block.

@@ -32,6 +32,7 @@ pub use self::savepoint::Savepoint;
 pub use self::speculative_state::{EntryEffects, SpeculativeState};
 pub use self::spending::EntrySpending;
 use crate::holds::decide::EntryHolds;
+use crate::holds::rejected_captures::reject_capture;
 use crate::leader::requests::OpenRequests;
 use crate::ledger::Ledger;
 use crate::payroll::claims::EntryClaims;
@@ -219,6 +220,11 @@ impl<'a> EntryBuilder<'a> {
                 if reason == RejectReason::AccountFrozen =>
             {
                 return self.refuse(attempt, RetryReason::AccountFrozen, 0);
+            }
+            Role::Transaction { hold_ending: Some(_), .. }
+                if reason == RejectReason::UnknownAccount =>
+            {
+                return reject_capture(self, context);
             }
             Role::Capture { .. } | Role::Transaction { hold_ending: Some(_), .. } => {}
             // A run waits for the same reason, with or without a reservation.

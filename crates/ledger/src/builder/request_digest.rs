@@ -37,6 +37,12 @@ impl EntryBuilder<'_> {
         }
         details
     }
+
+    /// Returns the digest of the legs of a capture, and of the memo that it would pay with.
+    pub fn compute_capture_digest(&self, context: &TransferContext) -> u64 {
+        let legs = self.requests.get_details(context.attempt.slot).map(|it| &it.legs);
+        hash_value(&(legs, context.details.map(Details::get_memo)))
+    }
 }
 
 /// A collision could let a resent capture exceed its hold, so the hash is cryptographic.

@@ -25,6 +25,7 @@ impl Ledger {
             ensure!(self.holds.insert_hold(from, id, hold), "{record:?} repeats an open hold");
         } else {
             let hold = self.holds.remove_hold(from, id);
+            self.rejected_captures.remove_hold(from, id);
             let is_open = hold.is_some_and(|hold| (hold.to, hold.amount) == (to, amount));
             ensure!(is_open, "{record:?} ends {hold:?}");
         }

@@ -6,6 +6,7 @@
 use bursa_protocol::*;
 use hashbrown::HashMap;
 
+use super::rejected_captures::{RejectedCaptures, is_capture_rejected};
 use super::{HoldRecords, OpenHold};
 use crate::StateSize;
 use crate::accounts::PRELOAD_LENGTH;
@@ -30,6 +31,7 @@ pub struct EntryHolds {
     /// The room for the records that no queue counts: expiries, loans, and the first of a capture's two.
     pub spare_record_count: usize,
     pub created: CreatedHolds,
+    pub rejected_captures: RejectedCaptures,
     /// How many more the fullest of the shard's nodes can take. `None` is no limit.
     pub node_free_count: Option<u64>,
 }
@@ -151,16 +153,24 @@ pub fn deduplicate_holds<'a>(
         if action == HoldAction::Create && builder.has_request_digests() {
             details.request_digest = Some(Hold::from_row(attempt.transfer).expires_in_ms);
         }
-        let mut decide =
-            |builder: &mut EntryBuilder<'a>, transfer, details: &Details, role: Role| {
-                if builder.is_full() {
-                    return builder.refuse(&attempt, RetryReason::Congested, 0);
-                }
-                let is_capture = action == HoldAction::Capture;
-                let details = (!details.is_empty()).then_some(Details { is_capture, ..*details });
-                let (attempt, details) = (Attempt { transfer, ..attempt }, details.as_ref());
-                decide(builder, index, &TransferContext { attempt, key: *id.key, details, role });
-            };
+        let mut decide = |builder: &mut EntryBuilder<'a>,
+                          transfer,
+                          details: &Details,
+                          role: Role| {
+            if builder.is_full() {
+                return builder.refuse(&attempt, RetryReason::Congested, 0);
+            }
+            let is_capture = action == HoldAction::Capture;
+            let details = (!details.is_empty()).then_some(Details { is_capture, ..*details });
+            let (attempt, details) = (Attempt { transfer, ..attempt }, details.as_ref());
+            let context = TransferContext { attempt, key: *id.key, details, role };
+            if matches!(role, Role::Transaction { .. }) && is_capture_rejected(builder, &context) {
+                let reason = RejectReason::UnknownAccount;
+                return builder
+                    .report_unsaved(&attempt, TransferResult::Rejected { reason, replayed: true });
+            }
+            decide(builder, index, &context);
+        };
         let has_legs = details.leg.is_some();
         if has_legs
             && let Some(hold_ending) = find_captured_hold(builder, &attempt.transfer, &details, id)

@@ -2,6 +2,7 @@
 
 mod apply;
 pub mod decide;
+pub mod rejected_captures;
 mod state;
 
 pub use self::state::{HoldRecords, Holds, OpenHold};

@@ -45,7 +45,9 @@ use crate::builder::{
 };
 use crate::closures::decide::{BLOCK_STEPS_MAX, ClosureCoordinator};
 use crate::early_credits::{EarlyCredits, ResultReader};
-use crate::entry::{Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry};
+use crate::entry::{
+    AccountUpdate, Header, NO_DIGEST, PairUpdate, SECTION_LENGTH_MAX, encode_entry,
+};
 use crate::holds::decide::{EntryHolds, expire_holds};
 use crate::ledger::Ledger;
 use crate::message::{Body, Feedback, PairMessage};
@@ -644,6 +646,8 @@ impl Leader {
         self.sender.finish_entry(&mut builder, header);
         std::mem::take(&mut builder.claims).prepend_updates(&mut header.account_updates);
         let updates = &mut header.account_updates;
+        let rejected_captures = std::mem::take(&mut builder.holds.rejected_captures);
+        updates.extend(rejected_captures.into_captures().map(AccountUpdate::RejectCapture));
         self.payroll_scheduler.plan_progress(ledger, builder.requests, updates);
         if header.seal.is_some() {
             payroll::runs::decide::plan_seal(ledger, header, now);

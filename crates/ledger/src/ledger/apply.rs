@@ -232,6 +232,11 @@ impl Ledger {
             AccountUpdate::RepayDebt { account, amount } => {
                 records.push(self.repay_debt(account, amount)?)
             }
+            AccountUpdate::RejectCapture(capture) => {
+                if self.holds.find_hold(capture.from, capture.id).is_some() {
+                    self.rejected_captures.insert_capture(capture);
+                }
+            }
             AccountUpdate::Closure(ref step) => self.apply_closure_step(step, records)?,
             AccountUpdate::Recovery(ref step) => self.apply_recovery_step(step, records)?,
         }

@@ -27,6 +27,7 @@ use crate::closures::Closures;
 use crate::debts::Debts;
 use crate::heights::Heights;
 use crate::holds::Holds;
+use crate::holds::rejected_captures::RejectedCaptures;
 use crate::leader::shard_set::ShardSet;
 use crate::limits::Limits;
 use crate::message::{Body, Delivery, PairMessage};
@@ -53,6 +54,7 @@ pub struct Ledger {
     pub(crate) incoming: PairTable<Incoming>,
     pub(crate) backlogs: Backlogs,
     pub(crate) holds: Holds,
+    pub(crate) rejected_captures: RejectedCaptures,
     pub(crate) progress: Progress,
     pub(crate) audit: AuditState,
     recovery: RecoveryState,
@@ -115,6 +117,7 @@ impl Ledger {
             incoming: PairTable::new((0..config.shard_count).map(create_incoming)),
             backlogs: Backlogs::default(),
             holds: Holds::default(),
+            rejected_captures: RejectedCaptures::default(),
             progress: Progress {
                 digest: fold_checksum(0, crc32fast::hash(&identity).into()),
                 ..Progress::default()

@@ -225,6 +225,7 @@ impl Ledger {
             | AccountUpdate::ExpirePayrollState(_)
             | AccountUpdate::AddAsset { .. }
             | AccountUpdate::SetLimits { .. }
+            | AccountUpdate::RejectCapture(_)
             | AccountUpdate::AdvanceFreezeVersion { .. } => false,
             AccountUpdate::Closure(step) => step.has_record(),
             AccountUpdate::Create { .. }
@@ -248,6 +249,7 @@ impl Ledger {
             AccountUpdate::Recovery(_)
             | AccountUpdate::PayrollBatch(..)
             | AccountUpdate::SetLimits { .. }
+            | AccountUpdate::RejectCapture(_)
             | AccountUpdate::AdvanceFreezeVersion { .. } => true,
             // A recovery that keeps the event can remove the external id.
             AccountUpdate::Create { external_id } => !external_id.is_empty(),

@@ -19,6 +19,7 @@ use super::{AuditState, Ledger, Progress};
 use crate::accounts::PeerAssetAccounts;
 use crate::closures::Closures;
 use crate::holds::Holds;
+use crate::holds::rejected_captures::RejectedCaptures;
 use crate::payroll::PayrollBatches;
 use crate::receipt_details::ReceiptDetails;
 
@@ -43,6 +44,7 @@ enum SnapshotSection {
     PeerAssetAccounts,
     ReplacedClosures,
     PayrollTokens,
+    RejectedCaptures,
 }
 
 impl SnapshotSection {
@@ -64,6 +66,7 @@ impl SnapshotSection {
         Self::PeerAssetAccounts,
         Self::ReplacedClosures,
         Self::PayrollTokens,
+        Self::RejectedCaptures,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -82,6 +85,7 @@ impl SnapshotSection {
             Self::PeerAssetAccounts => PeerAssetAccounts::FIRST_VERSION,
             Self::ReplacedClosures => Closures::REMOVAL_VERSION,
             Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
+            Self::RejectedCaptures => RejectedCaptures::FIRST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
             Self::PayrollTokens => bursa_protocol::RUN_TOKEN_VERSION,
@@ -194,6 +198,7 @@ impl Ledger {
             SnapshotSection::SpendingLimits => encode_value(&self.spending_limits, output),
             SnapshotSection::Holds => self.holds.encode(output),
             SnapshotSection::HoldLifetimes => self.holds.encode_lifetimes(output),
+            SnapshotSection::RejectedCaptures => encode_value(&self.rejected_captures, output),
             SnapshotSection::HoldMemos => self.holds.encode_memos(output),
             SnapshotSection::ReceiptDetails => {
                 for (outgoing, incoming) in self.outgoing.iter().zip(self.incoming.iter()) {
@@ -233,6 +238,7 @@ impl Ledger {
             SnapshotSection::SpendingLimits => self.spending_limits = take_value(input)?,
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,
             SnapshotSection::HoldLifetimes => self.holds.decode_lifetimes(input)?,
+            SnapshotSection::RejectedCaptures => self.rejected_captures = take_value(input)?,
             SnapshotSection::HoldMemos => self.holds.decode_memos(input)?,
             SnapshotSection::ReceiptDetails => {
                 for peer in 0..self.outgoing.len() {
