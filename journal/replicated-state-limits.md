@@ -4,3 +4,35 @@
 
 Payroll batches had a limit of 1 GiB per shard, and open holds one of about 2 million per shard. A node holds many
 shards, so neither bounded a node (EX3), and a floor per payer bypassed the first even within a shard (EX2).
+
+## The limits
+
+| Option | Why not |
+|---|---|
+| Divide a node's budget by the shard count, or by its replicas | With 64 shards on three nodes a payer would get 8 MiB, so a payroll of a million rows would be refused on an idle cluster. |
+| Let a leader count only its own node | That is exact only if every node holds every shard. A follower's other shards can have their leaders elsewhere. |
+| Derive the limit from the machine's memory | The same upload would pass or fail by placement. |
+| **A constant per node, which each node reports against** | Chosen |
+
+At each tick a node sums the state of its replicas, and sends what it has free to the nodes that share a shard with it.
+A leader decides with the least of the reports and its own, and the existing shares per payer apply to that room.
+Followers check nothing, so no entry applies differently, and state above a limit still opens.
+
+The reports are a tick old, so a node can pass its limit by what its shards accept in that time. Placement does not look
+at the sizes, so a rebuilt replica can take a node past its limit too. Its shards then refuse further growth. An
+unreachable node is left out, or a dead one would block uploads until its replicas had moved.
+
+One budget for both kinds would be tighter, but drafts of empty accounts could then block holds.
+
+## The snapshots
+
+Spooling an export to disk would keep a leader with a full disk from moving its replica. So the encoding is a rope in
+memory, which shares the buffers of payroll rows with the ledger, and has the rest in parts of 1 MiB. The decoder takes
+chunks and frees each. An install therefore writes its file from the decoded state. The bytes are those of 0.4.0.
+
+The first version shared only the payroll rows. With both limits filled, the leader aborted under a cap of 4 GiB when it
+exported: two million holds were cloned with their indexes, and then encoded into a buffer that doubled to 432 MiB. The
+clone now omits the indexes, and the holds are encoded in parts.
+
+Still copied once: the tables of balances and holds while a snapshot is encoded, the encoding of everything but payroll
+rows, a backup's checkpoint, which is one object, and a retained history.

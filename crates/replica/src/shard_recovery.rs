@@ -210,7 +210,8 @@ impl ShardRecovery {
         let write_state = move || -> Result<SnapshotHeader, StorageError> {
             let mut machine = StateMachine::from_copy(&store, shard, state)?;
             rewind.apply(&mut machine).map_err(io::Error::other)?;
-            write_snapshot(&*store.disk, shard, &header, Some(&machine.copy_state()))?;
+            machine
+                .lend_state(|state| write_snapshot(&*store.disk, shard, &header, Some(state)))?;
             Ok(header)
         };
         replica.run_file_job(move || FileOutcome::Recovery(write_state()));

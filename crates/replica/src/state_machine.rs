@@ -198,9 +198,21 @@ impl StateMachine {
         }
     }
 
+    /// Like [`Self::copy_state`], but moves the ledger to `use_state` and back instead of cloning it.
+    pub fn lend_state<E>(
+        self,
+        use_state: impl FnOnce(&StateCopy) -> Result<(), E>,
+    ) -> Result<Self, E> {
+        let Self { ledger, history, map, retaining_nodes, cuts } = self;
+        let state = StateCopy { ledger, history: history.get_view(), retaining_nodes, map };
+        use_state(&state)?;
+        let StateCopy { ledger, retaining_nodes, map, .. } = state;
+        Ok(Self { ledger, history, map, retaining_nodes, cuts })
+    }
+
     pub fn copy_state(&self) -> StateCopy {
         StateCopy {
-            ledger: self.ledger.clone(),
+            ledger: self.ledger.clone_for_snapshot(),
             history: self.history.get_view(),
             retaining_nodes: self.retaining_nodes.clone(),
             map: self.map.clone(),

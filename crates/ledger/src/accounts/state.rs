@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::columns::{Column, ColumnWriter};
-use bursa_protocol::wire::{DecodeError, StreamInput, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, RopeBuilder, StreamInput, encode_value, take_value};
 use bursa_protocol::*;
 use prefetch_index::prefetch_index;
 
@@ -308,9 +308,11 @@ impl Accounts {
         account
     }
 
-    pub fn encode(&self, output: &mut Vec<u8>) {
+    pub fn encode(&self, builder: &mut RopeBuilder) {
         let external_ids = &self.created.external_ids;
-        encode_value(&(self.fee_balance, self.issuer_balance, &self.frozen, external_ids), output);
+        let fields = (self.fee_balance, self.issuer_balance, &self.frozen, external_ids);
+        builder.encode_value(&fields, std::iter::empty());
+        let output = &mut builder.buffer;
         encode_value(&(self.table.get_ranges_by_offset(), self.get_index_end()), output);
         ColumnWriter::new(output).write_slice(&self.balances);
     }

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::hash::{Hash, Hasher};
+use std::iter;
+use std::sync::Arc;
 
-use bursa_protocol::wire::{DecodeError, StreamInput, encode_value, take_value};
+use bursa_protocol::wire::{DecodeError, RopeBuilder, StreamInput, encode_value, take_value};
 use bursa_protocol::{
     AccountId, Amount, HoldState, Memo, Record, RecordBatch, RecordKind, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Ledger;
 use crate::accounts::PRELOAD_LENGTH;
 use crate::dense_map::DenseMap;
 
@@ -24,13 +27,19 @@ pub struct Holds {
     open: DenseMap<HoldKey, OpenHold>,
     /// Derived from `open`.
     totals: DenseMap<AccountId, HoldTotal>,
-    /// Derived from `open`: the id, the payee and the payer. Time-ordered ids append to it.
-    payees: BTreeSet<((u64, u64), AccountId, AccountId)>,
-    /// Derived from `open`: the payer and the id. Ids compare faster as words than as bytes.
-    payers: BTreeSet<HoldKey>,
+    /// Derived from `open`. Shared, so that a clone for a snapshot need not copy them.
+    indexes: Arc<HoldIndexes>,
     /// Of those in `open` that have one.
     memos: DenseMap<HoldKey, Memo>,
     created_count: u64,
+}
+
+#[derive(Clone, Debug, Default)]
+struct HoldIndexes {
+    /// The id, the payee and the payer. Time-ordered ids append to it.
+    payees: BTreeSet<((u64, u64), AccountId, AccountId)>,
+    /// The payer and the id. Ids compare faster as words than as bytes.
+    payers: BTreeSet<HoldKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -132,14 +141,17 @@ impl Holds {
         first_id: TransferId,
     ) -> impl Iterator<Item = TransferId> {
         let range = (from, first_id.as_u64_pair())..=(from, (u64::MAX, u64::MAX));
-        self.payers.range(range).map(|&(_, (high, low))| TransferId::from_u64_pair(high, low))
+        self.indexes
+            .payers
+            .range(range)
+            .map(|&(_, (high, low))| TransferId::from_u64_pair(high, low))
     }
 
     /// Returns the creation of an open hold that has `id` and would pay `payee`.
     pub fn find_by_payee(&self, payee: AccountId, id: TransferId) -> Option<Record> {
         let words = id.as_u64_pair();
         let &(_, _, from) =
-            self.payees.range((words, payee, 0)..=(words, payee, AccountId::MAX)).next()?;
+            self.indexes.payees.range((words, payee, 0)..=(words, payee, AccountId::MAX)).next()?;
         Some(self.find_hold(from, id)?.to_record(HoldState::Held, from, id))
     }
 
@@ -184,16 +196,18 @@ impl Holds {
             (self.totals.get_or_insert(from, HoldTotal::default()), self.open.as_slice().len());
         (total.amount, total.count) = (total.amount.wrapping_add(hold.amount), total.count + 1);
         self.created_count += 1;
-        self.payees.insert((id.as_u64_pair(), hold.to, from));
-        self.payers.insert((from, id.as_u64_pair()));
+        let indexes = Arc::make_mut(&mut self.indexes);
+        indexes.payees.insert((id.as_u64_pair(), hold.to, from));
+        indexes.payers.insert((from, id.as_u64_pair()));
         self.open.get_or_insert((from, id.as_u64_pair()), hold);
         self.get_count() > count
     }
 
     pub fn remove_hold(&mut self, from: AccountId, id: TransferId) -> Option<OpenHold> {
         let hold = self.open.remove((from, id.as_u64_pair()))?;
-        self.payees.remove(&(id.as_u64_pair(), hold.to, from));
-        self.payers.remove(&(from, id.as_u64_pair()));
+        let indexes = Arc::make_mut(&mut self.indexes);
+        indexes.payees.remove(&(id.as_u64_pair(), hold.to, from));
+        indexes.payers.remove(&(from, id.as_u64_pair()));
         let total = self.totals.get_or_insert(from, HoldTotal::default());
         (total.amount, total.count) = (total.amount.wrapping_sub(hold.amount), total.count - 1);
         if total.count == 0 {
@@ -209,9 +223,8 @@ impl Holds {
         self.memos.trim_capacity(TRIMMED_LENGTH_MIN);
     }
 
-    pub fn encode(&self, output: &mut Vec<u8>) {
-        encode_value(&(self.created_count, self.get_count()), output);
-        self.open.as_slice().iter().for_each(|entry| encode_value(entry, output));
+    pub fn encode(&self, builder: &mut RopeBuilder) {
+        builder.encode_value(&(self.created_count, self.open.as_slice()), iter::empty());
     }
 
     pub fn decode(input: &mut StreamInput) -> Result<Self, DecodeError> {
@@ -227,12 +240,13 @@ impl Holds {
         Ok(Self { created_count, ..holds })
     }
 
-    pub fn encode_memos(&self, output: &mut Vec<u8>) {
-        encode_value(&self.memos.as_slice(), output);
+    pub fn encode_memos(&self, builder: &mut RopeBuilder) {
+        builder.encode_value(&self.memos.as_slice(), iter::empty());
     }
 
     pub fn decode_memos(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
-        for (key, memo) in take_value::<Vec<(HoldKey, Memo)>>(input)? {
+        for _ in 0..take_value::<usize>(input)? {
+            let (key, memo) = take_value(input)?;
             self.memos.get_or_insert(key, memo);
         }
         Ok(())
@@ -253,6 +267,15 @@ impl Holds {
 
     fn get_replicated_parts(&self) -> impl Eq + Hash {
         (self.open.as_slice(), self.memos.as_slice(), self.created_count)
+    }
+}
+
+impl Ledger {
+    /// Returns a clone without the indexes of the holds, which must only be encoded.
+    pub fn clone_for_snapshot(&self) -> Self {
+        let mut ledger = self.clone();
+        ledger.holds.indexes = Arc::default();
+        ledger
     }
 }
 

@@ -111,9 +111,9 @@ impl Ledger {
 
     /// Like [`Self::encode_snapshot`], without a copy of the rows of payrolls.
     pub fn build_snapshot(&self, builder: &mut RopeBuilder) {
+        encode_value(&(self.cluster_version, self.config, self.shard), &mut builder.buffer);
+        self.accounts.encode(builder);
         let output = &mut builder.buffer;
-        encode_value(&(self.cluster_version, self.config, self.shard), output);
-        self.accounts.encode(output);
         encode_value(&(&self.outgoing, &self.incoming, &self.progress, &self.audit), output);
         encode_value(&(&self.backlogs, &self.recovery), output);
         let sections = SnapshotSection::ALL.iter();
@@ -196,10 +196,10 @@ impl Ledger {
             }
             SnapshotSection::Assets => self.encode_assets(output),
             SnapshotSection::SpendingLimits => encode_value(&self.spending_limits, output),
-            SnapshotSection::Holds => self.holds.encode(output),
+            SnapshotSection::Holds => self.holds.encode(builder),
             SnapshotSection::HoldLifetimes => self.holds.encode_lifetimes(output),
             SnapshotSection::RejectedCaptures => encode_value(&self.rejected_captures, output),
-            SnapshotSection::HoldMemos => self.holds.encode_memos(output),
+            SnapshotSection::HoldMemos => self.holds.encode_memos(builder),
             SnapshotSection::ReceiptDetails => {
                 for (outgoing, incoming) in self.outgoing.iter().zip(self.incoming.iter()) {
                     encode_value(&(&outgoing.details, &incoming.details), output);

@@ -12,6 +12,9 @@ use super::Appender;
 /// A copy of a shorter buffer takes less memory than a reference to it.
 const SHARED_BYTES_MIN: usize = 128;
 
+/// A builder starts another buffer at this length, since one that grows is held twice while it moves.
+const PART_BYTES: usize = 1 << 20;
+
 /// A byte string in parts.
 #[derive(Clone, Debug, Default)]
 pub struct Rope {
@@ -21,7 +24,9 @@ pub struct Rope {
 
 #[derive(Default)]
 pub struct RopeBuilder {
-    /// Everything but the shared buffers. Callers may only append to it.
+    /// What precedes `buffer`.
+    parts: Vec<Bytes>,
+    /// Omits the shared buffers. Callers may only append to it.
     pub buffer: Vec<u8>,
     /// Each with the offset in `buffer` at which it belongs.
     shared: Vec<(usize, Bytes)>,
@@ -84,13 +89,18 @@ impl RopeBuilder {
             .expect("writing to a Vec cannot fail");
     }
 
-    pub fn build(self) -> Rope {
-        let (buffer, mut start) = (Bytes::from(self.buffer), 0);
-        let shared = self.shared.into_iter().chain([(buffer.len(), Bytes::new())]);
-        let parts = shared.flat_map(|(offset, shared)| {
+    pub fn build(mut self) -> Rope {
+        self.finish_buffer();
+        self.parts.into_iter().collect()
+    }
+
+    #[cold]
+    fn finish_buffer(&mut self) {
+        let buffer = Bytes::from(std::mem::take(&mut self.buffer).into_boxed_slice());
+        let (shared, mut start) = (self.shared.drain(..).chain([(buffer.len(), Bytes::new())]), 0);
+        self.parts.extend(shared.flat_map(|(offset, shared)| {
             [buffer.slice(std::mem::replace(&mut start, offset)..offset), shared]
-        });
-        parts.collect()
+        }));
     }
 }
 
@@ -110,6 +120,9 @@ impl Flavor for SharingAppender<'_> {
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if self.builder.buffer.len() >= PART_BYTES {
+            self.builder.finish_buffer();
+        }
         if bytes.len() >= SHARED_BYTES_MIN
             && let Some(&buffer) = self.buffers.get(&bytes.as_ptr_range())
         {
@@ -128,6 +141,19 @@ impl Flavor for SharingAppender<'_> {
 mod tests {
     use super::*;
     use crate::wire::encode_value;
+
+    #[test]
+    fn a_large_value_is_encoded_in_short_parts() {
+        let value = Vec::from_iter((0..500_000_u64).map(|index| (index << 40, index as u8)));
+        let (mut expected, mut actual) = (Vec::new(), Vec::new());
+        encode_value(&value, &mut expected);
+        let mut builder = RopeBuilder::default();
+        builder.encode_value(&value, std::iter::empty());
+        let rope = builder.build();
+        rope.append_to(&mut actual);
+        assert!(actual == expected);
+        assert!(rope.iter_parts().all(|part| part.len() < PART_BYTES + 16));
+    }
 
     #[test]
     fn a_rope_has_the_bytes_of_a_plain_encoding_and_shares_the_large_buffers() {

@@ -88,7 +88,9 @@ impl LocalReplica {
         self.run_file_job(move || {
             let result = StateMachine::from_rope(&store, shard, chunks.into_iter().collect());
             FileOutcome::Install(result.and_then(|machine| {
-                write_snapshot(&*store.disk, shard, &header, Some(&machine.copy_state()))?;
+                let machine = machine.lend_state(|state| {
+                    write_snapshot(&*store.disk, shard, &header, Some(state))
+                })?;
                 Ok((header, Box::new(machine)))
             }))
         });

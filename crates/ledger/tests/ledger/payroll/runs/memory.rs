@@ -49,10 +49,15 @@ fn a_snapshot_shares_the_rows_of_drafts_and_runs_and_is_decoded_from_its_parts()
     let page = DraftPage { total, rows: vec![7; 1 << 20].into() };
     cluster.send_action("bonus", RunAction::StoreDraftPage { index: 0, page, revision }).unwrap();
 
-    let mut builder = wire::RopeBuilder::default();
-    cluster.get_ledger(0).build_snapshot(&mut builder);
-    assert!(builder.buffer.len() < 10_000, "{} bytes are copied", builder.buffer.len());
-    let rope = builder.build();
+    let [rope, other_rope] = [(); 2].map(|()| {
+        let mut builder = wire::RopeBuilder::default();
+        cluster.get_ledger(0).build_snapshot(&mut builder);
+        builder.build()
+    });
+    let parts = rope.iter_parts().zip(other_rope.iter_parts());
+    let copies = parts.filter(|(part, other)| part.as_ptr() != other.as_ptr());
+    let copied_bytes: usize = copies.map(|(part, _)| part.len()).sum();
+    assert!(copied_bytes < 10_000, "{copied_bytes} bytes are copied");
     let length = rope.get_length();
     let ledger = wire::decode_stream(rope.into_parts(), length, |input| {
         bursa_ledger::Ledger::read_snapshot(cluster.config, 0, input)
