@@ -1,6 +1,7 @@
 //! One client's calls to the API, each recorded with its start, end and reply.
 
 mod assets;
+mod credits;
 mod month_end;
 mod payroll;
 mod wallet;
@@ -394,7 +395,9 @@ impl<'a> Session<'a> {
     pub fn record_calls(&mut self, start: Micros, calls: impl IntoIterator<Item = Call>) {
         let (end, node_index) = (self.get_time(), self.node_index);
         let operations = calls.into_iter().map(|call| Operation { start, end, node_index, call });
+        let first_index = self.operations.len();
         self.operations.extend(operations);
+        self.confirm_credits(first_index);
     }
 }
 

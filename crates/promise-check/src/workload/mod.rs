@@ -284,6 +284,9 @@ impl Client<'_, '_> {
             self.session.read_account(batch[0].to);
             self.session.look_up_transfer(batch[0].key());
         }
+        if matches!(outcomes[0], Outcome::Saved(_)) && self.rng.random_bool(0.05) {
+            self.session.follow_transfer(batch[0].key(), 10);
+        }
     }
 
     fn resolve_transfers(&mut self) {

@@ -182,7 +182,8 @@ impl Client<'_, '_> {
 
     fn send_new_payment(&mut self, payment: Payment) {
         self.workload.wallet.payments.add_entry(payment.clone());
-        self.session.send_payments(&[payment], "saved");
+        let wait = if self.rng.random_bool(0.3) { "credited" } else { "saved" };
+        self.session.send_payments(&[payment], wait);
     }
 
     /// Closes a new account while the other clients pay it and spend from it, then pays it again.
