@@ -36,3 +36,12 @@ clone now omits the indexes, and the holds are encoded in parts.
 
 Still copied once: the tables of balances and holds while a snapshot is encoded, the encoding of everything but payroll
 rows, a backup's checkpoint, which is one object, and a retained history.
+
+## Still open
+
+A follower that has state keeps it until the snapshot is installed, since it may yet be the best copy for a recovery.
+With 1 GiB of drafts and two million holds, that aborts it under a cap of 4 GiB. With one million it peaks at 3.2 GiB
+([figures](../docs/sizing.md#payrolls-and-holds)). Removing every other copy from the install did not suffice. A fix
+must drop the old state first and load it again after a failure, or decode one shard at a time into less memory.
+
+Accounts have no limit per node.
