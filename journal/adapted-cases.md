@@ -37,3 +37,14 @@ if response.status == 428:
     send_request(connection, method, url, *arguments, **options)
     response = get_response(connection)
 ```
+
+## TC3
+
+Its setup pays a transfer and a posting under one id, which now conflict. The copy creates them with 0.4.0, and runs the new binary from the restart on. The check is the same. It fails on 0.4.0, and passes on 0.5.0.
+
+```diff
+-    cluster = workspace.create_cluster(shards=1, accounts=1000, balance=10**9, block_interval_ms=100)
++    cluster = workspace.create_cluster(shards=1, accounts=1000, balance=10**9, block_interval_ms=100, binary=os.environ["BURSA_BINARY_DEFD1AAD"])
+     cluster.stop_all_nodes()
++    cluster.binary = workspace.binary
+```

@@ -406,7 +406,7 @@ A model that did not write it read this, and did not run it.
 
 ### One id is one request
 
-No other model has read these changes yet.
+A second model read these changes, and ran no mutations. Its verdicts follow the table.
 
 | Check | Change |
 |---|---|
@@ -415,6 +415,20 @@ No other model has read these changes yet.
 | `only_committed_savepoints_change_records_ids_and_balances` | It also expects a later payer's first record under that payer. |
 | The simulator's checks of holds and transfers | Another lifetime, and a transfer with the id of a rejected hold, must now conflict. |
 | The simulator's check of transactions | A third to a half of the load's resends, which were unchanged, now change a source, a leg or a lifetime. Their refusals are judged by `changed_resends.rs`. A later payer's cancel may be refused. |
+
+1. Justified, since the old test required the bug. It was the only one with a transfer and a posting under one id, which 0.4.0's data can still have, and where [a refund failed](bugs/TC3-refund-misses-indexed-posting.md). That has a test again.
+2. As strict. The bound by the hold matters only without a digest, and the new test is stricter with one.
+3. As strict. The expectation is still exact, for the first payer and for each later one.
+4. Stricter. Both read the lifetime from the product's own digest, so a missing digest passes there. The ledger's tests require it.
+5. Weaker in three ways. Any invalid-request error excused a later payer's cancel; it must now name that payer's first payer. A conflict is accepted whenever some other request has the id, and must agree with the other
+   answers only on a shard that has not recovered, for records with a digest. And the model accepts any `id_reserved` event. Only the ledger's tests cover these two.
+
+No other model has read the following changes.
+
+| Check | Change |
+|---|---|
+| `a_cancel_by_a_later_payer_stops_…` | It requires the typed error instead of its text. A new test requires the text at cluster version 8. |
+| `two_customers_of_one_shard_cannot_pay_together_…` and `a_restored_payment_recreates_the_lost_account_…` | They used a genesis account as a house account, which is [AN14](bugs/AN14-genesis-accounts-pay-with-any-group.md). They now create one, and require the same outcomes and amounts. |
 
 ### A payroll row of 0
 

@@ -37,6 +37,7 @@ The indexes already listed a later payer's payment under that payer, for refunds
 A transaction looks its id up under each payer that it names. A plain transfer still makes one lookup, and has one more predictable branch.
 
 These lookups are not gated on the cluster version, since they change no format. A recovery loses reservations as it loses rejections, and `resend` cannot repeat them.
+A second reading found [gaps in this binding](bugs/AN2-other-uses-of-a-later-payer.md), and one is open.
 
 ## A wrong guess
 

@@ -5,10 +5,11 @@ A model found these when it read [request digests](../request-digests.md). Their
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | A resend with a new first source got `id_conflict`, but its lookup got 404, and that source could then pay the id | The conflict left no record under the new first payer | It gets an `id_reserved` event that names the first use's payer | `a_conflict_under_a_later_payer_binds_…` |
+| The manual tells a caller with `id_conflict` to look the id up before it pays under a new one, and a later payer's lookup got 404 | A lookup found only first payers | From cluster version 9 the HTTP lookup follows the id to its first payer | `every_payer_that_gets_a_conflict_finds_…`, in `crates/cli/tests/cli/http/assets.rs` |
 | A recovery lost a later payer's posting. That payer paid it alone or cancelled it, and the transaction's resend paid it too. | A completion looked only at its own records | It stays `incomplete` if its records have a digest and any payer has another use of the id | `a_lost_posting_is_not_paid_after_…` |
 | A completed transaction left its id free for its unused sources | Only a new transaction reserved it | A completion does too | `a_resend_that_completes_a_transaction_binds_…` |
 
-They cost one event for a conflict that names a new first payer.
+They cost one event for a conflict that names a new first payer, and a second read for an HTTP lookup that finds nothing.
 
 ## Still open
 

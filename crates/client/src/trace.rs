@@ -162,6 +162,24 @@ impl Client {
         Ok(TraceOutcome::Found(trace.into()))
     }
 
+    /// Like [`Self::get_transfer`], but `account` may be any payer that a transaction has named.
+    /// The token must then be allowed to read the first payer too.
+    pub async fn look_up_transfer(
+        &self,
+        account: AccountId,
+        id: TransferId,
+    ) -> Result<Option<TransferStatus>, ClientError> {
+        if let Some(status) = self.get_transfer(account, id).await? {
+            return Ok(Some(status));
+        }
+        match self.find_id_owner(account, id).await {
+            Ok(Some(IdOwner::Payer(owner))) => self.get_transfer(owner, id).await,
+            // A `mint` token can look up only the issuer's own ids.
+            Ok(_) | Err(ClientError::Request(RequestError::Forbidden { .. })) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     async fn find_id_owner(
         &self,
         account: AccountId,

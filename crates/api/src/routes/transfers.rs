@@ -320,7 +320,7 @@ pub(super) async fn get_transfer(
     access: LookupAccess,
     Path(path): Path<TransferPath>,
 ) -> Result<axum::Json<ResultView>, Problem> {
-    let status = access.client.get_transfer(path.id.0, path.uuid).await?;
+    let status = access.client.look_up_transfer(path.id.0, path.uuid).await?;
     let status = status.ok_or_else(|| path.create_not_found())?;
     Ok(axum::Json(ResultView::new(path.uuid, status.result)))
 }

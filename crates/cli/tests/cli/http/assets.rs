@@ -246,6 +246,22 @@ fn a_token_cannot_pass_a_limit_by_closing_its_account() {
 }
 
 #[test]
+fn every_payer_that_gets_a_conflict_finds_the_first_use_of_the_id() {
+    let (cluster, api) = start_cluster();
+    let id = create_transfer_id();
+    cluster.run_json(&format!("transaction --posting 1,5 2 1 --id {id}"), 0);
+    let conflict = cluster.run_json(&format!("transaction --posting 9,5 2 1 --id {id}"), 1);
+    assert_eq!(conflict["reason"], "id_conflict");
+    for account in [5, 9] {
+        let path = format!("/v1/accounts/{account}/transfers/{id}");
+        assert_eq!(api.get_json(&path)["status"], "credited");
+        let refusal = cluster.run_json(&format!("cancel {account} {id} --as-payer"), 1);
+        assert_eq!(refusal["first_payer"], 1);
+        api.assert_problem(&format!("POST {path}/cancel"), json!(null), 409, Some("id"));
+    }
+}
+
+#[test]
 fn no_total_of_a_transaction_adds_up_two_assets() {
     let (cluster, api) = start_cluster();
     let [desk, payee] = [1, 2].map(|shard| api.open_house_account(shard, "JPY", 2_000));
