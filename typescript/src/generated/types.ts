@@ -403,6 +403,7 @@ export interface components {
       execute_at: string | null;
       expected_total: components["schemas"]["Amount"];
       fees: components["schemas"]["Amount"];
+      may_omit_payments?: boolean;
       paid_count: bigint;
       paid_total: components["schemas"]["Amount"];
       pending_count: bigint;

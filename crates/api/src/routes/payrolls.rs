@@ -153,7 +153,7 @@ struct CommitQuery {
     #[serde(default)]
     retry_rejected: bool,
     /// The payroll's `revision`. The commit gets 409 if the terms or a page have changed since, and
-    /// starts nothing if there was a commit or a cancel since.
+    /// starts nothing if there was a cancel or a commit since, also a refused one.
     #[param(value_type = u64, required = true)]
     revision: Option<u64>,
 }
@@ -222,6 +222,8 @@ async fn create_exact_view(
     if progress.needs_recount {
         let recount = async move || draft.recount_rows(progress).await;
         progress = run_job(BATCH_LENGTH_MAX as u64, recount).await??;
+    } else {
+        progress = draft.check_counts(progress).await?;
     }
     Ok(PayrollView::create_json(batch, progress))
 }

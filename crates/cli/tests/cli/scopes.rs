@@ -247,6 +247,8 @@ fn list_payroll_run_cases() -> Vec<(LedgerOperation, &'static str)> {
             (Start(Box::default()), write),
             (Cancel { run_id: None }, write),
             (CancelBatch { revision: 0 }, write),
+            (RefuseCommit { draft_version: 0, commit_revision: 0 }, write),
+            (ListRevocationCancels { after: None }, READ_ALL),
         ];
         cases.extend(actions.map(|(action, expected)| (create_operation(payer, action), expected)));
     }

@@ -70,6 +70,7 @@ class Payroll(Struct, frozen=True, gc=False):
     execute_at: datetime | None
     committed_at: datetime | None
     reason: str | None
+    may_omit_payments: bool = False
 
 
 class _RowPage(Struct):

@@ -38,6 +38,10 @@ pub(super) struct PayrollView {
     already_paid_count: u64,
     rejected_count: u64,
     cancelled_count: u64,
+    /// Whether a recovery may have restored payments that these counts omit. It concerns only a batch whose rows
+    /// came from a file or have expired.
+    #[schema(required = false)]
+    may_omit_payments: bool,
     /// The part of the payer's `held` that is for the pending rows.
     reserved: Decimal,
     fees: Decimal,
@@ -46,7 +50,7 @@ pub(super) struct PayrollView {
     #[schema(required, format = DateTime)]
     committed_at: Option<String>,
     /// While `paying`, why a row last had to wait. When `cancelled`, one of `request`, `recovery`,
-    /// `payer_closed` and `interrupted`, if it is known.
+    /// `payer_closed`, `token_revoked` and `interrupted`, if it is known.
     #[schema(required)]
     reason: Option<&'static str>,
 }
@@ -105,6 +109,7 @@ impl PayrollView {
             already_paid_count: progress.already_paid_count,
             rejected_count: progress.rejected.row_count,
             cancelled_count: progress.cancelled.row_count,
+            may_omit_payments: progress.may_omit_payments,
             reserved: progress.reserved.into(),
             fees: create_decimal(progress.fees),
             execute_at: progress.execute_at_ms.map(format_time),

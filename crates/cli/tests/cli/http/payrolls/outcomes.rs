@@ -149,3 +149,38 @@ fn a_revocation_stops_the_payrolls_of_its_token_until_another_commits_them() {
     assert_eq!(api.commit_draft("later", "")["state"], "scheduled");
     assert_eq!(api.commit_draft("jan", "")["already_paid_count"], payroll["paid_count"]);
 }
+
+#[test]
+fn the_counts_of_a_file_are_a_lower_bound_until_it_has_claimed_its_restored_debits() {
+    let flags = "--shards 2 --accounts 400 --block-interval-ms 100 --receipt-quota 1";
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, flags));
+    cluster.run_json("mint --to 0 --amount 1000000", 0);
+    // The quota stretches the run over 200 blocks, so that the recovery lands inside it.
+    let rows: String = (1..400).step_by(2).map(|payee| format!("E{payee},{payee},1\n")).collect();
+    cluster.directory.write_file("pay.csv", format!("reference,account,amount\n{rows}"));
+    let mut run = cluster
+        .directory
+        .create_command("payroll run pay.csv --from 0 --batch jan")
+        .spawn()
+        .unwrap();
+    wait_until("the run has started", || get_held(&cluster) > 0);
+    run.kill().unwrap();
+    run.wait().unwrap();
+    rewind_shard(&mut cluster, |cluster| {
+        let balance = cluster.get_balance(0);
+        wait_until("more rows are credited", || {
+            get_balances::<399>(cluster).iter().sum::<Amount>() > FUNDS - balance
+        });
+    });
+
+    let api = Api::new(&cluster, cluster.get_leader(1) as usize);
+    let read_flags = || {
+        let batch = cluster.run_json("payroll show --from 0 --batch jan", 0);
+        [batch, api.get_payroll("jan")].map(|mut json| json["may_omit_payments"].take())
+    };
+    assert_eq!(read_flags(), [true; 2]);
+    cluster.run_command("payroll list --from 0").assert_contains("at least");
+    run_payroll(&cluster, "run --pay-pending", "jan", &rows).assert_code(0);
+    assert_eq!(read_flags(), [false; 2]);
+    assert_eq!(api.get_payroll("jan")["paid_count"], 200);
+}
