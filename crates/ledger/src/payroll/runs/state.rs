@@ -14,6 +14,8 @@ use crate::payroll::{BatchKey, Cutoffs};
 /// The tree nodes and the fixed fields of a draft, an upload or a run.
 const OBJECT_OVERHEAD_BYTES: usize = 1024;
 
+type TokenDigests = BTreeMap<BatchKey, [u8; 32]>;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PayrollRuns {
     pub(super) payouts: BTreeMap<BatchKey, Payout>,
@@ -26,7 +28,7 @@ pub struct PayrollRuns {
     pub(super) begun_count: u64,
     /// The token that started each unfinished run. Has its own section of a snapshot.
     #[serde(skip)]
-    pub(crate) token_digests: BTreeMap<BatchKey, [u8; 32]>,
+    pub(crate) token_digests: TokenDigests,
 }
 
 /// What the shard holds of one batch, besides its record.
