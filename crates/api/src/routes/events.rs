@@ -124,8 +124,8 @@ impl Serialize for EventId {
 
 /// In a `debit`, `from` has paid `amount + fee`, and in a `credit`, `to` has received `amount`. A
 /// transfer is one of each, with the same `id` and, across shards, the same `sequence`. `rejected`
-/// gives an id its final `reason`. In `id_reserved`, the transaction of `first_payer` has named `from`
-/// as a source that paid nothing, and that account cannot use the `id` again.
+/// gives an id its final `reason`. In `id_reserved`, a transaction has named `from` as a source
+/// that paid nothing, and the `id` belongs to `first_payer`. `from` cannot use it again.
 ///
 /// `hold_created` reserves `amount`, and the other `hold_` kinds release all of it. A capture's
 /// `debit` is the next event. `account_created` names the account in `to`. `frozen`, `unfrozen`,
