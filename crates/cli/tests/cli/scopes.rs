@@ -245,6 +245,7 @@ fn list_payroll_run_cases() -> Vec<(LedgerOperation, &'static str)> {
             (StoreDraftPage { index: 0, page, revision: 0 }, write),
             (create_upload(payer, 3), write),
             (Start(Box::default()), write),
+            (StartForToken { start: Box::default(), token_digest: [0; 32] }, NO_TOKEN),
             (Cancel { run_id: None }, write),
             (CancelBatch { revision: 0 }, write),
             (RefuseCommit { draft_version: 0, commit_revision: 0 }, write),

@@ -24,9 +24,8 @@ fn authorize_request(token: &TokenInfo, request: &RunRequest) -> Result<(), Requ
     )?;
     match &request.action {
         RunAction::StorePayments { transfers, .. } => token.authorize_transfers(transfers),
-        RunAction::StartForToken { .. } => {
-            Err(RequestError::Invalid("only a node may name the token of a run".into()))
-        }
+        // Only a node may name the token of a run.
+        RunAction::StartForToken { .. } => Err(RequestError::Unauthorized),
         action if action.is_list() => token.require_whole_cluster(Scope::Read),
         _ => Ok(()),
     }
