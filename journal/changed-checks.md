@@ -491,3 +491,8 @@ No second model has read these yet. See [the design](resend-order.md).
 | The tests of retried rows, and of a rewritten external id | A spending limit of 0 rejects their rows, instead of a freeze | A freeze now delays every run ([PY10](bugs/PY10-freeze-rejects-unreserved-payroll.md)) |
 | A committed draft expires a week after its run | It requires the run's summary to remain, instead of to be absent | [PY17](bugs/PY17-complete-payroll-reads-cancelled.md) |
 | The simulator allowed no record of `payee_already_paid` | It allows one for a payroll id, and checks its replay like that of any rejection | [PY4](bugs/PY4-rejected-row-is-paid-later.md) |
+
+### The reason of a refusal
+
+Two tests in `client/tests/failover.rs` and `test_no_later_answer_hides_a_transfer_whose_response_was_lost` expected `unknown` with `timeout` after a refusal, which was
+[AN9](bugs/AN9-refusal-reported-as-timeout.md). They expect `unknown` with `refused`.

@@ -260,7 +260,7 @@ impl Call {
         let indexes = Vec::from_iter(indexes);
         indexes.iter().for_each(|&index| self.raise_stage(index, Stage::InDoubt));
         self.deferred.clear();
-        self.report_unknown(indexes, Deferral::Unanswered(UnknownReason::Timeout), 0);
+        self.report_unknown(indexes, Deferral::Unanswered(UnknownReason::Refused), 0);
     }
 
     /// Schedules another attempt for `indexes`, or reports them if there is no time for one.
@@ -295,7 +295,12 @@ impl Call {
             let reason = match (self.stages[index as usize], deferral) {
                 (Stage::Saved, _) => None,
                 (Stage::Unsent | Stage::Unsaved, _) => Some(UnknownReason::Overloaded),
-                (_, Deferral::Unanswered(UnknownReason::NoLeader)) => Some(UnknownReason::NoLeader),
+                (
+                    _,
+                    Deferral::Unanswered(
+                        reason @ (UnknownReason::NoLeader | UnknownReason::Refused),
+                    ),
+                ) => Some(reason),
                 _ => Some(UnknownReason::Timeout),
             };
             results.extend(reason.map(|reason| (index, TransferResult::Unknown { reason })));

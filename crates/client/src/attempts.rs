@@ -98,7 +98,7 @@ impl<'a> Attempts<'a> {
             sleep_until(self.deadline.min(Instant::now() + delay)).await;
         }
         if !is_known_to_all_nodes(&operation, self.router) {
-            self.check_version(&operation).await?;
+            self.client.with_deadline(self.deadline).check_version(&operation).await?;
         }
         let node = self.wait_for_leader().await?;
 
@@ -142,21 +142,6 @@ impl<'a> Attempts<'a> {
             Ok(()) => Ok(RequestEnd::Answered),
             Err(error) => self.handle_failure(node, error, is_sent),
         }
-    }
-
-    /// Refuses `operation` while a node may have an older binary, which would call it malformed.
-    fn check_version(&self, operation: &Operation) -> BoxFuture<'static, Result<(), ClientError>> {
-        let (client, required) =
-            (self.client.with_deadline(self.deadline), operation.get_required_version());
-        Box::pin(async move {
-            // A gateway's node has stored the target before any shard activates it.
-            let map =
-                if client.caller.is_some() { client.get_map() } else { client.fetch_map().await? };
-            if required > map.target_cluster_version {
-                required.require_active(map.cluster_version)?;
-            }
-            Ok(())
-        })
     }
 
     fn handle_failure(
@@ -240,6 +225,24 @@ impl<'a> Attempts<'a> {
         let refusal = self.refusal.clone().filter(|(time, _)| time.elapsed() <= REFUSAL_LIFETIME);
         let refusal = refusal.map(|(_, text)| text);
         ClientError::Timeout { shard: self.shard, reason: self.unknown_reason, refusal }
+    }
+}
+
+impl Client {
+    /// Refuses `operation` while a node may have an older binary, which would call it malformed.
+    pub(crate) fn check_version(
+        self,
+        operation: &Operation,
+    ) -> BoxFuture<'static, Result<(), ClientError>> {
+        let required = operation.get_required_version();
+        Box::pin(async move {
+            // A gateway's node has stored the target before any shard activates it.
+            let map = if self.caller.is_some() { self.get_map() } else { self.fetch_map().await? };
+            if required > map.target_cluster_version {
+                required.require_active(map.cluster_version)?;
+            }
+            Ok(())
+        })
     }
 }
 

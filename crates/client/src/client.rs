@@ -6,7 +6,7 @@ use bursa_client_core::{Admission, FlowPolicy};
 use bursa_gateway::is_batchable;
 use bursa_protocol::{
     AccountId, BATCH_LENGTH_MAX, Caller, ClusterMap, GatewayShedding, LedgerOperation, NodeId,
-    Operation, Request, Response, ShardId, TransferResult, ops,
+    Operation, PayrollResponse, Request, RequestError, Response, ShardId, TransferResult, ops,
 };
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -285,7 +285,7 @@ impl Client {
             let mut attempts = Attempts::new(self, shard, deadline, log.unwrap_or(&own_log))?;
             attempts.hold_time = hold_time;
             loop {
-                let mut last_response = None;
+                let (mut last_response, was_in_doubt) = (None, own_log.may_have_effect());
                 let on_response = |response: Response| {
                     last_response = response.is_last().then_some(response);
                     Ok(())
@@ -294,8 +294,14 @@ impl Client {
                 result.map_err(
                     |error| if log.is_some() { error } else { own_log.qualify_error(error) },
                 )?;
-                if let Some(response) = last_response {
-                    return Ok(response);
+                match last_response {
+                    // The batch may have changed again since the earlier attempt took effect.
+                    Some(Response::Payroll(PayrollResponse::Refused(refusal))) if was_in_doubt => {
+                        let refusal = RequestError::Invalid(refusal.to_string());
+                        return Err(ClientError::OutcomeUnknown(refusal));
+                    }
+                    Some(response) => return Ok(response),
+                    None => {}
                 }
             }
         })

@@ -4,12 +4,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bursa_client_core::CallUpdates;
-use bursa_protocol::{BATCH_LENGTH_MAX, ShardId, Transfer, TransferResult, UnknownReason, Wait};
+use bursa_protocol::{
+    BATCH_LENGTH_MAX, ClusterVersion, Operation, ShardId, Transfer, TransferResult, UnknownReason,
+    Wait,
+};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::attempts::is_known_to_all_nodes;
 use crate::call_driver::{OperationFactory, run_observed_call};
 use crate::{Client, ClientError, Submission, TransferOutcomes};
 
@@ -33,7 +37,7 @@ struct ListCall<'a> {
 }
 
 /// `get_record_count` and `create_operation` get indexes into `transfers`. Fails with a refusal only
-/// if every batch was refused. Otherwise the transfers of the refused batches are `Unknown`.
+/// if every batch was refused. Otherwise the transfers of the refused batches are `Unknown`, as `Refused`.
 pub async fn run_list(
     client: &Client,
     transfers: Vec<Transfer>,
@@ -41,6 +45,14 @@ pub async fn run_list(
     wait: Wait,
     create_operation: OperationFactory<'_>,
 ) -> Result<TransferOutcomes, ClientError> {
+    // Otherwise the batches that need no later version would be paid beside the refused ones.
+    if transfers.len() > 1 && client.get_map().target_cluster_version < ClusterVersion::LATEST {
+        let indexes = Vec::from_iter(0..transfers.len() as u32);
+        let operation = Operation::Ledger(create_operation(transfers.clone(), &indexes, wait));
+        if !is_known_to_all_nodes(&operation, &client.router) {
+            client.clone().check_version(&operation).await?;
+        }
+    }
     let results = vec![TransferResult::Unknown { reason: UnknownReason::Timeout }; transfers.len()];
     let outcomes = Mutex::new(TransferOutcomes { results, retry_after_ms: 0 });
     let call =
@@ -137,11 +149,20 @@ impl ListCall<'_> {
             on_updates,
             &release_turn
         ));
-        if has_next_batch && let Ok(result) = timeout(FIRST_RESPONSE_TIMEOUT, &mut call).await {
-            return result;
+        let result = if has_next_batch
+            && let Ok(result) = timeout(FIRST_RESPONSE_TIMEOUT, &mut call).await
+        {
+            result
+        } else {
+            release_turn();
+            call.await
+        };
+        if result.is_err() {
+            let results = &mut self.outcomes.lock().results;
+            let refused = TransferResult::Unknown { reason: UnknownReason::Refused };
+            list_indexes.iter().for_each(|&index| results[index as usize] = refused);
         }
-        release_turn();
-        call.await
+        result
     }
 
     fn report_early_result(&self, index: u32, result: TransferResult) {

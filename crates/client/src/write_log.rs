@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use bursa_protocol::RequestError;
+use bursa_protocol::{CloseError, RequestError};
 
 use crate::ClientError;
 
@@ -27,13 +27,8 @@ impl WriteLog {
     /// Returns `error`, as [`ClientError::OutcomeUnknown`] if it would wrongly say that nothing
     /// has changed.
     pub fn qualify_error(&self, error: ClientError) -> ClientError {
-        use RequestError::{DiskFull, FreezeVersionConflict, Unauthorized};
-        let is_in_doubt = match error {
-            // Only these can hide the effect of a dropped request. The next leader has applied it,
-            // and answers any other resend from that state.
-            ClientError::Request(Unauthorized | DiskFull | FreezeVersionConflict(_)) => {
-                self.may_have_effect()
-            }
+        let is_in_doubt = match &error {
+            ClientError::Request(refusal) if can_hide_effect(refusal) => self.may_have_effect(),
             _ => self.has_unrefused_request(),
         };
         if is_in_doubt { error.into_unknown_outcome() } else { error }
@@ -49,5 +44,29 @@ impl WriteLog {
             self.has_dropped_request.store(true, Ordering::Relaxed);
         }
         self.unrefused_count.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// Whether the resend of a dropped request can get `refusal` although that request has taken effect. The
+/// next leader has applied it, so only a change since then can cause that.
+fn can_hide_effect(refusal: &RequestError) -> bool {
+    use RequestError::*;
+    match refusal {
+        Unauthorized | DiskFull | FreezeVersionConflict(_) | LimitsVersionConflict(_) => true,
+        Close(error) => matches!(error, CloseError::SweepTargetConflict { .. }),
+        // The update of the map compares the current map with its own.
+        VersionConflict => false,
+        // Every attempt gets these, or they end no call.
+        Forbidden { .. }
+        | AccountForbidden(_)
+        | UnknownAccount(_)
+        | Invalid(_)
+        | VersionInactive { .. }
+        | NotFirstPayer { .. }
+        | NotLeader { .. }
+        | Overloaded
+        | Shed { .. }
+        | Unavailable(_)
+        | HistoryUnavailable(_) => false,
     }
 }

@@ -377,6 +377,7 @@ async fn token_writes_succeed_after_a_failover_and_several_later_updates() {
 }
 
 const UNAUTHORIZED: Response = Response::Failed(RequestError::Unauthorized);
+const REFUSED: TransferResult = TransferResult::Unknown { reason: UnknownReason::Refused };
 const TIMED_OUT: TransferResult = TransferResult::Unknown { reason: UnknownReason::Timeout };
 
 #[tokio::test(start_paused = true)]
@@ -384,7 +385,7 @@ async fn a_revocation_does_not_replace_what_a_call_knows() {
     let cases = [
         (vec![create_updates([(0, SAVED)], &[], true)], SAVED),
         (vec![create_updates([(0, SAVED)], &[], false), NOT_LEADER], SAVED),
-        (vec![NOT_LEADER], TIMED_OUT),
+        (vec![NOT_LEADER], REFUSED),
     ];
     for (script, expected) in cases {
         let (cluster, client) = MockCluster::start();
@@ -405,7 +406,7 @@ async fn a_refusal_by_one_shard_keeps_the_results_of_another() {
     cluster.lock_state().scripts.push_back(vec![UNAUTHORIZED]);
     let transfers = vec![create_transfer(0, 7), create_transfer(1, 7)];
     let results = client.transfer(transfers, Wait::Saved).await.unwrap();
-    assert!(results.contains(&TIMED_OUT) && results.contains(&create_credited(7)), "{results:?}");
+    assert!(results.contains(&REFUSED) && results.contains(&create_credited(7)), "{results:?}");
 
     let created = CreatedAccount { id: 0, replayed: false, status: AccountStatus::Open };
     let scripts = [vec![Response::AccountsCreated(vec![created])], vec![UNAUTHORIZED]];
@@ -420,6 +421,7 @@ async fn a_refused_write_is_unknown_while_an_earlier_attempt_may_have_effect() {
     let cases = [
         (vec![], unknown_account.clone(), true),
         (vec![NOT_LEADER], RequestError::Unauthorized, true),
+        (vec![NOT_LEADER], RequestError::LimitsVersionConflict(0), true),
         // The dropped attempt can no longer land, and would have shown in this answer.
         (vec![NOT_LEADER], unknown_account, false),
     ];
@@ -435,6 +437,39 @@ async fn a_refused_write_is_unknown_while_an_earlier_attempt_may_have_effect() {
         let expected = if is_unknown { ClientError::OutcomeUnknown } else { ClientError::Request };
         assert_eq!(call.await.unwrap(), Err(expected(refusal)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_payroll_write_is_unknown_after_a_dropped_attempt() {
+    let refusal = Response::Payroll(PayrollResponse::Refused(RunRefusal::RevisionConflict));
+    for scripts in [vec![vec![refusal.clone()]], vec![vec![NOT_LEADER], vec![refusal]]] {
+        let (cluster, client) = MockCluster::start();
+        let is_unknown = scripts.len() > 1;
+        cluster.lock_state().write_scripts.extend(scripts);
+        let terms = DraftTerms { row_count: 1, expected_total: 1, execute_at_ms: None, max_fee: 0 };
+        match client.create_payroll_client(0, "march").open_draft(terms, false, 0).await {
+            Err(ClientError::OutcomeUnknown(_)) => assert!(is_unknown),
+            result => {
+                assert_eq!((result, is_unknown), (Ok(Err(RunRefusal::RevisionConflict)), false))
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_is_refused_whole_if_one_transfer_needs_a_later_cluster_version() {
+    let (cluster, client) = MockCluster::start();
+    {
+        let map = &mut cluster.lock_state().map;
+        (map.cluster_version, map.target_cluster_version) = (ClusterVersion(7), ClusterVersion(7));
+        map.version += 1;
+    }
+    client.fetch_map().await.unwrap();
+    let mut transfers = [0, 1].map(|payer| DetailedTransfer::from(create_transfer(payer, 7)));
+    transfers[0].details.code = Some(1);
+    let result = client.transfer_detailed(transfers.into(), Wait::Saved).await;
+    let (required, active) = (ClusterVersion(8), ClusterVersion(7));
+    assert_eq!(result, Err(RequestError::VersionInactive { required, active }.into()));
 }
 
 #[tokio::test(start_paused = true)]

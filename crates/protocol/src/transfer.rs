@@ -229,6 +229,8 @@ pub enum UnknownReason {
     HoldOpen,
     /// A recovery has restored only some legs. A resend pays the others, once it can.
     Incomplete,
+    /// Only from a client: a request was refused after another of the call may have taken effect.
+    Refused,
 }
 
 impl UnknownReason {
@@ -239,6 +241,7 @@ impl UnknownReason {
             Self::Overloaded => "overloaded",
             Self::HoldOpen => "hold_open",
             Self::Incomplete => "incomplete",
+            Self::Refused => "refused",
         }
     }
 }

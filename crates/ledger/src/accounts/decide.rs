@@ -144,6 +144,10 @@ impl Planner<'_, '_> {
             self.freeze_requests.insert(account);
             self.header.account_updates.push(AccountUpdate::AdvanceFreezeVersion { account });
             freeze_version = freeze_version.wrapping_add(1);
+        } else if is_change && self.is_frozen(account) == is_frozen {
+            // Another copy of the request may have made that change in this entry.
+            let (frozen, freeze_version) = (is_frozen, expected_version);
+            return Query::Deferred(LedgerOperation::SetFrozen { account, frozen, freeze_version });
         } else if is_change
             || (self.freeze_requests.contains(&account) && self.is_frozen(account) != is_frozen)
         {

@@ -119,6 +119,18 @@ fn a_delayed_unfreeze_does_not_undo_a_later_freeze() {
 }
 
 #[test]
+fn a_freeze_and_its_resend_in_one_entry_both_succeed() {
+    let mut cluster = Cluster::new(2, 100);
+    let freeze = LedgerOperation::SetFrozen { account: 0, frozen: true, freeze_version: 0 };
+    let requests = [freeze.clone(), freeze].map(|it| cluster.submit(0, it));
+    for request in requests {
+        let response = cluster.wait_for_request(request);
+        assert_eq!(response, Response::Accounts(vec![cluster.get_ledger(0).get_account(0)]));
+    }
+    assert!(cluster.get_ledger(0).get_account(0).unwrap().frozen);
+}
+
+#[test]
 fn a_freeze_that_follows_an_unfreeze_in_one_entry_is_a_conflict() {
     let create_operation =
         |frozen, freeze_version| LedgerOperation::SetFrozen { account: 0, frozen, freeze_version };
