@@ -7,6 +7,7 @@ mod account_watches;
 mod cursor;
 mod failed_reads;
 mod heads;
+mod positions;
 mod rounds;
 mod selection;
 mod shared_reads;
@@ -103,12 +104,8 @@ impl Client {
         let (called_at, shard_count) = (Instant::now(), self.get_shard_count());
         shards.validate(shard_count).map_err(ClientError::from_invalid_argument)?;
         let cursor = match cursor {
-            "" => FeedCursor::at_start(shard_count),
             LATEST_FEED_CURSOR => self.get_latest_cursor(shards).await?,
-            text => FeedCursor::decode(text, shard_count).ok_or_else(|| {
-                let message = "the cursor is not a next_cursor of this cluster's event feed";
-                ClientError::from_invalid_argument(message.into())
-            })?,
+            text => self.decode_feed_cursor(text)?,
         };
         let rounds = &self.feed_heads.rounds;
         let _registration = (!wait.is_zero()).then(|| rounds.register_reader(called_at));

@@ -30,6 +30,10 @@ impl FeedCursor {
         self.positions[shard as usize].event_count
     }
 
+    pub fn get_position(&self, shard: ShardId) -> FeedHead {
+        self.positions[shard as usize]
+    }
+
     pub fn is_at(&self, shard: ShardId, head: FeedHead) -> bool {
         self.positions[shard as usize] == self.truncate_checksum(head)
     }

@@ -1,7 +1,8 @@
 //! `relay`: delivers the event feed to a webhook, at least once.
 //!
 //! The cursor is stored only after the receiver has accepted the whole page, so a crash repeats
-//! at most two pages. See journal/webhook-relay.md.
+//! at most two pages. The end of a page is stored before its first request, so a restart notices a
+//! recovery that has removed any event that was sent. See journal/webhook-relay.md.
 
 mod signer;
 mod state;
@@ -21,9 +22,10 @@ use bursa_protocol::{Event, RequestError, ShardId};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use futures::future::try_join_all;
 use strum::VariantNames;
+use tokio::task::block_in_place;
 
 use self::signer::Signer;
-use self::state::StateDirectory;
+use self::state::{Progress, StateDirectory};
 use self::webhook::{Gone, Webhook};
 use crate::context::{ClientOptions, parse_duration};
 use crate::exit::Exit;
@@ -45,7 +47,8 @@ pub struct Arguments {
     /// The signing secrets (whsec_...), one per line [default: DIR/secret, generated at first]
     #[arg(long, value_name = "FILE")]
     secret_file: Option<PathBuf>,
-    /// Without a stored cursor, start at this RFC 3339 time or at "latest" [default: the first event]
+    /// Without a stored cursor, start at this RFC 3339 time or at "latest". A time skips no event
+    /// that an earlier run has yet to deliver [default: the first event]
     #[arg(long, value_name = "TIME", value_parser = parse_start)]
     since: Option<Start>,
     /// Only the events of these shards, such as 0-15,32
@@ -89,15 +92,22 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let secret_file =
         arguments.secret_file.clone().map_or_else(|| state.ensure_secret_file(), Ok)?;
     let webhook = Webhook::new(url, Signer::load(&secret_file)?, arguments.request_timeout)?;
-    let cursor = match state.load_cursor()? {
-        Some(cursor) => cursor,
-        None => find_start_cursor(&client, arguments.since).await?,
+    let progress = match (state.load_cursor()?, state.load_progress()?) {
+        (Some(accepted), previous) => {
+            Progress { accepted, sent: previous.map(|it| it.sent).unwrap_or_default() }
+        }
+        (None, previous) => {
+            let accepted = find_start_cursor(&client, &arguments, previous).await?;
+            let progress = Progress { sent: accepted.clone(), accepted };
+            state.store_progress(&progress)?;
+            progress
+        }
     };
-    state.store_cursor(&cursor)?;
+    state.store_cursor(&progress.accepted)?;
     eprintln!("relaying events, signed with the secret in {}", secret_file.display());
 
     let relay = Relay { arguments, client, shards, state, webhook };
-    let Err(error) = Arc::new(relay).deliver_feed(cursor).await;
+    let Err(error) = Arc::new(relay).deliver_feed(progress).await;
     if !error.is::<Gone>() {
         return Err(error);
     }
@@ -105,13 +115,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     Ok(Exit::Failed)
 }
 
-async fn find_start_cursor(client: &Client, since: Option<Start>) -> anyhow::Result<String> {
+async fn find_start_cursor(
+    client: &Client,
+    arguments: &Arguments,
+    previous: Option<Progress>,
+) -> anyhow::Result<String> {
     let print_warning = |shard| eprintln!("warning: shard {shard} is unavailable; retrying");
-    Ok(match since {
+    Ok(match arguments.since {
         None => String::new(),
         Some(Start::Latest) => client.wait_for_latest_feed_cursor(print_warning).await?,
         Some(Start::Time(time)) => {
-            client.find_feed_cursor_at(time.ceil_to_unix_ms()).await.context("--since")?
+            let cursor =
+                client.find_feed_cursor_at(time.ceil_to_unix_ms()).await.context("--since")?;
+            let Some(previous) = previous else { return Ok(cursor) };
+            // The earlier run may have been behind that time in the shards that lost nothing.
+            client.get_min_feed_cursor(&cursor, &previous.accepted).with_context(|| {
+                let path = arguments.state_dir.join(state::PROGRESS_FILE);
+                format!("cannot use {}; delete it to start every shard at --since", path.display())
+            })?
         }
     })
 }
@@ -126,20 +147,31 @@ struct Relay {
 
 impl Relay {
     /// While one page is delivered, the cursor before it is stored and the page after it is read.
-    async fn deliver_feed(self: Arc<Self>, mut cursor: String) -> anyhow::Result<Infallible> {
-        let start_read = |cursor: String, limit| {
+    async fn deliver_feed(self: Arc<Self>, mut progress: Progress) -> anyhow::Result<Infallible> {
+        let start_read = |cursor: String, sent_cursor: String, limit| {
             let relay = Arc::clone(&self);
-            tokio::spawn(async move { relay.read_page(&cursor, limit).await })
+            tokio::spawn(async move { relay.read_page(&cursor, &sent_cursor, limit).await })
         };
         let limit_min =
             (self.arguments.concurrency * self.arguments.batch_size).min(PAGE_LENGTH_MAX);
-        let (mut next_page, mut limit) = (start_read(cursor.clone(), limit_min), limit_min);
+        let mut next_page = start_read(progress.accepted.clone(), progress.sent.clone(), limit_min);
+        let mut limit = limit_min;
         loop {
-            let relay = Arc::clone(&self);
+            let (relay, cursor) = (Arc::clone(&self), progress.accepted.clone());
             let store = tokio::task::spawn_blocking(move || relay.state.store_cursor(&cursor));
             let result = async {
-                let FeedPage { events, next_cursor, .. } = (&mut next_page).await??;
-                next_page = start_read(next_cursor.clone(), limit);
+                let store_progress =
+                    |progress: &Progress| block_in_place(|| self.state.store_progress(progress));
+                // Under a backlog, the write for the next page records the previous one too.
+                if !next_page.is_finished() {
+                    store_progress(&progress)?;
+                }
+                let page = (&mut next_page).await?;
+                let FeedPage { events, next_cursor, .. } =
+                    page.or_else(|error| store_progress(&progress).and(Err(error)))?;
+                progress.sent = self.client.get_max_feed_cursor(&next_cursor, &progress.sent)?;
+                next_page = start_read(next_cursor.clone(), progress.sent.clone(), limit);
+                store_progress(&progress)?;
                 let started_at = Instant::now();
                 self.deliver_events(&events).await?;
                 let speedup = PAGE_DURATION.div_duration_f64(started_at.elapsed());
@@ -148,16 +180,26 @@ impl Relay {
             }
             .await;
             store.await??;
-            cursor = result?;
+            progress.accepted = result?;
         }
     }
 
-    /// Returns the next page that has events. Fails only if the token or the cursor is refused.
-    async fn read_page(&self, cursor: &str, limit: u32) -> anyhow::Result<FeedPage> {
+    /// Returns the next page that has events. Fails only if the token or a cursor is refused.
+    async fn read_page(
+        &self,
+        cursor: &str,
+        sent_cursor: &str,
+        limit: u32,
+    ) -> anyhow::Result<FeedPage> {
         loop {
             let read = async {
                 let plan = self.client.plan_feed_page(&self.shards, cursor, limit, FEED_WAIT_MAX);
-                self.client.read_feed_page(plan.await?).await
+                let page = self.client.read_feed_page(plan.await?).await?;
+                // A recovery appends an event, so a shard that has lost sent events is in some page.
+                let shards = page.events.chunk_by(|left, right| left.0 == right.0);
+                let shards = Vec::from_iter(shards.map(|events| events[0].0));
+                self.client.verify_feed_range(cursor, sent_cursor, shards).await?;
+                Ok::<_, ClientError>(page)
             };
             match read.await {
                 Ok(page) if !page.events.is_empty() => return Ok(page),
@@ -172,7 +214,7 @@ impl Relay {
                 Err(error @ ClientError::Request(RequestError::Invalid(_))) => {
                     return Err(error).context(format!(
                         "the stored cursor is refused; to deliver again from a time, delete {} \
-                         and pass --since",
+                         and pass --since a time before the loss. Keep the other files",
                         self.arguments.state_dir.join(state::CURSOR_FILE).display()
                     ));
                 }

@@ -9,8 +9,16 @@ use anyhow::{Context as _, bail};
 use super::signer::generate_secret;
 
 pub const CURSOR_FILE: &str = "cursor";
+pub const PROGRESS_FILE: &str = "progress";
 const SECRET_FILE: &str = "secret";
-const TEMPORARY_FILE: &str = "temporary";
+
+/// Two feed cursors. They outlive the file `cursor`, which the operator deletes after a recovery.
+pub struct Progress {
+    /// The receiver has accepted every event before it.
+    pub accepted: String,
+    /// No event after it has been sent.
+    pub sent: String,
+}
 
 pub struct StateDirectory {
     path: PathBuf,
@@ -44,7 +52,22 @@ impl StateDirectory {
     }
 
     pub fn load_cursor(&self) -> anyhow::Result<Option<String>> {
-        let path = self.path.join(CURSOR_FILE);
+        self.read_file(CURSOR_FILE)
+    }
+
+    pub fn load_progress(&self) -> anyhow::Result<Option<Progress>> {
+        Ok(self.read_file(PROGRESS_FILE)?.map(|text| {
+            let (accepted, sent) = text.split_once('\n').unwrap_or((&text, ""));
+            Progress { accepted: accepted.into(), sent: sent.into() }
+        }))
+    }
+
+    pub fn store_progress(&self, Progress { accepted, sent }: &Progress) -> anyhow::Result<()> {
+        self.replace_file(PROGRESS_FILE, &format!("{accepted}\n{sent}"))
+    }
+
+    fn read_file(&self, name: &str) -> anyhow::Result<Option<String>> {
+        let path = self.path.join(name);
         match fs::read_to_string(&path) {
             Ok(text) => Ok(Some(text.trim_end().into())),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
@@ -59,8 +82,9 @@ impl StateDirectory {
     /// Atomic and durable. Only the owner can read the file.
     fn replace_file(&self, name: &str, line: &str) -> anyhow::Result<()> {
         use std::os::unix::fs::OpenOptionsExt;
-        // The name is fixed, so that crashes leave at most one such file.
-        let (temporary_path, path) = (self.path.join(TEMPORARY_FILE), self.path.join(name));
+        // The temporary name is fixed, so that crashes leave at most one for each file.
+        let path = self.path.join(name);
+        let temporary_path = path.with_extension("temporary");
         let write_file = || {
             let mut options = File::options();
             let mut file = options
