@@ -26,9 +26,15 @@ pub struct ArchiveStores {
 
 impl ArchiveStores {
     /// Fails only if `first_url` cannot be read as the archive of `manifest`.
-    pub fn find(manifest: &Manifest, first_url: &str) -> anyhow::Result<Self> {
+    pub fn find(
+        backup_store: &BackupStore,
+        manifest: &Manifest,
+        first_url: &str,
+    ) -> anyhow::Result<Self> {
         let mut found = Self::default();
         found.moves.extend(manifest.archive.iter().flat_map(|archive| archive.moves.clone()));
+        // A former store has no record of a move with `--old-store-lost`.
+        found.read_records(manifest, &backup_store.url, backup_store.store.clone());
         found.add_store(manifest, first_url)?;
         if manifest.archive.is_none() && manifest.archive_url.as_deref() != Some(first_url) {
             found.check_backup_store(manifest, first_url)?;
@@ -70,15 +76,32 @@ impl ArchiveStores {
             !markers.is_empty(),
             "it lacks the marker, so it is not an archive of that cluster"
         );
-        let records = MoveRecords::new(store.clone(), manifest.cluster_id.as_u128());
-        let moves = records.read_moves(0)?;
-        for marker in markers.iter().filter(|_| moves.is_empty()) {
+        let has_moves = self.read_records(manifest, url, store.clone());
+        for marker in markers.iter().filter(|_| !has_moves) {
             self.retirement_urls.extend(parse_retired_marker(&store.get(marker)?, url));
         }
-        self.moves.extend(moves);
+        let records = MoveRecords::new(store.clone(), manifest.cluster_id.as_u128());
         self.completions.extend(records.list_completions()?);
         self.stores.insert(0, store);
         Ok(())
+    }
+
+    /// Returns whether `store` records a move. An unreadable record does not hide its segments.
+    fn read_records(
+        &mut self,
+        manifest: &Manifest,
+        url: &str,
+        store: Arc<dyn ObjectStore>,
+    ) -> bool {
+        match MoveRecords::new(store, manifest.cluster_id.as_u128()).read_moves(0) {
+            Ok(moves) if moves.is_empty() => return false,
+            Ok(moves) => self.moves.extend(moves),
+            Err(error) => self.problems.push(format!(
+                "the archive's moves cannot be read from {url}: {error}. If the archive has moved, \
+                 pass its latest URL as --old-archive"
+            )),
+        }
+        true
     }
 
     /// An older backup does not name its archive's marker, so a store of backups may pass for it.

@@ -18,7 +18,16 @@ pub async fn create_backup(
     check: ObjectCheck,
 ) -> anyhow::Result<Manifest> {
     let (map, owned_store) = (client.fetch_map().await?, store.clone());
+    let is_new_store = map.needs_backup_url(&store.url);
     spawn_blocking(move || prepare_store(&owned_store, &map)).await??;
+    // This precedes the manifest's map, so a concurrent move is either in that or told to the store.
+    if is_new_store {
+        let add_url = |map: &mut ClusterMap| {
+            map.add_backup_url(&store.url);
+            Ok(())
+        };
+        client.update_map(add_url).await.context("no backup was made")?;
+    }
 
     let target = UploadTarget::Backup { url: store.url.clone() };
     let UploadedCut { time, results } = upload_cut(client, target, check).await?;

@@ -1,5 +1,6 @@
 //! Membership, placement and tokens. Shard 0 replicates the map, and every node caches it.
 
+mod backup_urls;
 mod placement_policy;
 mod setting_versions;
 

@@ -28,6 +28,9 @@ const FORMER_STORE_ATTEMPT_COUNT: usize = 2;
 const INCOMPLETE_REPLACEMENT: &str = "The store has no marker, so the nodes do not use it. If the real \
     archive is only unmounted, mount it. Otherwise repeat this with a later backup, or with --accept-data-loss.";
 
+const SHARED_SOURCE_ADVICE: &str =
+    "Other clusters may have used --from, so the nodes read it themselves, and each must reach it.";
+
 #[derive(clap::Args)]
 pub struct SetArguments {
     /// file:///DIRECTORY, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME
@@ -36,8 +39,8 @@ pub struct SetArguments {
     /// current value]
     #[arg(long, value_name = "MIB")]
     local_history_mib: Option<u64>,
-    /// Move although the former store cannot record that. If it returns, a restore from an earlier
-    /// backup needs --old-archive
+    /// Move although the former store cannot record that. The stores of the cluster's backups
+    /// record it instead
     #[arg(long)]
     old_store_lost: bool,
 }
@@ -47,8 +50,9 @@ pub struct RepairArguments {
     /// The store of a backup, or of a copy of the archive
     #[arg(long, value_name = "URL")]
     from: String,
-    /// Check every object of that store, and not only those that the nodes report as damaged. Then
-    /// check that the archive is complete. This also refills an archive whose store was replaced
+    /// Check every object of the cluster's history, and not only those that the nodes report as damaged.
+    /// This also refills an archive whose store was replaced. If other clusters have used --from, the
+    /// nodes must reach it
     #[arg(long)]
     all: bool,
     /// Use a replaced store even if a part of the history is in neither it nor --from
@@ -195,6 +199,9 @@ async fn move_archive(
     let finish_move = async {
         store.write_records(&config, false).await?;
         let version = commit_archive_config(context, &config).await?;
+        if is_old_store_lost {
+            store.write_backup_records(&config).await?;
+        }
         wait_for_map_version(context, version).await?;
         let late_bytes =
             store.complete_history(&source, ObjectCheck::Presence).await?.map_err(|error| {
@@ -306,6 +313,27 @@ impl<'a> ProbedStore<'a> {
         result
     }
 
+    /// Records the committed moves of `config` beside the cluster's backups. They name a store that
+    /// lacks the record, and whose return would hide the later history from `restore --export`.
+    async fn write_backup_records(&self, config: &ArchiveConfig) -> anyhow::Result<()> {
+        let map = self.context.client.fetch_map().await?;
+        let urls = map.get_backup_urls();
+        let advice = "`restore --export` needs --old-archive for them, so take a new backup";
+        if urls.is_empty() && map.last_backup_unix_ms.is_some() {
+            eprintln!("warning: the cluster does not know the store of its backups. {advice}");
+        }
+        // The cluster's id marks the stores of its backups.
+        let config = ArchiveConfig { id: map.cluster_id, ..config.clone() };
+        let writes = urls.iter().map(|url| self.write_former_records(url, &config));
+        // A store of old backups may be gone, which must not block the move.
+        for (url, result) in urls.iter().zip(join_all(writes).await) {
+            if let Err(error) = result {
+                eprintln!("warning: the backups in {url} lack the move: {error:#}. {advice}");
+            }
+        }
+        Ok(())
+    }
+
     /// `failure_message` follows the node's name if the request fails.
     async fn run_step(
         &self,
@@ -359,9 +387,20 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         replicas.flat_map(|replica| replica.damaged_objects.iter().cloned()).collect();
     let to_refusal = |error: StorageError| Refusal(error.to_string());
 
+    let mut copied_bytes = 0;
     let (repaired, failures) = if arguments.all {
         let has_marker = block_in_place(|| archive.has_marker()).map_err(to_refusal)?;
-        names.extend(block_in_place(|| list_history(&*source, &arguments.from))?);
+        let marker_ids = [overview.map.cluster_id, config.id];
+        let own_names = block_in_place(|| list_own_history(&*source, &arguments.from, marker_ids))?;
+        // Only the nodes know which objects of a shared store are theirs. They read it like a former store.
+        let is_shared = own_names.is_none();
+        let node_source = match is_shared {
+            true => {
+                ArchiveConfig { url: config.url.clone(), ..config.with_move_to(&arguments.from, 0) }
+            }
+            false => config.clone(),
+        };
+        names.extend(own_names.into_iter().flatten());
         let store = if has_marker {
             let nodes =
                 overview.nodes.iter().filter(|it| it.status.is_ok()).map(|it| it.id).collect();
@@ -379,13 +418,17 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         };
         let (mut repaired, failures) =
             block_in_place(|| repair_objects(&*source, archive.get_store(), names));
-        let result = store.complete_history(config, ObjectCheck::Digest).await?;
+        let result = store.complete_history(&node_source, ObjectCheck::Digest).await?;
+        copied_bytes = *result.as_ref().unwrap_or(&0);
         // The nodes may have supplied an object that `source` lacks.
         let (late_names, failures) =
             block_in_place(|| repair_objects(&*source, archive.get_store(), failures.into_keys()));
         repaired.extend(late_names);
         let mut failures = Vec::from_iter(failures.into_values());
         failures.extend(result.as_ref().err().map(ToString::to_string));
+        if is_shared && result.is_err() {
+            failures.push(SHARED_SOURCE_ADVICE.into());
+        }
         if !has_marker && (result.is_ok() || arguments.accept_data_loss) {
             block_in_place(|| archive.write_marker()).map_err(to_refusal)?;
         } else if !has_marker {
@@ -404,8 +447,13 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
             block_in_place(|| repair_objects(&*source, archive.get_store(), names));
         (repaired, failures.into_values().collect())
     };
-    context.print_result(&json!({"repaired": repaired, "failures": failures}), || {
-        format!("Repaired {} objects.\n", repaired.len())
+    let json = json!({"repaired": repaired, "copied_bytes": copied_bytes, "failures": failures});
+    context.print_result(&json, || {
+        let copied = match copied_bytes {
+            0 => String::new(),
+            _ => format!(" The nodes copied {} more.", format_mebibytes(copied_bytes)),
+        };
+        format!("Repaired {} objects.{copied}\n", repaired.len())
     })?;
     match failures.is_empty() {
         true => Ok(()),
@@ -413,14 +461,20 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
     }
 }
 
-/// A mistyped URL is an empty store, which must not look like a success.
-fn list_history(source: &dyn ObjectStore, url: &str) -> anyhow::Result<Vec<String>> {
+/// Returns the objects of `source`, or `None` unless its markers are all among `marker_ids`. In the
+/// archive, another cluster's segment could pass for this one's.
+fn list_own_history(
+    source: &dyn ObjectStore,
+    url: &str,
+    marker_ids: [Uuid; 2],
+) -> anyhow::Result<Option<Vec<String>>> {
     let names = [list_objects(source, "segments")?, list_objects(source, "manifests")?].concat();
-    ensure!(
-        !names.is_empty() || !source.list("markers")?.is_empty(),
-        "--from {url} holds no history"
-    );
-    Ok(names)
+    let markers = source.list("markers")?;
+    // A mistyped URL is an empty store, which must not look like a success.
+    ensure!(!names.is_empty() || !markers.is_empty(), "--from {url} holds no history");
+    let own_markers = marker_ids.map(|id| format!("markers/{}", id.simple()));
+    let is_exclusive = !markers.is_empty() && markers.iter().all(|it| own_markers.contains(it));
+    Ok(is_exclusive.then_some(names))
 }
 
 /// Returns the names of the repaired objects, and by name the error of each that is still damaged.

@@ -23,7 +23,7 @@ pub struct ArchiveReport {
     later_event_count: Option<u64>,
     /// Where the archive has moved to. The counts include that store, if it can be read.
     next_url: Option<String>,
-    /// Why the counts may omit archived events.
+    /// Why the counts may be inexact.
     problems: Vec<String>,
     shards: Vec<LaterSummary>,
 }
@@ -61,7 +61,7 @@ impl ArchiveReport {
             text += &format!(" It has moved to {next_url}.");
         }
         for problem in problems {
-            text += &format!("\nThe count may be incomplete: {problem}.");
+            text += &format!("\nThe count may be inexact: {problem}.");
         }
         text
     }

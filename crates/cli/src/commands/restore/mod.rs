@@ -35,8 +35,8 @@ pub struct Arguments {
     /// Write the events that the old archive holds after the cut to this new CSV file
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
-    /// Export although a store of the archive is unreadable, or a segment follows a gap or may be
-    /// another cluster's
+    /// Export although a store or a segment is unreadable, a segment may be another cluster's, or a
+    /// shard was recovered after the cut
     #[arg(long, requires = "export")]
     allow_incomplete: bool,
     /// Write nothing to the backup's store, as for a drill. The cluster may then issue the account ids
@@ -111,8 +111,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         })?;
         ensure!(
             history.problems.is_empty() || arguments.allow_incomplete,
-            "--export may miss archived events, so nothing was changed: {}. Pass --allow-incomplete \
-             to export the others",
+            "--export may differ from the cluster's history, so nothing was changed: {}. Pass \
+             --allow-incomplete to export anyway",
             history.problems.join("; ")
         );
         PendingExport::create(path, export_events(&history, &manifest.get_assets(), path)?)

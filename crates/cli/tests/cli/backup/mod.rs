@@ -4,6 +4,7 @@ mod archive;
 mod assets;
 mod create;
 mod details;
+mod export;
 mod fixture;
 mod holds;
 mod mock_s3;

@@ -103,6 +103,11 @@ fn an_export_fails_on_a_gap() {
     cluster.wait_for_eviction(3);
     drop(cluster);
     fs::remove_file(&archive.list_objects("segments")[1]).unwrap();
+    assert_restore_refused(&store, "--export later.csv", &["leaves a gap", "--allow-incomplete"]);
+    assert_eq!(export_events(&store, "--allow-incomplete").0, LATER_EVENT_COUNT + 131_072);
+
+    // Without owner records, as from version 0.4.0, nothing attributes the segment after the gap.
+    fs::remove_dir_all(archive.0.path().join("owners")).unwrap();
     assert_restore_refused(&store, "--export later.csv", &["follow a gap", "--allow-incomplete"]);
     assert_eq!(export_events(&store, "--allow-incomplete").0, LATER_EVENT_COUNT);
 }

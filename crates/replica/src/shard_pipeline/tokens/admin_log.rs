@@ -111,6 +111,9 @@ fn describe_map_update(current: &ClusterMap, update: &ClusterMap) -> String {
         actions
             .push(format!("set receipt_quota to {receipt_quota} and fee_ceiling to {fee_ceiling}"));
     }
+    if update.get_backup_urls() != current.get_backup_urls() {
+        actions.push("add a store of backups".into());
+    }
     if update.last_backup_unix_ms != current.last_backup_unix_ms {
         actions.push("record a backup".into());
     }

@@ -30,7 +30,8 @@ impl HistoryView {
     /// Makes `destination` hold every segment and manifest node, under the name that it has, or will
     /// have, in the archive. Writes only the objects that fail `check`, and reads each one back.
     ///
-    /// [`StorageError::DamagedObject`] means that neither store has that object intact.
+    /// [`StorageError::DamagedObject`] means that neither store has that object intact. The other
+    /// objects are copied first, since a repair may have to accept that loss.
     pub fn copy_objects_with_check(
         &self,
         destination: &dyn ObjectStore,
@@ -46,7 +47,7 @@ impl HistoryView {
             let index = listed_names.partition_point(|name| *name < path);
             listed_names.get(index).is_some_and(|name| name.starts_with(&path))
         };
-        let mut report = CopyReport::default();
+        let (mut report, mut first_damage) = (CopyReport::default(), None);
         let mut copy_object = |object: &HistoryObject| {
             if is_listed(object.get_path()) {
                 return Ok(None);
@@ -55,7 +56,13 @@ impl HistoryView {
                 Err(StorageError::DamagedObject { .. }) => {}
                 result => return result.map(Some),
             }
-            let contents = self.read_source_object(object)?;
+            let contents = match self.read_source_object(object) {
+                Err(error) if error.is_object_damage() => {
+                    first_damage.get_or_insert(error);
+                    return Ok(None);
+                }
+                result => result?,
+            };
             report.object_count += 1;
             report.byte_count += contents.len() as u64;
             put_object(destination, &object.get_directory(), contents)?;
@@ -76,7 +83,7 @@ impl HistoryView {
                 copy_object(&HistoryObject::Archived(Child::Segment(segment, digest)))?;
             }
         }
-        Ok(report)
+        first_damage.map_or(Ok(report), Err)
     }
 
     /// Prefers the local copy, which spares a download. A segment that is unarchived in this view

@@ -4,6 +4,7 @@ mod continuation;
 mod copy;
 mod moves;
 mod objects;
+mod owners;
 mod probe;
 mod rebuild;
 mod upload;
@@ -41,6 +42,8 @@ pub struct Archive {
     /// Read only for an object that `store` lacks. They prove nothing before a deletion.
     former_stores: Vec<Arc<dyn ObjectStore>>,
     move_check: Option<MoveCheck>,
+    /// The owner of the uploaded segments.
+    cluster_id: Option<u128>,
     nodes: Mutex<LruCache<ObjectDigest, Arc<Node>>>,
 }
 
@@ -62,16 +65,18 @@ impl Archive {
             requires_marker: true,
             former_stores: Vec::new(),
             move_check: None,
+            cluster_id: None,
             nodes,
         }
     }
 
     /// Makes [`Self::check_marker`], and so every upload and eviction, fail if the store records a
     /// move that `config` lacks, with the kind `AlreadyExists`. The operator may delete the store after that move.
+    /// Uploads then also record `cluster_id` as the owner of their segments.
     pub fn with_move_check(self, cluster_id: u128, config: &ArchiveConfig) -> Self {
         let records = MoveRecords::new(self.store.clone(), cluster_id);
         let check = MoveCheck { records, url: config.url.clone(), sequence: config.get_sequence() };
-        Self { move_check: Some(check), ..self }
+        Self { move_check: Some(check), cluster_id: Some(cluster_id), ..self }
     }
 
     pub fn with_former_stores(self, former_stores: Vec<Arc<dyn ObjectStore>>) -> Self {

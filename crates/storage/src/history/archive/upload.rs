@@ -2,6 +2,7 @@
 
 use bursa_protocol::{AccountId, RecordBatch};
 
+use super::Archive;
 use crate::history::HistoryView;
 use crate::history::SegmentInfo;
 use crate::history::key::get_changed_accounts;
@@ -9,7 +10,7 @@ use crate::history::manifest::{
     AccountCollector, AccountEntry, Child, ManifestUpdate, Node, NodeInfo, Upload,
 };
 use crate::history::segment::{SegmentReader, Source, visit_blocks};
-use crate::{ObjectDigest, ObjectStore, OpenMode, StorageError, get_object, put_object};
+use crate::{ObjectDigest, OpenMode, StorageError, get_object, put_object};
 
 impl HistoryView {
     /// Uploads the next segments or the next node, and returns the update for the log to commit.
@@ -22,7 +23,7 @@ impl HistoryView {
             Some(Upload::Segments(numbers)) => {
                 let (first_segment, mut objects) = (numbers.start, Vec::new());
                 for number in numbers {
-                    match self.upload_segment(archive.get_store(), number) {
+                    match self.upload_segment(archive, number) {
                         Ok(object) => objects.push(object),
                         Err(error) if objects.is_empty() => return Err(error),
                         // The progress is kept, and the next call meets the error again.
@@ -35,13 +36,12 @@ impl HistoryView {
     }
 
     /// Uploads the verified file of segment `number`.
-    fn upload_segment(
-        &self,
-        store: &dyn ObjectStore,
-        number: u64,
-    ) -> Result<ObjectDigest, StorageError> {
+    fn upload_segment(&self, archive: &Archive, number: u64) -> Result<ObjectDigest, StorageError> {
         let segment = self.describe_segment(self.get_segment(number)?);
-        put_object(store, &segment.info.get_directory(), segment.read_payload(&*self.disk)?.into())
+        let (directory, payload) =
+            (segment.info.get_directory(), segment.read_payload(&*self.disk)?);
+        let digest = put_object(archive.get_store(), &directory, payload.into())?;
+        archive.write_owner_record(&directory).map(|()| digest)
     }
 
     /// The same intact children always give the same object.
