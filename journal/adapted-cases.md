@@ -38,6 +38,10 @@ if response.status == 428:
     response = get_response(connection)
 ```
 
+A second model read the wrapper and the scripts' uses of it, and ran nothing. It leaves each check untouched: it acts only on a 428, repeats the request once, and returns
+that answer whatever it is. The scripts that delay a write on purpose either have its version (AN8) or are exempt. The Python client does not use `http.client`, so the wrapper cannot hide
+a version that the client omits.
+
 ## TC3
 
 Its setup pays a transfer and a posting under one id, which now conflict. The copy creates them with 0.4.0, and runs the new binary from the restart on. The check is the same. It fails on 0.4.0, and passes on 0.5.0.
@@ -48,3 +52,5 @@ Its setup pays a transfer and a posting under one id, which now conflict. The co
      cluster.stop_all_nodes()
 +    cluster.binary = workspace.binary
 ```
+
+A second model compared the copy with the original, and ran nothing. The check is untouched, and the refund that it judges runs on the new binary. The index is now one that 0.4.0 wrote.

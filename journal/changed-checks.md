@@ -404,6 +404,9 @@ A model that did not write it read this, and did not run it.
 | The HTTP helpers of the command line's tests, and the promise check's `Session::send_request` | After a 428 they repeat the write with `current_version`, and start again if that gets 409 for the same parameter. A route that has its own version is sent once. No assertion changed. |
 | `check_progress` in the promise check's `drafts.rs` | Stricter: a cancelled draft may no longer read `draft` again, which a delayed opening used to cause. |
 
+A second model read these changes, and ran nothing. The helpers are as strict: they repeat only after a 428, or after a 409 for the version that they added, and the tests of the 428
+and of delayed copies bypass them. `check_progress` is stricter.
+
 ### One id is one request
 
 A second model read these changes, and ran no mutations. Its verdicts follow the table.
@@ -423,7 +426,7 @@ A second model read these changes, and ran no mutations. Its verdicts follow the
 5. Weaker in three ways. Any invalid-request error excused a later payer's cancel; it must now name that payer's first payer. A conflict is accepted whenever some other request has the id, and must agree with the other
    answers only on a shard that has not recovered, for records with a digest. And the model accepts any `id_reserved` event. Only the ledger's tests cover these two.
 
-No other model has read the following changes.
+A second model read the following changes, and ran nothing. Both are as strict: the error is compared whole, and the outcomes and amounts are the same.
 
 | Check | Change |
 |---|---|
@@ -435,9 +438,11 @@ No other model has read the following changes.
 `a_report_with_its_own_headers_is_paid_and_its_skipped_rows_are_listed` expected a row of 0 for an existing account to be skipped unconfirmed, which was PY16. That row now
 names no account. The tests of the command line also set `BURSA_WITHOUT_TOTAL`, which keeps their earlier behavior.
 
+A second model read these changes, and ran nothing. Justified, since the old row required the bug. `the_payee_of_a_zero_amount_is_checked` covers that row, and `payroll_files.rs` the default.
+
 ## Waiting for witnesses, and revocations across two recoveries
 
-No second model has read these yet.
+A second model read these changes, and ran nothing. Its verdicts follow the table.
 
 | Check | Change | Reason |
 |---|---|---|
@@ -447,10 +452,18 @@ No second model has read these yet.
 | `an_unverified_map_keeps_its_revocation_only_if_a_recovery_can_have_lost_it` | Two rows now keep the revocation | The same |
 | The format number of a new or rebuilt WAL | 7 instead of 6. The pinned checksum is the same, and is compared with the number set back. | [LS26](bugs/LS26-old-binary-writes-to-rebuilt-node.md) |
 
+1. Weaker in availability, which is the cost of the fix. The state is required exactly, and all four shards must now pay after the resume.
+2. As strict. The rolled-back shard must also be `refusing` first.
+3. Weaker, and justified by that promise. It allows exactly one other list of tokens, and only in a recovered map.
+4. Justified in the same way. Each row is still exact, and a cluster that was never recovered still ignores the revocation.
+5. As strict. The deleted `a_raised_state_version_survives_…` tested the delayed raise, which is gone.
+
 ### Snapshots with parity
 
 `a_damaged_snapshot_costs_only_its_own_shard` changed two bits, which parity now repairs (LS23). It overwrites the whole file instead.
 `a_flipped_bit_in_the_only_snapshot_loses_nothing` takes its offset from the payload's length, since three quarters of the file now lie in the parity. The assertions of both are unchanged.
+
+A second model read these changes, and ran nothing. Both are as strict: the first still has an unreadable snapshot, and the second a flipped bit in the payload.
 
 ## Clocks and closing accounts
 
@@ -458,6 +471,9 @@ No second model has read these yet.
 |---|---|---|
 | Two tests in `simulator/tests/simulator/retention.rs`, and one in `checker.rs`, in which timestamps stand still | The setup moves every clock, and waits 200 ms for the reports. The checks are the same. | [AN6](bugs/AN6-one-clock-moves-shard-time.md): one clock no longer moves a shard's time |
 | The closure rules of the simulator and of the promise check | A closing account may be seized, and a limit may block its sweep | [AN7](bugs/AN7-closing-account-cannot-be-seized.md) |
+
+A second model read these changes, and ran nothing. The first is as strict. The second is weaker, as the new rules require, and a closed account still pays nothing. Only the simulator
+excuses a limit, and it does so even for an admin's closure. No seed reaches that, since the load closes accounts of the first asset and limits those of the others.
 
 ## Prices
 
@@ -467,22 +483,33 @@ No second model has read these yet.
 | The expected failure of seed 72073130 | Replaced by a scripted test of the ledger | [KA15](bugs/KA15-uncommitted-base-fee.md): the fix and the new load change that seed's run |
 | The simulator's check of fees | Stricter: the bid that explains a price must fit its payer's balance and limit after the winners, and must not be saved or rejected later | [AN3](bugs/AN3-bids-beyond-a-limit-set-the-fee.md), AN4 |
 
-## Node ids after a recovery of the map
+A second model read these changes, and ran nothing.
 
-No second model has read this yet.
+1. The workload changed, with reason. The test is as strict: the checker must still find the injected bug, and nothing without it.
+2. Justified. The script tries every tick, and requires that some result has a base fee. That the seed had this cause rests on reading.
+3. Stricter, and the seeds with assets must now reach an auction that a bid prices.
+
+## Node ids after a recovery of the map
 
 `add_node_reuses_the_id_of_a_reverted_addition_and_keeps_the_former_directory` required [KA33](bugs/LS11-recovered-map-reissues-asset-and-node-ids.md). It is now
 `add_node_removes_the_node_of_a_reverted_addition_and_issues_a_new_id`. The former directory is no longer renamed, so the refusal while a node runs in it is gone.
 
+A second model read this change, and ran nothing. Justified, and as strict: the ids, the membership, the endpoint and the untouched directory are all required.
+
 ## The ledger decides each row of `resend`
 
-No second model has read these yet. See [the design](resend-order.md).
+A second model read these changes, and ran nothing. Its verdicts follow the table. See [the design](resend-order.md).
 
 | Check | Change | Reason |
 |---|---|---|
 | `resend_uses_no_id_that_the_ledger_would_reject` | Two rows of one payer are now listed in their original order. The assertions are the same. | The command no longer reorders a payer's rows |
 | `a_missing_permission_after_a_payment_exits_as_unknown` | Replaced by `only_an_admin_token_may_resend`, which requires exit code 2 and no payment | Other tokens are refused before the first payment. No test now has `resend` fail after a payment. |
 | The expected failures of KA23 and KA25 | Ordinary tests, which also require the payment | Fixed |
+
+1. Weaker, and justified: reordering a payer's rows was the cause of [LS2](bugs/LS2-later-row-spends-funds-of-earlier-one.md). A row that a later row of another payer funds is still covered.
+2. The replacement is justified, but [F1](bugs/F1-resend-exits-as-bad-input-after-paying.md) has lost its test. Its fix, the `has_unrefused_request` branch of `qualify_error` in `cli/src/exit.rs`, serves
+   every command, and no test requires its message. One should require exit code 4 for a refusal that follows a write.
+3. Stricter.
 
 ## Payroll outcomes in 0.5.0
 
@@ -492,7 +519,32 @@ No second model has read these yet. See [the design](resend-order.md).
 | A committed draft expires a week after its run | It requires the run's summary to remain, instead of to be absent | [PY17](bugs/PY17-complete-payroll-reads-cancelled.md) |
 | The simulator allowed no record of `payee_already_paid` | It allows one for a payroll id, and checks its replay like that of any rejection | [PY4](bugs/PY4-rejected-row-is-paid-later.md) |
 
+A second model read these changes, and ran nothing.
+
+1. As strict. The rows are rejected for another reason, and the other assertions are the same.
+2. Justified, since the old assertion required the bug.
+3. Weaker than the fix needs. `checker/model.rs` accepts the record for any payroll id, at any cluster version, and nothing requires that the batch has paid that payee.
+   The unrecorded refusal was not justified either, but a record is final.
+
 ### The reason of a refusal
 
 Two tests in `client/tests/failover.rs` and `test_no_later_answer_hides_a_transfer_whose_response_was_lost` expected `unknown` with `timeout` after a refusal, which was
 [AN9](bugs/AN9-refusal-reported-as-timeout.md). They expect `unknown` with `refused`.
+
+A second model read these changes, and ran nothing. As strict: each case still expects one reason, and only a refusal's has changed.
+
+## Other changes of tests in 0.5.0
+
+A second model read every removed or changed line of test code from `defd1aad` to `baea1c5a`, and ran nothing. The sections above omit these changes.
+
+| Check | Verdict |
+|---|---|
+| `rolling_upgrade.rs` starts from 0.4.0, and requires that wallet requests are served instead of refused | Right for that base, but **weaker**. The binary still runs at cluster version 7, and no test now requires the refusal there of `set-receipt-quota`, `set-fee-ceiling`, `rotate-ca`, `set-replica-count`, `set-leader-zone`, `asset create` or a wallet command. They belong on a fixture of version 7. Nor does a test require that `resend` is refused at version 8. |
+| `test_a_later_asset_is_minted_limited_and_seized` compares two reads of an account by id, asset and group | The test was wrong, since the heights can differ. It is **weaker** than needed: every field but `height` should still be equal. |
+| `validate_version_change` may go from 7 to 9 | Justified: the binary supports three versions, and shard 0 checks that every member has the target. |
+| A runtime directory inside the node's directory is no longer refused | Justified by [LS14](bugs/LS14-runtime-directory-on-disk.md). No record is on a disk, which a new test requires. |
+| The tests of `payroll/usage.rs` | Stricter: exact totals for 20,000 payers replace two upper bounds. |
+| The test of `resend/payments.rs` | Deleted with the code. The ledger now decides each row. |
+| `an_export_fails_on_a_gap` | As strict. The former assertions run on an archive without owner records. |
+| The simulator's load has floods, and half of its upgrade seeds start at version 8. The promise check has delayed copies, more reads and waits for `credited`. | These add cases, and change the runs of the fixed seeds. No range of seeds, limit or required counter was reduced. |
+| Eight `known_issue_` tests are gone | Six are ordinary tests with at least their former assertion, one is the scripted test of KA15, and one was renamed for the part of [LS9](bugs/LS9-second-restore-reissues-account-ids.md) that is open. A [delayed cancel](bugs/PY6-delayed-cancel.md) can still stop a later run before the finalization, which no test shows. |
