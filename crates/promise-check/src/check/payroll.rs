@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use super::{Report, require};
-use crate::record::{Call, EventKind, Record, RowStatus};
+use crate::record::{Call, EventKind, Record, Rejection, RowStatus};
 
 pub fn check_payroll(record: &Record, report: &mut Report) {
     let runs: Vec<_> = (record.operations.iter())
@@ -23,6 +23,10 @@ pub fn check_payroll(record: &Record, report: &mut Report) {
         match (event.kind, event_counts.get_mut(&(event.from, event.to, event.amount))) {
             (EventKind::Debit, Some((debit_count, _))) => *debit_count += 1,
             (EventKind::Credit, Some((_, credit_count))) => *credit_count += 1,
+            (_, counts) if event.reason == Some(Rejection::PayeeAlreadyPaid) => {
+                let is_paid = counts.is_some_and(|(debit_count, _)| *debit_count > 0);
+                require!(report, Payroll, is_paid, "no earlier payment justifies {event:?}");
+            }
             _ => {
                 let is_payment = event.balance_change() != 0;
                 require!(report, Payroll, !is_payment, "no file has the payment {event:?}");

@@ -478,6 +478,7 @@ pub enum Rejection {
     AssetMismatch,
     LimitExceeded,
     PayersNotColocated,
+    PayeeAlreadyPaid,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

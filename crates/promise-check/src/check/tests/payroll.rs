@@ -31,6 +31,15 @@ fn detects_repeated_uncredited_and_unrequested_payments() {
 }
 
 #[test]
+fn detects_a_row_that_is_rejected_although_its_payee_is_unpaid() {
+    assert_payroll_violation("no earlier payment", |record| {
+        let row = Transfer { id: Uuid::from_u128(101), amount: 8, ..SALARY };
+        let rejection = build_event(EventKind::Rejected, row, None);
+        record.events[0].push(Event { reason: Some(Rejection::PayeeAlreadyPaid), ..rejection });
+    });
+}
+
+#[test]
 fn detects_false_reports() {
     for (evidence, run) in [
         ("reported unpaid", build_run(8, RowStatus::PaidBefore, Some(4))),
