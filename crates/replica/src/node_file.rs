@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bursa_protocol::wire::{encode_value, take_value};
 use bursa_protocol::{ClusterMap, ClusterVersion, NodeId, ShardId};
 use bursa_storage::{
-    Disk, StorageError, read_file_with_correction, remove_file_if_present, write_file_with_identity,
+    Disk, StorageError, read_mirrored_file, remove_file_if_present, write_file_with_identity,
 };
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
@@ -59,9 +59,9 @@ impl NodeFile {
         }
     }
 
-    /// Returns `None` if the file is missing or damaged.
+    /// Returns `None` if the file is missing, or both of its copies are damaged.
     pub fn read(disk: &dyn Disk) -> Result<Option<Self>, StorageError> {
-        match read_file_with_correction(disk, NODE_FILE) {
+        match read_mirrored_file(disk, NODE_FILE) {
             Ok(payload) => {
                 let mut input = &payload[..];
                 Ok(take_value(&mut input).ok().map(
@@ -132,12 +132,35 @@ impl NodeFile {
 #[cfg(test)]
 mod tests {
     use bursa_memory_storage::{CopyMode, MemoryDisk};
-    use bursa_storage::write_file;
+    use bursa_storage::{BLOCK_BYTES, write_file};
 
     use super::*;
 
     fn is_restored(disk: &MemoryDisk) -> bool {
         NodeFile::read(disk).unwrap().unwrap().detect_restore(disk, 0).unwrap()
+    }
+
+    #[test]
+    fn a_bad_block_neither_fakes_nor_hides_a_copy() {
+        let file = NodeFile { fence: ClusterVersion::LATEST, ..NodeFile::default() };
+        for (block, is_unreadable) in [(0, false), (0, true), (1, false), (1, true)] {
+            let (disk, copy) = (MemoryDisk::new(), MemoryDisk::new());
+            file.write(&disk, 0).unwrap();
+            file.write(&copy, 0).unwrap();
+            file.write(&copy, 0).unwrap();
+            copy.copy_files(&disk.get_image(), CopyMode::REPLACE_ALL, |_| true);
+            let erase = |bytes: &mut [u8]| bytes[block * BLOCK_BYTES..][..BLOCK_BYTES].fill(0);
+            for disk in [&disk, &copy] {
+                match is_unreadable {
+                    true => {
+                        disk.add_read_errors(NODE_FILE, block as u64..block as u64 + 1).unwrap()
+                    }
+                    false => disk.corrupt_file(NODE_FILE, erase).unwrap(),
+                }
+            }
+            assert_eq!(NodeFile::read(&disk).unwrap().unwrap().fence, file.fence);
+            assert!(!is_restored(&disk) && is_restored(&copy), "block {block}");
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::SHARD_COUNT_MAX;
+use bursa_protocol::{ClusterVersion, SHARD_COUNT_MAX};
 use bursa_storage::{StorageError, Wal, WalLayout, WalRecord};
 use bytes::Bytes;
 
@@ -17,6 +17,10 @@ use crate::wal_status::{AppendSequence, WalStatus};
 use crate::{Job, JobClass};
 
 const DISK_FULL_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// From this fence on, the WAL's bounds file has format 8.
+const MIRRORED_BOUNDS_VERSION: ClusterVersion = ClusterVersion(9);
+/// Exceeds the header of any state record, which has seven varints of up to 10 bytes and three tags.
+const STATE_HEADER_BYTES_MAX: usize = 80;
 
 pub struct WalQueue {
     /// Absent while a job holds it.
@@ -40,12 +44,15 @@ pub struct WalQueue {
     last_latency: Duration,
     /// Set while the last append failed for lack of space.
     retry_at: Option<Duration>,
+    /// The cluster's shard count, once the fence allows format 8.
+    summary_group_count: Option<u32>,
 }
 
 /// The second step of an append.
 struct AppendEnd {
     needed_position: u64,
     replaces_files: bool,
+    summary_group_count: Option<u32>,
 }
 
 impl AppendEnd {
@@ -65,7 +72,10 @@ impl AppendEnd {
         if self.replaces_files {
             wal.replace_open_files()?;
         }
-        wal.release(self.needed_position)
+        wal.release(self.needed_position)?;
+        // This comes last, since a full disk refuses it until the release has freed space.
+        (self.summary_group_count)
+            .map_or(Ok(()), |group_count| wal.upgrade_bounds(group_count, STATE_HEADER_BYTES_MAX))
     }
 }
 
@@ -91,7 +101,13 @@ impl WalQueue {
             busy_since: None,
             last_latency: Duration::ZERO,
             retry_at: None,
+            summary_group_count: None,
         }
+    }
+
+    /// Lets later appends write the formats that `fence` allows. It must be durable.
+    pub fn set_fence(&mut self, fence: ClusterVersion, shard_count: u32) {
+        self.summary_group_count = (fence >= MIRRORED_BOUNDS_VERSION).then_some(shard_count);
     }
 
     pub fn push(&mut self, record: WalRecord) {
@@ -167,6 +183,7 @@ impl WalQueue {
         let end = AppendEnd {
             needed_position: get_needed_position().min(self.durable_position),
             replaces_files: self.replacement_sequence.is_some(),
+            summary_group_count: self.summary_group_count,
         };
         let is_split =
             mem::take(&mut self.has_awaited_record) && self.last_latency >= split_latency_min;

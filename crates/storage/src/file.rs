@@ -140,6 +140,8 @@ impl PayloadBuffer {
 
 /// Like [`write_file`], but `encode_payload` takes the identity that the new file will have. A
 /// reader that finds another identity knows that the file was restored.
+///
+/// The file's second half repeats its first, for [`read_mirrored_file`].
 pub fn write_file_with_identity(
     disk: &dyn Disk,
     name: &str,
@@ -147,8 +149,23 @@ pub fn write_file_with_identity(
 ) -> Result<(), StorageError> {
     Ok(replace_file_with(disk, name, |temporary_name, file| {
         let payload = encode_payload(disk.get_file_identity(temporary_name)?);
-        write_parts(file, &[FileHeader::for_payload(&payload).as_bytes(), &payload])
+        let mut copy = [FileHeader::for_payload(&payload).as_bytes(), &payload].concat();
+        copy.resize(copy.len().next_multiple_of(BLOCK_BYTES), 0);
+        write_parts(file, &[&copy, &copy])
     })?)
+}
+
+/// Like [`read_file_with_correction`], but falls back on the second copy that
+/// [`write_file_with_identity`] writes. Earlier releases wrote none, and read it as damaged padding.
+pub fn read_mirrored_file(disk: &dyn Disk, name: &str) -> Result<Vec<u8>, StorageError> {
+    let file = disk.open_file(name, OpenMode::Direct)?;
+    let mut buffer = AlignedBuffer::default();
+    let (bytes, _) = buffer.read_available_blocks(&*file, file.get_length()?)?;
+    let result = match decode_payload(name, bytes) {
+        Err(error) if error.is_damage() => decode_payload(name, &bytes[bytes.len() / 2..]),
+        result => result,
+    };
+    Ok(result?.0)
 }
 
 /// Returns the verified payload of a file that [`write_file`] wrote.
@@ -169,7 +186,10 @@ pub fn read_file_with_correction(disk: &dyn Disk, name: &str) -> Result<Vec<u8>,
 fn read_payload(disk: &dyn Disk, name: &str) -> Result<(Vec<u8>, bool), StorageError> {
     let file = disk.open_file(name, OpenMode::Direct)?;
     let mut buffer = AlignedBuffer::default();
-    let bytes = buffer.read_range(&*file, name, 0, file.get_length()?)?;
+    decode_payload(name, buffer.read_range(&*file, name, 0, file.get_length()?)?)
+}
+
+fn decode_payload(name: &str, bytes: &[u8]) -> Result<(Vec<u8>, bool), StorageError> {
     let header = Checksummed::<FileHeader>::decode_with_correction(bytes)
         .filter(|header| header.magic == MAGIC)
         .ok_or_else(|| StorageError::damaged(name, "the header fails its checksum"))?;

@@ -37,6 +37,7 @@ impl NodeFileWriter {
         }
         file.owner = Some((services.context.map.cluster_id, services.context.node));
         file.boot_generation += 1;
+        services.wal.set_fence(file.fence, services.context.map.ledger.shard_count);
         Self {
             durable_fence: file.fence,
             file,
@@ -81,6 +82,7 @@ impl NodeFileWriter {
     }
 
     pub fn poll(&mut self, services: &mut NodeServices) {
+        services.wal.set_fence(self.durable_fence, services.context.map.ledger.shard_count);
         let (now, wal_position) = (services.get_time(), services.context.wal.position);
         if self.file.wal_position != Some(wal_position) {
             self.write_at.get_or_insert(now + WRITE_INTERVAL);

@@ -46,5 +46,6 @@ mod state_limits;
 mod tokens;
 mod upgrades;
 mod verification;
+mod wal_metadata;
 mod witness_shards;
 mod workloads;

@@ -9,7 +9,7 @@ use bursa_protocol::{
 use bursa_simulator::{
     ClusterOptions, Harness, Loss, Stop, create_node_info, create_transfer_operation,
 };
-use bursa_storage::{read_file, write_file};
+use bursa_storage::{read_mirrored_file, write_file};
 
 use crate::membership::update_map;
 use crate::scenario::{INITIAL_BALANCE, Scenario, TIMEOUT, create_options};
@@ -480,7 +480,7 @@ fn copies_of_the_first_state_do_not_start_a_shard_that_runs_on_other_nodes() {
 /// Leaves what 0.2.0 wrote if the map never changed: no `cluster-map`, and a node file that ends
 /// before its owner.
 fn erase_cluster_id(disk: &MemoryDisk, cluster_id: &[u8; 16]) {
-    let payload = read_file(disk, "node").unwrap();
+    let payload = read_mirrored_file(disk, "node").unwrap();
     let index = payload.windows(16).position(|bytes| bytes == cluster_id).unwrap();
     let copy = MemoryDisk::new();
     write_file(&copy, "node", &payload[..index]).unwrap();

@@ -1,14 +1,19 @@
 //! The file that records where the WAL starts and ends, apart from the records themselves.
 //!
-//! Each bound has two slots of one block, and only one slot is written at a time, so a power loss
-//! leaves the other intact. A slot holds two copies of its position, in different sectors.
+//! Each bound has two slots, and only one slot is written at a time, so a power loss leaves the
+//! other intact. Each block of a slot holds two copies of its position, in different sectors.
+//!
+//! A build that does not know the file's version stops before it changes any other file, so that
+//! version is the format of the whole state directory.
 
+use std::cmp::Ordering;
 use std::io;
 use std::ops::Range;
 
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
+use super::bounds_format::{BoundsFormat, END_SLOTS, FILE_BYTES_MAX, SLOT_COUNT, START_SLOTS};
 use super::continuity::Discontinuity;
 use super::summary::WalSummary;
 use crate::checksum::Checksummed;
@@ -20,25 +25,19 @@ pub const BOUNDS_FILE: &str = "wal-bounds";
 
 const MAGIC: [u8; 4] = *b"BRSW";
 
-/// The format of the whole state directory. A node reads this file before it changes any other, so
-/// a build that does not know the version stops there. The copies lie where they did in format 1.
-const STATE_VERSION: u32 = 7;
-
 const COPY_BYTES: usize = BLOCK_BYTES / 2;
 const PAYLOAD_OFFSET: usize = Checksummed::<SlotCopy>::BYTES;
 const PAYLOAD_BYTES: usize = COPY_BYTES - PAYLOAD_OFFSET;
-const END_SLOTS: [usize; 2] = [0, 1];
-const START_SLOTS: [usize; 2] = [2, 3];
-const SLOT_COUNT: usize = 4;
-const FILE_BYTES: u64 = (SLOT_COUNT * BLOCK_BYTES) as u64;
+const PAGE_BYTES: usize = 2 * PAYLOAD_BYTES;
 
-/// The two copies in each slot, where intact.
+/// The lowest and the highest position among the copies in each slot. A damaged copy is `None`.
 type Slots = [[Option<u64>; 2]; SLOT_COUNT];
 
 pub struct BoundsFile {
     file: Box<dyn DiskFile>,
     identity: u128,
     buffer: AlignedBuffer,
+    format: BoundsFormat,
     slots: Slots,
     discontinuity: Option<Discontinuity>,
 }
@@ -60,7 +59,10 @@ pub struct Bounds {
     pub summary: WalSummary,
     /// Absent before format 7, and if both start slots are lost.
     pub discontinuity: Option<Discontinuity>,
+    format: BoundsFormat,
     slots: Slots,
+    /// The overflow pages that are newer than `summary`, since the write of their slot was torn.
+    orphan_blocks: Vec<usize>,
     /// The highest in any intact copy, or zero.
     state_version: u32,
 }
@@ -83,14 +85,26 @@ impl Bounds {
         };
         let mut buffer = AlignedBuffer::default();
         let (bytes, is_readable) =
-            buffer.read_available_blocks(&*file, file.get_length()?.min(FILE_BYTES))?;
+            buffer.read_available_blocks(&*file, file.get_length()?.min(FILE_BYTES_MAX))?;
         let mut bounds = Self { is_unreadable: !is_readable, ..Self::default() };
-        let positions = bounds.slots.as_flattened_mut().iter_mut();
-        for (position, copy) in positions.zip(bytes.chunks(COPY_BYTES)) {
-            let copy = decode_copy(copy)?;
-            *position = copy.map(|copy| copy.position.get());
-            bounds.state_version = bounds.state_version.max(copy.map_or(0, |it| it.version.get()));
-        }
+        let copies = bytes.chunks(COPY_BYTES).map(decode_copy).collect::<Result<Vec<_>, _>>()?;
+        let versions = copies.iter().flatten().map(|copy| copy.version.get());
+        bounds.state_version = versions.max().unwrap_or(0);
+        let format = BoundsFormat::for_file(bounds.state_version, bytes.len() / BLOCK_BYTES);
+        // Where a restore has overwritten the file in place, blocks of another layout can remain.
+        let version_min = if format == BoundsFormat::Compact { 0 } else { format.get_version() };
+        let get_copy = |index: usize| {
+            copies
+                .get(index)?
+                .filter(|copy| copy.version >= version_min)
+                .map(|it| it.position.get())
+        };
+        bounds.format = format;
+        bounds.slots = std::array::from_fn(|slot| {
+            let Range { start, end } = format.get_slot_blocks(slot);
+            let positions = (2 * start..2 * end).map(get_copy);
+            [positions.clone().min().flatten(), positions.max().flatten()]
+        });
         let [starts, ends] = [START_SLOTS, END_SLOTS]
             .map(|slots| slots.map(|slot| get_position(&bounds.slots, slot)));
         bounds.start = starts[0].max(starts[1]).unwrap_or(0);
@@ -98,15 +112,29 @@ impl Bounds {
         bounds.end = ends[0].max(ends[1]);
         bounds.has_lost_slot = ends.contains(&None);
 
-        let start_copies = bytes.chunks(COPY_BYTES).skip(2 * START_SLOTS[0]);
+        let start_block = format.get_slot_blocks(START_SLOTS[0]).start;
+        let mut start_copies =
+            bytes.chunks(COPY_BYTES).skip(2 * start_block).take(2 * START_SLOTS.len());
         bounds.discontinuity =
-            start_copies.filter_map(|copy| Checksummed::decode(&copy[PAYLOAD_OFFSET..])).next();
+            start_copies.find_map(|copy| Checksummed::decode(copy.get(PAYLOAD_OFFSET..)?));
 
-        let summaries = bytes.chunks(BLOCK_BYTES).take(END_SLOTS.len()).filter_map(decode_summary);
-        let summaries = summaries.filter(|summary| summary.position > 0);
+        let get_page = |block: usize| {
+            get_copy(2 * block).or(get_copy(2 * block + 1))?;
+            decode_summary(bytes.chunks(BLOCK_BYTES).nth(block)?)
+        };
+        let end_blocks = END_SLOTS.into_iter().flat_map(|slot| format.get_slot_blocks(slot));
+        let summaries = end_blocks.filter_map(get_page).filter(|summary| summary.position > 0);
         if let Some(summary) = summaries.max_by_key(|summary| summary.position) {
             bounds.is_copy = summary.file_identity != disk.get_file_identity(BOUNDS_FILE)?;
             bounds.summary = summary;
+        }
+        for block in END_SLOTS.into_iter().flat_map(|slot| format.get_overflow_blocks(slot)) {
+            let Some(page) = get_page(block) else { continue };
+            match page.position.cmp(&bounds.summary.position) {
+                Ordering::Less => {}
+                Ordering::Equal => bounds.summary.states.extend(page.states),
+                Ordering::Greater => bounds.orphan_blocks.push(block),
+            }
         }
         Ok(bounds)
     }
@@ -121,30 +149,47 @@ impl BoundsFile {
     /// Atomically replaces any earlier file. `get_summary` takes the identity of the new one.
     pub fn create(
         disk: &dyn Disk,
+        format: BoundsFormat,
         Range { start, end }: Range<u64>,
         discontinuity: Option<Discontinuity>,
         get_summary: impl FnOnce(u128) -> WalSummary,
     ) -> io::Result<Self> {
         replace_file_with(disk, BOUNDS_FILE, |temporary_name, file| {
             let summary = get_summary(disk.get_file_identity(temporary_name)?);
-            let (end_slot, start_slot) =
-                (encode_end_slot(end, &summary), encode_start_slot(start, discontinuity));
-            write_parts(file, &[&end_slot, &end_slot, &start_slot, &start_slot])
+            let (end_slot, mut overflow) = encode_end_slot(format, end, &summary);
+            // Appends must not need new space for it.
+            overflow.resize(format.get_overflow_page_count() * BLOCK_BYTES, 0);
+            let start_slot = encode_start_slot(format, start, discontinuity);
+            write_parts(
+                file,
+                &[&end_slot, &end_slot, &start_slot, &start_slot, &overflow, &overflow],
+            )
         })?;
         let slots = [end, end, start, start].map(|position| [Some(position); 2]);
-        Self::open_with_slots(disk, slots, discontinuity)
+        Self::open_with_slots(disk, format, slots, discontinuity)
     }
 
     /// Writes the bounds to a new file. `summary` must be that of the last append.
-    pub fn replace(&mut self, disk: &dyn Disk, summary: &WalSummary) -> io::Result<()> {
+    pub fn replace(
+        &mut self,
+        disk: &dyn Disk,
+        format: BoundsFormat,
+        summary: &WalSummary,
+    ) -> io::Result<()> {
         let get_summary = |file_identity| WalSummary { file_identity, ..summary.clone() };
-        *self = Self::create(
-            disk,
-            self.get_start()..summary.position,
-            self.discontinuity,
-            get_summary,
-        )?;
+        let range = self.get_start()..summary.position;
+        *self = Self::create(disk, format, range, self.discontinuity, get_summary)?;
         Ok(())
+    }
+
+    /// Returns the format that holds `group_count` states of up to `state_bytes_max` each.
+    pub fn select_format(group_count: u32, state_bytes_max: usize) -> BoundsFormat {
+        let page_count = WalSummary::count_pages_max(group_count, state_bytes_max, PAGE_BYTES);
+        BoundsFormat::for_summary_pages(page_count)
+    }
+
+    pub fn get_format(&self) -> BoundsFormat {
+        self.format
     }
 
     /// Makes the file that `bounds` was read from record `end`, and raises its format.
@@ -162,17 +207,29 @@ impl BoundsFile {
                 file_identity: if is_restored { 0 } else { identity },
                 ..bounds.summary.clone()
             };
-            match Self::create(disk, bounds.start..end, bounds.discontinuity, get_summary)
-                .map_err(StorageError::from)
+            match Self::create(
+                disk,
+                bounds.format,
+                bounds.start..end,
+                bounds.discontinuity,
+                get_summary,
+            )
+            .map_err(StorageError::from)
             {
                 Err(error) if error.is_disk_full() && bounds.is_usable() => {}
                 result => return result,
             }
         }
-        let mut file = Self::open_with_slots(disk, bounds.slots, bounds.discontinuity)?;
+        let mut file =
+            Self::open_with_slots(disk, bounds.format, bounds.slots, bounds.discontinuity)?;
         // The previous process may have ended between a write and its sync.
         file.file.sync()?;
-        if bounds.state_version < STATE_VERSION {
+        // Another append may come to end at their position.
+        for &block in &bounds.orphan_blocks {
+            file.write_blocks(block, &[0; BLOCK_BYTES])?;
+            file.file.sync()?;
+        }
+        if bounds.state_version < BoundsFormat::COMPACT_VERSION {
             for slot in file.sort_slots(START_SLOTS) {
                 file.write_start_slot(slot, bounds.start)?;
             }
@@ -184,12 +241,13 @@ impl BoundsFile {
 
     fn open_with_slots(
         disk: &dyn Disk,
+        format: BoundsFormat,
         slots: Slots,
         discontinuity: Option<Discontinuity>,
     ) -> io::Result<Self> {
         let file = disk.open_file(BOUNDS_FILE, OpenMode::Direct)?;
         let identity = disk.get_file_identity(BOUNDS_FILE)?;
-        Ok(Self { file, identity, buffer: AlignedBuffer::default(), slots, discontinuity })
+        Ok(Self { file, identity, buffer: AlignedBuffer::default(), format, slots, discontinuity })
     }
 
     /// Fails if the file is missing or unreadable, or if both start slots are damaged. The WAL
@@ -217,11 +275,14 @@ impl BoundsFile {
         }
         let [older, newer] = self.sort_slots(END_SLOTS);
         let is_half_written = get_position(&self.slots, newer) == Some(end);
-        self.write_slot(
-            if is_half_written { newer } else { older },
-            end,
-            &encode_end_slot(end, summary),
-        )
+        let slot = if is_half_written { newer } else { older };
+        let (bytes, overflow) = encode_end_slot(self.format, end, summary);
+        // These go first, so that a killed process leaves no slot without them.
+        if !overflow.is_empty() {
+            let block = self.format.get_overflow_blocks(slot).start;
+            self.write_blocks(block, &overflow).map_err(io::Error::other)?;
+        }
+        self.write_slot(slot, end, &bytes)
     }
 
     /// Records `start` in both slots, so that neither refers to files that are reused afterwards.
@@ -238,8 +299,8 @@ impl BoundsFile {
     /// since the slots are written in the same order.
     pub fn set_discontinuity(&mut self, discontinuity: Discontinuity) -> io::Result<()> {
         self.discontinuity = Some(discontinuity);
-        let bytes = encode_start_slot(self.get_start(), self.discontinuity);
-        START_SLOTS.into_iter().try_for_each(|slot| self.write_block(slot, &bytes))
+        let bytes = encode_start_slot(self.format, self.get_start(), self.discontinuity);
+        START_SLOTS.into_iter().try_for_each(|slot| self.sync_slot(slot, &bytes))
     }
 
     pub fn get_end(&self) -> u64 {
@@ -257,19 +318,23 @@ impl BoundsFile {
     }
 
     fn write_start_slot(&mut self, slot: usize, start: u64) -> io::Result<()> {
-        self.write_slot(slot, start, &encode_start_slot(start, self.discontinuity))
+        self.write_slot(slot, start, &encode_start_slot(self.format, start, self.discontinuity))
     }
 
     fn write_slot(&mut self, slot: usize, position: u64, bytes: &[u8]) -> io::Result<()> {
         // The slot may have changed, so not even a disk-full error can be retried.
-        self.write_block(slot, bytes).map_err(io::Error::other)?;
+        self.sync_slot(slot, bytes).map_err(io::Error::other)?;
         self.slots[slot] = [Some(position); 2];
         Ok(())
     }
 
-    fn write_block(&mut self, slot: usize, bytes: &[u8]) -> io::Result<()> {
-        self.buffer.write_parts(&*self.file, (slot * BLOCK_BYTES) as u64, &[bytes])?;
+    fn sync_slot(&mut self, slot: usize, bytes: &[u8]) -> io::Result<()> {
+        self.write_blocks(self.format.get_slot_blocks(slot).start, bytes)?;
         self.file.sync()
+    }
+
+    fn write_blocks(&mut self, first_block: usize, bytes: &[u8]) -> io::Result<()> {
+        self.buffer.write_parts(&*self.file, (first_block * BLOCK_BYTES) as u64, &[bytes])
     }
 }
 
@@ -277,21 +342,32 @@ fn get_position(slots: &Slots, slot: usize) -> Option<u64> {
     slots[slot][0].max(slots[slot][1])
 }
 
-fn encode_start_slot(start: u64, discontinuity: Option<Discontinuity>) -> [u8; BLOCK_BYTES] {
+fn encode_start_slot(
+    format: BoundsFormat,
+    start: u64,
+    discontinuity: Option<Discontinuity>,
+) -> [u8; BLOCK_BYTES] {
     let payload = discontinuity.map(Checksummed::new);
-    encode_slot(start, payload.iter().map(IntoBytes::as_bytes).cycle())
+    encode_block(format, start, payload.iter().map(IntoBytes::as_bytes).cycle())
 }
 
-fn encode_end_slot(end: u64, summary: &WalSummary) -> [u8; BLOCK_BYTES] {
-    encode_slot(end, summary.encode(2 * PAYLOAD_BYTES).chunks(PAYLOAD_BYTES))
+/// Returns the blocks of the slot, and the overflow pages that `summary` needs.
+fn encode_end_slot(format: BoundsFormat, end: u64, summary: &WalSummary) -> (Vec<u8>, Vec<u8>) {
+    let mut blocks = (summary.encode_pages(PAGE_BYTES))
+        .map(|page| encode_block(format, end, page.chunks(PAYLOAD_BYTES)));
+    let first_block = blocks.next().expect("a summary has a first page");
+    let overflow: Vec<_> = blocks.take(format.get_overflow_page_count()).collect();
+    (first_block.repeat(format.get_slot_blocks(END_SLOTS[0]).len()), overflow.into_flattened())
 }
 
-/// Each half of a slot holds a copy of the position, and then the next of `payloads`.
-fn encode_slot<'a>(
+/// Each half of a block holds a copy of the position, and then the next of `payloads`.
+fn encode_block<'a>(
+    format: BoundsFormat,
     position: u64,
     mut payloads: impl Iterator<Item = &'a [u8]>,
 ) -> [u8; BLOCK_BYTES] {
-    let copy = SlotCopy { magic: MAGIC, version: STATE_VERSION.into(), position: position.into() };
+    let version = format.get_version().into();
+    let copy = SlotCopy { magic: MAGIC, version, position: position.into() };
     let copy = Checksummed::new(copy);
     let mut slot = [0; BLOCK_BYTES];
     for half in slot.chunks_mut(COPY_BYTES) {
@@ -312,6 +388,6 @@ fn decode_copy(bytes: &[u8]) -> Result<Option<SlotCopy>, StorageError> {
     else {
         return Ok(None);
     };
-    StorageError::check_version(BOUNDS_FILE, copy.version.get(), STATE_VERSION)?;
+    StorageError::check_version(BOUNDS_FILE, copy.version.get(), BoundsFormat::MIRRORED_VERSION)?;
     Ok(Some(copy))
 }

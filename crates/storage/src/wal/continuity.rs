@@ -39,7 +39,7 @@ impl Extent {
     pub const UNKNOWN_FINGERPRINT: u32 = 0;
 }
 
-/// The summary of the last append follows it.
+/// The first page of the last append's summary follows it.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, Unaligned)]
 #[repr(C)]
 pub(super) struct RuntimeRecord {
@@ -50,6 +50,12 @@ pub(super) struct RuntimeRecord {
 }
 
 impl RuntimeRecord {
+    const SUMMARY_BYTES: usize = BLOCK_BYTES - Checksummed::<Self>::BYTES;
+
+    pub fn can_hold(summary: &WalSummary) -> bool {
+        summary.encode_pages(Self::SUMMARY_BYTES).nth(1).is_none()
+    }
+
     pub fn read(store: &dyn RuntimeStore) -> io::Result<Option<(Self, WalSummary)>> {
         let mut block = [0; BLOCK_BYTES];
         store.read_at(0, &mut block)?;
@@ -58,7 +64,7 @@ impl RuntimeRecord {
     }
 
     pub fn write(self, summary: &WalSummary, store: &dyn RuntimeStore) -> io::Result<()> {
-        let summary = summary.encode(BLOCK_BYTES - Checksummed::<Self>::BYTES);
+        let summary = summary.encode_pages(Self::SUMMARY_BYTES).next().unwrap_or_default();
         let bytes = [Checksummed::new(self).as_bytes(), &summary].concat();
         // No caller may take a failure for a full disk, and repeat the append.
         store.write_at(0, &bytes).map_err(io::Error::other)

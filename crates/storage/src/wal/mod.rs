@@ -6,6 +6,7 @@
 
 mod append;
 mod bounds;
+mod bounds_format;
 mod continuity;
 mod markers;
 mod pool;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::bounds::{BOUNDS_FILE, Bounds, BoundsFile};
+use self::bounds_format::BoundsFormat;
 pub use self::continuity::Continuity;
 use self::continuity::{Discontinuity, Extent, RuntimeRecord};
 use self::markers::{is_marker_file, remove_markers};
@@ -136,7 +138,7 @@ impl Wal {
             }
         }
         disk.sync_directory()?;
-        BoundsFile::create(disk, 0..0, None, |_| WalSummary::default())?;
+        BoundsFile::create(disk, BoundsFormat::Compact, 0..0, None, |_| WalSummary::default())?;
         Ok(())
     }
 
@@ -271,7 +273,10 @@ impl Wal {
         // A start looks for later appends only in the file of the recorded end, and by its salt.
         let is_first = offset == 0 || self.salt != Some(salt);
         self.salt = Some(salt);
-        match is_first || self.runtime_store.is_none() {
+        // The runtime record must not prove an append whose summary is complete nowhere.
+        let needs_overflow = self.bounds.get_format().get_overflow_page_count() > 0
+            && !RuntimeRecord::can_hold(&self.summary);
+        match is_first || needs_overflow || self.runtime_store.is_none() {
             true => self.record_end(),
             false => self.write_runtime_record(0),
         }
@@ -301,7 +306,21 @@ impl Wal {
     /// ones may have been deleted or lie on failing sectors. Must follow a successful append.
     pub fn replace_open_files(&mut self) -> Result<(), StorageError> {
         self.current_file = None;
-        Ok(self.bounds.replace(&*self.disk, &self.summary)?)
+        Ok(self.bounds.replace(&*self.disk, self.bounds.get_format(), &self.summary)?)
+    }
+
+    /// Converts the bounds file to format 8 unless it has it, with space for `group_count` states of
+    /// up to `state_bytes_max` each. Must follow a successful append.
+    pub fn upgrade_bounds(
+        &mut self,
+        group_count: u32,
+        state_bytes_max: usize,
+    ) -> Result<(), StorageError> {
+        let format = BoundsFile::select_format(group_count, state_bytes_max);
+        if format != self.bounds.get_format() {
+            self.bounds.replace(&*self.disk, format, &self.summary)?;
+        }
+        Ok(())
     }
 
     pub fn get_layout(&self) -> WalLayout {

@@ -1,7 +1,7 @@
-//! A second copy of each group's latest state, in the spare bytes of an end slot.
+//! A second copy of each group's latest state, in the bounds file.
 //!
-//! The runtime record has one too. Both lie apart from the records, so a group that loses its last
-//! records still knows what they were.
+//! The runtime record has its first page too. Both lie apart from the records, so a group that loses
+//! its last records still knows what they were. Each page is a valid summary of some of the groups.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use crate::checksum::{Checksummed, compute_checksum};
 pub struct WalSummary {
     /// The states are those after every append below this position.
     pub position: u64,
-    /// By group. Lacks the groups that did not fit into the slot.
+    /// By group. Lacks the groups of the pages that are damaged or were not stored.
     pub states: BTreeMap<u32, Vec<u8>>,
     /// Of the bounds file when the summary was written to it.
     pub(super) file_identity: u128,
@@ -31,20 +31,45 @@ struct SummaryHeader {
 }
 
 const HEADER_BYTES: usize = Checksummed::<SummaryHeader>::BYTES;
+/// The varints of a state's group and length.
+const STATE_PREFIX_BYTES_MAX: usize = 10;
 
 impl WalSummary {
-    /// Returns at most `length_max` bytes.
-    pub(super) fn encode(&self, length_max: usize) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(length_max);
-        bytes.resize(HEADER_BYTES, 0);
-        for (group, state) in &self.states {
-            let length = bytes.len();
-            encode_value(&(group, state), &mut bytes);
-            if bytes.len() > length_max {
-                bytes.truncate(length);
-                break;
+    pub(super) fn count_pages_max(
+        group_count: u32,
+        state_bytes_max: usize,
+        page_bytes: usize,
+    ) -> usize {
+        let states_per_page =
+            (page_bytes - HEADER_BYTES) / (STATE_PREFIX_BYTES_MAX + state_bytes_max);
+        (group_count as usize).div_ceil(states_per_page)
+    }
+
+    /// Returns at least one page, each of at most `page_bytes`, which must exceed any one state.
+    pub(super) fn encode_pages(&self, page_bytes: usize) -> impl Iterator<Item = Vec<u8>> {
+        let mut states = self.states.iter().peekable();
+        let mut is_first = true;
+        std::iter::from_fn(move || {
+            if !std::mem::take(&mut is_first) {
+                states.peek()?;
             }
-        }
+            let mut bytes = Vec::with_capacity(page_bytes);
+            bytes.resize(HEADER_BYTES, 0);
+            while let Some(state) = states.peek() {
+                let length = bytes.len();
+                encode_value(state, &mut bytes);
+                if bytes.len() > page_bytes {
+                    bytes.truncate(length);
+                    break;
+                }
+                states.next();
+            }
+            self.write_header(&mut bytes);
+            Some(bytes)
+        })
+    }
+
+    fn write_header(&self, bytes: &mut [u8]) {
         let (header_bytes, payload) = bytes.split_at_mut(HEADER_BYTES);
         let header = Checksummed::new(SummaryHeader {
             position: self.position.into(),
@@ -53,7 +78,6 @@ impl WalSummary {
             payload_checksum: compute_checksum(&[payload]).into(),
         });
         header_bytes.copy_from_slice(header.as_bytes());
-        bytes
     }
 
     /// Returns `None` if the summary is damaged, or absent as in formats 1 and 2.

@@ -86,11 +86,11 @@ fn opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one() {
         assert_eq!(set_state_version(&disk, version), 7);
         assert_eq!(Wal::open(disk.clone(), options).unwrap().1.records.len(), 1);
     }
-    assert_eq!(set_state_version(&disk, 8), 7);
+    assert_eq!(set_state_version(&disk, 9), 7);
 
     let checksums = compute_checksums(&*disk);
     let error = Wal::open(disk.clone(), options).err().unwrap();
-    assert!(matches!(error, StorageError::UnsupportedVersion { version: 8, .. }), "{error}");
+    assert!(matches!(error, StorageError::UnsupportedVersion { version: 9, .. }), "{error}");
     assert_eq!(compute_checksums(&*disk), checksums);
 }
 

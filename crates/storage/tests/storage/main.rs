@@ -15,4 +15,5 @@ mod repair;
 mod restore;
 mod statement_index;
 mod wal;
+mod wal_bounds;
 mod wal_model;
