@@ -37,3 +37,12 @@ What remains: a power loss that keeps a slot but not its overflow pages, togethe
 | **Write the contents twice in the file** | Chosen. 0.4.0 reads the second copy as damaged padding, which it tolerates, and replaces the whole file. So it needs no gate |
 
 A missing file, or one with no intact copy, still counts as copied.
+
+## Changed checks
+
+No second model has read these yet.
+
+| Check | Change | Reason |
+|---|---|---|
+| `opening_a_wal_raises_an_earlier_state_version_and_refuses_a_later_one` | The refused version is 9 instead of 8 | Format 8 exists |
+| `erase_cluster_id`, a helper of the restore tests | Reads `node` with `read_mirrored_file` | The file has two copies |
