@@ -95,3 +95,36 @@ tests:
           - { labels: '{shard="0"}', value: 1 }
           - { labels: '{shard="1"}', value: 1 }
           - { labels: '{shard="3"}', value: 1 }
+
+  - name: the alert for a leaderless shard keeps firing when the last node fails
+    interval: 15s
+    input_series:
+      - { series: 'bursa_shards{instance="a"}', values: 2x7 stale }
+      - { series: 'bursa_replica_is_leader{instance="a",shard="0"}', values: 0x7 stale }
+    alert_rule_test:
+      - alertname: BursaShardLeaderless
+        eval_time: 1m45s
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: 2 shard(s) have no leader.
+              description: Bring back a majority of the shard's nodes. bursa status names the shard.
+      - alertname: BursaShardLeaderless
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical }
+            exp_annotations:
+              summary: No replica can be scraped, so no shard is known to have a leader.
+              description: Bring back a majority of the shard's nodes. bursa status names the shard.
+
+  - name: the failure of every node at once raises a critical alert after 30 s
+    interval: 15s
+    input_series:
+      - { series: 'bursa_shards{instance="a"}', values: 1x3 stale }
+      - { series: 'bursa_replica_is_leader{instance="a",shard="0"}', values: 1x3 stale }
+    promql_expr_test:
+      - { expr: 'ALERTS{severity="critical",alertstate="firing"}', eval_time: 1m15s, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{severity="critical",alertstate="firing"})
+        eval_time: 1m30s
+        exp_samples:
+          - { labels: '{alertname="BursaShardLeaderless"}', value: 1 }

@@ -31,13 +31,18 @@ groups:
             (docs/recovery.md). If one replica has stopped, copy its state directory and start that node with
             --recover.
 
-      # Counting leaders also finds a shard that has no replica left to report it.
+      # Counting leaders also finds a shard that has no replica left to report it. If no replica is
+      # scraped, the difference is empty, so `absent` keeps the same alert active with the value -1.
       - alert: BursaShardLeaderless
-        expr: max(bursa_shards) - sum(max by (shard) (bursa_replica_is_leader)) > 0
+        expr: >
+          max(bursa_shards) - sum(max by (shard) (bursa_replica_is_leader)) > 0
+          or -absent(bursa_replica_is_leader)
         for: 30s
         labels: { severity: critical }
         annotations:
-          summary: "{{ $value }} shard(s) have no leader."
+          summary: >-
+            {{ if lt $value 0.0 }}No replica can be scraped, so no shard is known to have a leader.
+            {{- else }}{{ $value }} shard(s) have no leader.{{ end }}
           description: Bring back a majority of the shard's nodes. bursa status names the shard.
 
       # The bound covers save to credit, in the destination's blocks. This age is in the source's blocks
