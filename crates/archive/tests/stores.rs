@@ -94,12 +94,20 @@ fn an_s3_server_keeps_the_contract() {
     assert_eq!(store.get("a/b").unwrap(), "0123456789");
 }
 
+/// In place of a status, makes [`serve_statuses`] reset the connection.
+const CONNECTION_RESET: u16 = 0;
+
 /// Answers one request per status, and returns the URL of its bucket.
 fn serve_statuses(statuses: &'static [u16]) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("s3://bucket?endpoint=http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for (status, mut stream) in statuses.iter().zip(listener.incoming().flatten()) {
+            if *status == CONNECTION_RESET {
+                // Closing a socket with unread data sends a reset.
+                stream.peek(&mut [0]).unwrap();
+                continue;
+            }
             let mut request = Vec::new();
             while !request.ends_with(if request.starts_with(b"GET") {
                 b"\r\n\r\n"
@@ -127,6 +135,17 @@ fn the_errors_that_s3_says_to_retry_are_retried_and_no_others() {
     assert_eq!(create(&[412, 200]), Err(ErrorKind::AlreadyExists));
     assert_eq!(create(&[403, 200]), Err(ErrorKind::Other));
     assert_eq!(create(&[507; 8]), Err(ErrorKind::Other));
+}
+
+/// MinIO closes its connection after a 412, when the next request may already be using it.
+#[test]
+#[should_panic(expected = "the write is not retried: the connection to the server failed")]
+fn known_issue_a_conditional_write_is_not_retried_after_a_connection_reset() {
+    let store = open_bucket(&serve_statuses(&[412, CONNECTION_RESET, 200]));
+    assert_eq!(store.create("a", "body".into()).unwrap_err().kind(), ErrorKind::AlreadyExists);
+    if let Err(error) = store.create("b", "body".into()) {
+        panic!("the write is not retried: {error}");
+    }
 }
 
 #[test]

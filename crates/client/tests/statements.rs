@@ -4,7 +4,7 @@
 mod mock;
 
 use bursa_client::protocol::*;
-use bursa_client::{Client, ClientError};
+use bursa_client::{Client, ClientError, StatementSearch};
 use mock::MockCluster;
 
 const SHARD_UNIX_MS: u64 = 1000;
@@ -122,4 +122,29 @@ async fn a_cursor_of_another_cluster_with_the_same_stamp_must_match_the_lines_an
             assert!(is_expected, "cluster {other_index}, cursor of cluster {index}: {result:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "has_more is set after only 256 lines")]
+async fn known_issue_a_search_follows_the_new_lines_of_a_busy_account() {
+    let (cluster, client) = MockCluster::start();
+    // The account gets one credit of 1 before each read, so no page is empty.
+    cluster.lock_state().history_handler = Some(|query| {
+        let HistoryQuery::GetAnchoredStatement { cursor, .. } = query else {
+            panic!("unexpected query {query:?}")
+        };
+        let index = cursor.map_or(0, |cursor| cursor.event_index);
+        let (kind, id) = (RecordKind::Credit, TransferId::from_u128(index.into()));
+        let record = Record { kind, id, from: 1, to: 0, amount: 1, fee: 0, sequence: 0 };
+        let stamp = Stamp { height: 1, unix_ms: SHARD_UNIX_MS };
+        let events = vec![Event { index, stamp, record, details: Details::default() }];
+        let next_cursor = StatementCursor { event_index: index + 1, balance: index + 1 };
+        let page = Some(StatementPage { opening_balance: index, events, next_cursor });
+        let (start_stamp, end_stamp) = (cursor.map(|_| stamp), Some(stamp));
+        Response::AnchoredStatement(AnchoredStatement { start_stamp, page, end_stamp }.into())
+    });
+    let (order, memo) = (StatementOrder::OldestFirst, Memo { reference: None, code: Some(7) });
+    let search = StatementSearch { account: 0, period: Period::ALL, order, memo };
+    let found = client.search_statement(&search, "", 100).await.unwrap().unwrap().content;
+    assert!(!found.has_more, "has_more is set after only {} lines", found.closing_balance);
 }

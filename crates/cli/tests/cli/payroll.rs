@@ -197,7 +197,7 @@ fn the_results_file_holds_no_formula_and_is_the_same_payroll() {
 
 /// Returns the cluster, the killed nodes, and three accounts: the payer, a payee on another
 /// available shard, and a payee on the dead shard.
-fn start_cluster_with_dead_shard(
+pub fn start_cluster_with_dead_shard(
     prepare: impl FnOnce(&TestCluster, [AccountId; 3]),
 ) -> (TestCluster, Vec<NodeId>, [AccountId; 3]) {
     let flags = "--shards 8 --accounts 8 --initial-balance 1000000 --block-interval-ms 100 --receipt-quota 25";

@@ -1,3 +1,5 @@
+use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_memory_storage::{MemoryObjectStore, StoreFault};
@@ -6,6 +8,7 @@ use bursa_storage::{
     Archive, CopyReport, Disk, HistoryView, ObjectStore, StorageError, copy_object,
     get_segment_name, parse_object_name,
 };
+use bytes::Bytes;
 use proptest::prelude::{ProptestConfig, prop, proptest};
 use rand::Rng;
 
@@ -598,4 +601,80 @@ fn the_id_index_loads_without_the_archive_although_every_segment_is_folded_and_e
         history.complete_id_index_job(job.run()).unwrap();
     }
     assert!(history.plan_search(&[(1, get_id(1 << 20))]).find_ids().failures.is_empty());
+}
+
+/// Every read of an object fails with EIO while its contents are `UNREADABLE_CONTENTS`.
+#[derive(Clone, Debug, Default)]
+struct BadSectorStore(MemoryObjectStore);
+
+const UNREADABLE_CONTENTS: &str = "a bad sector";
+/// The control: such an object can be read, and fails its digest.
+const CORRUPT_CONTENTS: &str = "corrupt";
+
+impl ObjectStore for BadSectorStore {
+    fn create(&self, name: &str, contents: Bytes) -> io::Result<()> {
+        self.0.create(name, contents)
+    }
+
+    fn replace(&self, name: &str, contents: Bytes) -> io::Result<()> {
+        self.0.replace(name, contents)
+    }
+
+    fn get(&self, name: &str) -> io::Result<Bytes> {
+        const EIO: i32 = 5;
+        let contents = Some(self.0.get(name)?).filter(|it| it != UNREADABLE_CONTENTS);
+        contents.ok_or(io::Error::from_raw_os_error(EIO))
+    }
+
+    fn get_ranges(&self, ranges: &[(&str, Range<u64>)]) -> Vec<io::Result<Bytes>> {
+        let results = ranges.iter().zip(self.0.get_ranges(ranges));
+        results.map(|((name, _), result)| self.get(name).and(result)).collect()
+    }
+
+    fn list(&self, directory: &str) -> io::Result<Vec<String>> {
+        self.0.list(directory)
+    }
+}
+
+/// Returns a history, a copy whose first segment has `contents`, and that segment's name.
+fn create_damaged_copy(contents: &'static str) -> (ArchivedModel, BadSectorStore, String) {
+    let (archived, copy) = (ArchivedModel::with_segments(0, 2), BadSectorStore::default());
+    archived.get_view().copy_objects(&copy).unwrap();
+    let name = copy.list("segments").unwrap().remove(0);
+    copy.replace(&name, contents.into()).unwrap();
+    (archived, copy, name)
+}
+
+#[test]
+#[should_panic(expected = "the repair fails for a bad sector: Err(StoreUnavailable(")]
+fn known_issue_an_unreadable_object_is_not_repaired_from_an_intact_copy() {
+    for contents in [CORRUPT_CONTENTS, UNREADABLE_CONTENTS] {
+        let (archived, copy, name) = create_damaged_copy(contents);
+        let result = copy_object(&archived.store, &copy, &name);
+        assert!(result.is_ok(), "the repair fails for {contents}: {result:?}");
+        assert_eq!(copy.get(&name).unwrap(), archived.store.get(&name).unwrap());
+    }
+}
+
+#[test]
+#[should_panic(expected = "the backup fails for a bad sector: Err(StoreUnavailable(")]
+fn known_issue_an_unreadable_object_of_a_backup_stops_later_backups() {
+    for contents in [CORRUPT_CONTENTS, UNREADABLE_CONTENTS] {
+        let (archived, copy, _) = create_damaged_copy(contents);
+        let result = archived.get_view().copy_objects(&copy);
+        assert!(result.is_ok(), "the backup fails for {contents}: {result:?}");
+        assert_eq!(result.unwrap().object_count, 1);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no verdict for a bad sector: Err(StoreUnavailable(")]
+fn known_issue_an_unreadable_object_of_a_backup_gets_no_verdict() {
+    for contents in [CORRUPT_CONTENTS, UNREADABLE_CONTENTS] {
+        let (archived, copy, _) = create_damaged_copy(contents);
+        let view = archived.get_view().with_archive(Arc::new(Archive::for_backup(Arc::new(copy))));
+        let result = view.verify_copy(&mut Default::default());
+        assert!(result.is_ok(), "no verdict for {contents}: {result:?}");
+        assert_eq!(result.unwrap().len(), 1);
+    }
 }

@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 
 use self::support::{LOG_FILE, Receiver, Relay, Reply, read_feed};
 use crate::load::{start_cluster, start_load};
+use crate::payroll::start_cluster_with_dead_shard;
 use crate::support::{TestCluster, wait_until};
 
 const FLAGS: &str = "--shards 4 --accounts 8 --initial-balance 100000 --block-interval-ms 100";
@@ -120,6 +121,18 @@ fn a_relay_selects_its_start_its_shards_and_its_kinds() {
     let _relay = Relay::start(&cluster, &receiver.get_url(), flags);
     receiver.wait_for_events(2);
     assert_eq!(get_amounts(&receiver), json!(["3", "4"]));
+}
+
+#[test]
+#[should_panic(expected = "the relay waits for a shard that --shards omits")]
+fn known_issue_a_new_relay_of_a_live_shard_waits_for_a_dead_one() {
+    let (cluster, _, [_, alive, dead]) = start_cluster_with_dead_shard(|_, _| {});
+    let (receiver, flags) = (Receiver::start(), format!("--since latest --shards {alive}"));
+    let _relay = Relay::start(&cluster, &receiver.get_url(), &flags);
+    let is_logged = |text: &str| cluster.directory.read_file(LOG_FILE).contains(text);
+    let warning = format!("shard {dead} is unavailable");
+    wait_until("the relay starts or warns", || is_logged("relaying") || is_logged(&warning));
+    assert!(is_logged("relaying"), "the relay waits for a shard that --shards omits");
 }
 
 #[test]
