@@ -60,6 +60,12 @@ fn an_unreadable_segment_is_reported_and_omits_only_its_own_events() {
 
     flip_bit(&segments[0]);
     assert_export(2);
+    // Neither the segment nor its owner record is left.
+    let paths = [segments[0].clone(), archive.list_objects("owners").remove(0)];
+    let contents = paths.each_ref().map(|path| fs::read(path).unwrap());
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert_export(2);
+    paths.iter().zip(contents).for_each(|(path, contents)| fs::write(path, contents).unwrap());
     flip_bit(&segments[0]);
     // No later segment reveals this gap.
     fs::remove_file(&segments[2]).unwrap();

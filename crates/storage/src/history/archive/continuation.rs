@@ -67,7 +67,8 @@ impl HistoryView {
         let mut continuation = Continuation::default();
         // Whether each segment so far was read, and was the only one with its number.
         let mut is_only_history = true;
-        for (expected_number, (&number, directories)) in (first_number..).zip(&candidates) {
+        let (mut expected_number, mut unreadable_count) = (first_number, 0);
+        for (&number, directories) in &candidates {
             is_only_history &= number == expected_number;
             let is_first = number == first_number;
             let known_events = if is_first { &first_events[..] } else { &[] };
@@ -76,6 +77,9 @@ impl HistoryView {
                 break;
             }
             is_only_history &= directories.len() == 1;
+            let describe_gap = |it| format!("segment {it} of shard {} is missing", self.shard);
+            continuation.read_errors.extend((expected_number..number).map(describe_gap));
+            expected_number = number + 1;
 
             let (mut matches, mut own_count, mut is_unreadable) = (Vec::new(), 0, false);
             for (directory, candidate) in
@@ -92,7 +96,7 @@ impl HistoryView {
                             .filter(|it| is_own || is_plausible && it.recovery_unix_ms.is_none()),
                     ),
                     Err(error) => {
-                        is_unreadable = true;
+                        (is_unreadable, unreadable_count) = (true, unreadable_count + 1);
                         continuation.read_errors.push(error.to_string());
                     }
                 }
@@ -113,7 +117,7 @@ impl HistoryView {
         }
         continuation.unattributed_count = candidates.values().map(BTreeMap::len).sum::<usize>()
             - continuation.segments.len()
-            - continuation.read_errors.len();
+            - unreadable_count;
         Ok(continuation)
     }
 
