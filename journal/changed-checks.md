@@ -548,3 +548,6 @@ A second model read every removed or changed line of test code from `defd1aad` t
 | `an_export_fails_on_a_gap` | As strict. The former assertions run on an archive without owner records. |
 | The simulator's load has floods, and half of its upgrade seeds start at version 8. The promise check has delayed copies, more reads and waits for `credited`. | These add cases, and change the runs of the fixed seeds. No range of seeds, limit or required counter was reduced. |
 | Eight `known_issue_` tests are gone | Six are ordinary tests with at least their former assertion, one is the scripted test of KA15, and one was renamed for the part of [LS9](bugs/LS9-second-restore-reissues-account-ids.md) that is open. A [delayed cancel](bugs/PY6-delayed-cancel.md) can still stop a later run before the finalization, which no test shows. |
+
+Three of these were then made as strict as the second model asked: the refusals at cluster version 7 have a test in `format.rs`, the two reads are compared in every field but
+`height`, and the simulator requires an earlier payroll payment to the payee of a `payee_already_paid` record. F1 still has no test.

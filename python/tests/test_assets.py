@@ -2,6 +2,7 @@
 
 from dashboard_page import assert_search, open_dashboard
 from local_cluster import LocalCluster
+from msgspec.structs import replace
 from playwright.sync_api import Page, expect
 
 from bursa import Client, Transfer, create_transfer_id
@@ -14,10 +15,9 @@ def test_a_later_asset_is_minted_limited_and_seized(client: Client) -> None:
     house = client.create_account("yen", shard=2, asset="JPY")
     assert (house.asset, house.group, house.house) == ("JPY", None, True)
     # Two reads differ in their height if a block ends between them.
-    for account in [*client.list_accounts(group="ann"), client.find_account("yen", group="ann")]:
-        assert account is not None
-        assert (account.id, account.asset, account.group) == (payer, "JPY", "ann")
-    assert len(client.list_accounts(group="ann")) == 1
+    [listed], found = client.list_accounts(group="ann"), client.find_account("yen", group="ann")
+    assert found is not None
+    assert (replace(listed, height=found.height), found.id) == (found, payer)
     assert client.find_account("yen", shard=1) is None
     mint_id = create_transfer_id()
     client.mint_money(mint_id, payer, 500, wait="credited")

@@ -294,6 +294,33 @@ fn a_format_7_cluster_opens_whole_before_and_after_the_finalization() {
     }
 }
 
+#[test]
+fn later_requests_are_refused_until_the_upgrade_from_cluster_version_7_is_finalized() {
+    let cluster = launch_copy(unpack_fixture("format-6", 1, "."));
+    for command in ["set-receipt-quota 9", "set-fee-ceiling 9", "rotate-ca"] {
+        let output = cluster.run_command(&format!("cluster {command}"));
+        output.assert_code(1).assert_contains("finalize-upgrade");
+    }
+    let row = format!("id,from,to,amount\n{},0,2,1\n", bursa_client::create_transfer_id());
+    cluster.directory.write_file("sent.csv", row);
+    for (command, version) in [
+        ("cluster set-replica-count 5", 8),
+        ("cluster set-leader-zone east", 8),
+        ("transaction --posting 0=0,1 2 1", 8),
+        ("transfer --from 0 --to 1 --amount 1 --code 1", 8),
+        ("hold create --from 0 --to 1 --amount 1 --reference order", 8),
+        ("hold list 0", 8),
+        ("asset create USD --decimals 2", 8),
+        ("account create cash --group ann", 8),
+        ("limits set 0 --day 1", 8),
+        ("seize --from 0 --to 1 --amount 1", 8),
+        ("resend sent.csv", 9),
+    ] {
+        let output = cluster.run_command(command);
+        output.assert_code(1).assert_contains(&format!("cluster version {version}"));
+    }
+}
+
 /// Returns the highest format number in node 0's `wal-bounds`. Version 0.3.0 refuses any above 6.
 fn read_state_version(directory: &TestDirectory) -> u8 {
     let bounds = fs::read(get_node_path(directory, 0, "state/wal-bounds")).unwrap();

@@ -433,7 +433,16 @@ impl Model {
             | RejectReason::HoldExpired
             | RejectReason::AmountExceedsHold
             | RejectReason::PayersNotColocated => false,
-            RejectReason::PayeeAlreadyPaid => bursa_protocol::is_payroll_id(record.id),
+            RejectReason::PayeeAlreadyPaid => {
+                let is_earlier_row = |it: &Record| {
+                    matches!(it.kind, RecordKind::Local | RecordKind::Debit)
+                        && (it.from, it.to) == (record.from, record.to)
+                        && bursa_protocol::is_payroll_id(it.id)
+                };
+                let events = self.get_events(self.get_shard(record.from));
+                bursa_protocol::is_payroll_id(record.id)
+                    && events.iter().any(|it| is_earlier_row(&it.record))
+            }
             RejectReason::AssetMismatch => !have_same_asset(record.from, record.to),
             RejectReason::InvalidAmount => !(1..=SUPPLY_MAX).contains(&record.amount),
             RejectReason::SameAccount => record.from == record.to,
