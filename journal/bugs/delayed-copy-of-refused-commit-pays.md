@@ -13,3 +13,7 @@ copy has started a run first, the answer is that run. A resend still gets the pr
 
 **Test.** The two tests `a_delayed_copy_of_a_refused_*` in `crates/cli/tests/cli/http/payrolls/outcomes.rs`, and
 `a_refused_commit_fails_the_start_of_its_concurrent_copy_but_no_correction` in `crates/ledger/tests/ledger/payroll/runs/outcomes.rs`.
+
+**A regression (VP8).** A model tester found that the resend of a refused commit with `retry_rejected` got 200, because a committed draft's later revision passed for a
+successful commit. Such a resend now checks the rows too. The test is `a_delayed_copy_of_a_refused_retry_keeps_the_row_rejected`. The resend of a refused commit of a
+payroll that a revocation has cancelled still gets 200 with its true state.

@@ -155,7 +155,10 @@ impl Draft {
                     && run.ended_unix_ms >= Some(recent_since_ms)
         });
         let is_superseded = draft.commit_revision > revision;
-        if is_repeat || is_superseded && draft.stage != DraftStage::Open {
+        // The refusal of a retry advances the revision too, so its resend must check the rows.
+        if is_repeat
+            || is_superseded && draft.stage != DraftStage::Open && !overrides.retries_rejected
+        {
             return create_progress(status);
         }
         check_totals(draft.terms, draft.uploaded)?;
@@ -165,6 +168,7 @@ impl Draft {
         let get_run_id = |status: &PayrollStatus| status.run.as_ref().map(|run| run.start.id);
         let result = match self.check_rows(draft, get_run_id(&status), overrides).await {
             // A resend of a refused commit gets the problems again, but never pays.
+            Ok(_) if is_superseded && draft.stage != DraftStage::Open => Ok(status.clone()),
             Ok(_) if is_superseded => Err(RunRefusal::RevisionConflict.into()),
             Ok(payroll) => Self::start_run(payroll, draft, overrides).await,
             Err(error) => Err(error),

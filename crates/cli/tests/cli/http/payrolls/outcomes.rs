@@ -79,7 +79,9 @@ fn a_delayed_copy_of_a_refused_retry_keeps_the_row_rejected() {
     api.commit_draft("jan", "allow_partial=true");
     api.wait_for_completion("jan");
     let delayed_commit = api.create_commit_route("jan") + "&retry_rejected=true";
-    assert_eq!(api.send_once(&delayed_commit, &Value::Null).status(), 409);
+    for _ in 0..2 {
+        assert_eq!(api.send_once(&delayed_commit, &Value::Null).status(), 409);
+    }
     cluster.run_json("mint --to 0 --amount 1", 0);
     let payroll = api.fetch_json(&delayed_commit, Value::Null);
     assert_eq!((&payroll["state"], &payroll["rejected_count"]), (&json!("complete"), &json!(1)));
