@@ -551,3 +551,6 @@ A second model read every removed or changed line of test code from `defd1aad` t
 
 Three of these were then made as strict as the second model asked: the refusals at cluster version 7 have a test in `format.rs`, the two reads are compared in every field but
 `height`, and the simulator requires an earlier payroll payment to the payee of a `payee_already_paid` record. F1 still has no test.
+
+`schemathesis_hooks.py` accepts the new 400 of a quote for two assets, as it does the other refusals that JSON Schema cannot express. No second model has read this.
+`an_export_fails_on_a_gap` also requires the segment after the gap. [The copies of the WAL's bounds](bounds-copies.md) lists two tests that changed with format 8, which no second model has read.

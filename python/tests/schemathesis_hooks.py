@@ -50,5 +50,6 @@ def filter_failure(
         or re.match(r"fee_ceiling: is \d+, but|debit_limits.* has a limit already", detail)
         or re.match(r"batch: the byte length", detail)
         or re.fullmatch(r"sweep_to: .* account \d+ itself", detail)
+        or re.fullmatch(r"to: accounts \S+ and \S+ have different assets", detail)
         or re.fullmatch("name: .*a token named .* already exists", detail)
     )
