@@ -10,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
+use crate::clocks::ClockReport;
 use crate::event_tail::EventTail;
 use crate::log_fragments::{LinkedEntry, LogGap};
 use crate::node_map::MapSummary;
@@ -86,9 +87,7 @@ pub enum Message {
     },
     Archive(ArchiveMessage),
     /// The sender's wall clock. It precedes each health message to a peer that shares a shard.
-    Clock {
-        unix_ms: u64,
-    },
+    Clock(ClockReport),
     /// How much more state the sender's replicas may take. Needs [`StateSize::REPORT_VERSION`].
     FreeState(StateSize),
 }

@@ -8,6 +8,7 @@ use bursa_ledger::StateSize;
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
 use crate::Lane;
+use crate::clocks::ClockReport;
 use crate::message::Health;
 
 /// A peer that sent nothing for this long counts as unreachable.
@@ -42,8 +43,8 @@ pub struct Peer {
     pub is_avoided: bool,
     /// See [`crate::message::Delays::sync`].
     pub sync_delay: Duration,
-    /// Its wall clock at its last report.
-    pub clock_unix_ms: Option<u64>,
+    /// The last report of its wall clock.
+    pub clock: Option<ClockReport>,
     pub shortest_round_trip: Duration,
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,

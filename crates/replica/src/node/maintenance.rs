@@ -9,7 +9,7 @@ use rand::seq::IteratorRandom;
 
 use super::Node;
 use crate::JobClass;
-use crate::clocks::CLOCK_REPORT_VERSION;
+use crate::clocks::{CLOCK_REPORT_VERSION, ClockReport};
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
 use crate::message::{Health, Message, Report, RoutedMessage};
@@ -170,7 +170,9 @@ impl Node {
         }
         for &peer in &self.raft_peers {
             if services.context.map.cluster_version >= CLOCK_REPORT_VERSION {
-                services.send(peer, Message::Clock { unix_ms: services.context.now.unix_ms });
+                let echo_unix_ms = services.context.peers.get(peer).clock.map(|it| it.unix_ms);
+                let report = ClockReport { unix_ms: services.context.now.unix_ms, echo_unix_ms };
+                services.send(peer, Message::Clock(report));
             }
             if services.context.map.cluster_version >= StateSize::REPORT_VERSION {
                 services.send(peer, Message::FreeState(services.context.get_free_state([])));

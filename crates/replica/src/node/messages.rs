@@ -66,9 +66,7 @@ impl Node {
                 services.enqueue_message(hop, message, false);
             }
             Message::Health(health) => self.receive_health(peer, *health),
-            Message::Clock { unix_ms } => {
-                services.context.peers.get_mut(peer).clock_unix_ms = Some(unix_ms)
-            }
+            Message::Clock(report) => services.context.peers.get_mut(peer).clock = Some(report),
             Message::FreeState(size) => {
                 services.context.peers.get_mut(peer).free_state = Some(size)
             }

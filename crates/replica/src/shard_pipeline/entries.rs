@@ -56,10 +56,10 @@ impl ShardPipeline {
     }
 
     pub fn propose_entry(&mut self, context: &mut PipelineContext) {
+        // A job runs later than its entry was due, and the clock may have jumped meanwhile.
+        let Some(now) = get_shard_time(context.raft.get_membership(), context.node) else { return };
         let leader = self.leader.as_mut().expect("only a serving leader has an entry due");
         self.is_entry_requested = false;
-        let now = get_shard_time(context.raft.get_membership(), context.node)
-            .expect("no entry is due without the clocks of a majority");
         let machine = &mut *context.machine;
         let data = leader.build_entry(&machine.ledger, &mut RecentIds(&mut machine.history), now);
         let index =

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use bursa_protocol::{HistoryQuery, Operation, PastState, Response};
-use bursa_simulator::Stop;
+use bursa_protocol::{HistoryQuery, Operation, PastState, Response, Wait};
+use bursa_simulator::{Stop, create_transfer_operation};
 
 use crate::scenario::Scenario;
 
@@ -67,4 +67,22 @@ fn nor_does_a_clock_that_is_ahead_beside_a_dead_voter() {
         scenario.cluster.stop_node(follower, Stop::Kill);
         scenario.cluster.jump_clocks(leader, offset_ms.abs(), Duration::ZERO);
     });
+}
+
+#[test]
+fn no_event_gets_the_time_from_before_a_pause_of_all_nodes() {
+    let mut scenario = Scenario::new(1, 3);
+    let (start_ms, [leader, followers @ ..]) =
+        (read_shard_time(&mut scenario), scenario.get_replica_nodes(0));
+    (0..3).for_each(|node| scenario.cluster.set_paused(node, true));
+    scenario.advance(Duration::from_secs(8));
+    let transfers = scenario.create_transfers(0, 1, 1);
+    scenario.send_to_node(leader, 0, create_transfer_operation(transfers.clone(), Wait::Saved));
+    scenario.cluster.set_paused(leader, false);
+    scenario.advance(Duration::from_millis(20));
+    followers.into_iter().for_each(|node| scenario.cluster.set_paused(node, false));
+    scenario.advance(Duration::from_secs(1));
+    scenario.settle_transfers(&transfers);
+    let unix_ms = scenario.checker.model.get_events(0)[0].stamp.unix_ms;
+    assert!(unix_ms >= start_ms + 8000, "the event has the time {} ms", unix_ms - start_ms);
 }
