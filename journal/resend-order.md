@@ -31,7 +31,8 @@ No order suffices after a recovery, because a restored debit has already overtak
 The row therefore borrows from the recovery account, as the restored debit would have in the original order. The shard posts that shortfall only together with the payment.
 
 The command asks for a loan only when nothing else can be paid, and only for a row whose payers no earlier unpaid row touches. Its bound is the lesser of the payer's later debits that
-are paid, and its later credits that are unpaid. So a list that lacks the funding, the restored debit or the repayment borrows nothing. A debt remains only if a listed repayment turns out to be unpayable.
+are paid, and its later credits that are unpaid. Debits since the loss that the list lacks count as later ones (bugs/VR1-unlisted-debit-blocks-resend.md).
+So a payer without such a debit or without a listed repayment borrows nothing. A debt remains only if a listed repayment turns out to be unpayable.
 
 The first bound counted only replayed rows. It missed the restored leg of a transaction whose other leg the same command had paid, and each of three runs of random histories
 stopped at a withheld row after a recovery (seeds 1043, 1557 and 1705).

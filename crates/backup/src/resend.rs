@@ -5,6 +5,7 @@
 
 mod fees;
 mod loans;
+mod unlisted_debits;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
@@ -192,6 +193,7 @@ impl Resender<'_> {
     /// Returns the payers that may have borrowed.
     async fn pay_rows(&mut self) -> Result<BTreeSet<AccountId>, ClientError> {
         let (mut restored_legs, mut borrowers) = (None, BTreeSet::new());
+        let mut unlisted_totals = PayerTotals::new();
         loop {
             while self.run_pass().await? {}
             if !self.rows.iter().any(Row::awaits_other_rows) {
@@ -205,7 +207,11 @@ impl Resender<'_> {
                 Some(legs) => legs,
                 absent => absent.insert(loans::find_restored_legs(self.client, &self.rows).await?),
             };
-            let mut attempts = loans::plan_loans(&self.rows, restored_legs);
+            let (client, rows) = (self.client, &self.rows);
+            let (_, payers) = loans::find_borrowers(rows);
+            unlisted_debits::fetch_missing_totals(client, rows, &payers, &mut unlisted_totals)
+                .await?;
+            let mut attempts = loans::plan_loans(rows, restored_legs, &unlisted_totals);
             attempts.retain(|&(index, _)| self.can_send(&self.rows[index]));
             attempts.truncate(CALL_LENGTH_MAX);
             borrowers.extend(attempts.iter().flat_map(|(_, bounds)| &bounds.0).map(|it| it.0));

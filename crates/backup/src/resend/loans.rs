@@ -53,11 +53,8 @@ pub(super) async fn find_restored_legs(
     stream::iter(lookups).buffer_unordered(CONCURRENT_CALLS_MAX).try_collect().await
 }
 
-/// Returns an attempt with loans for each unfunded row that no earlier row can still fund.
-///
-/// A loan is at most the payer's later debits that are paid already, so the row was funded in the
-/// list's order. It is also at most the later credits that are unpaid, which repay it.
-pub(super) fn plan_loans(rows: &[Row], restored_legs: &RestoredLegs) -> Vec<Attempt> {
+/// Returns the indexes of the unfunded rows that no earlier row can still fund, and their payers.
+pub(super) fn find_borrowers(rows: &[Row]) -> (Vec<usize>, HashSet<AccountId>) {
     let (mut waiting_accounts, mut borrowers, mut payers) =
         (HashSet::new(), Vec::new(), HashSet::new());
     for (index, row) in rows.iter().enumerate().filter(|(_, row)| row.is_unpaid()) {
@@ -69,8 +66,23 @@ pub(super) fn plan_loans(rows: &[Row], restored_legs: &RestoredLegs) -> Vec<Atte
         }
         waiting_accounts.extend(row.list_payments().flat_map(|payment| [payment.from, payment.to]));
     }
+    (borrowers, payers)
+}
+
+/// Returns an attempt with loans for each row of [`find_borrowers`].
+///
+/// A loan is at most the payer's later debits that are paid already, so the row was funded in the
+/// list's order. `unlisted_debits` count as later than every row. A loan is also at most the later
+/// credits that are unpaid, which repay it.
+pub(super) fn plan_loans(
+    rows: &[Row],
+    restored_legs: &RestoredLegs,
+    unlisted_debits: &PayerTotals,
+) -> Vec<Attempt> {
+    let (mut borrowers, payers) = find_borrowers(rows);
     let (mut debits, mut credits, mut attempts) =
-        (PayerTotals::new(), PayerTotals::new(), Vec::new());
+        (unlisted_debits.clone(), PayerTotals::new(), Vec::new());
+    debits.retain(|_, total| *total > 0);
     for (index, row) in rows.iter().enumerate().rev() {
         let Some(&borrower) = borrowers.last() else { break };
         if row.is_paid() {
