@@ -6,8 +6,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::wire::{RequestFrame, UPGRADE_PATH, UPGRADE_PROTOCOL};
-use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, RequestError, Response};
+use bursa_protocol::wire::{CLIENT_VERSION_HEADER, RequestFrame, UPGRADE_PATH, UPGRADE_PROTOCOL};
+use bursa_protocol::{
+    ClusterMap, ClusterVersion, NodeId, NodeInfo, Request, RequestError, Response,
+};
 use futures::StreamExt;
 use futures::future::{BoxFuture, Either, select};
 use futures::stream::FuturesUnordered;
@@ -182,6 +184,7 @@ impl Dialer {
             .header(HOST, address.to_string())
             .header(CONNECTION, "upgrade")
             .header(UPGRADE, UPGRADE_PROTOCOL)
+            .header(CLIENT_VERSION_HEADER, ClusterVersion::LATEST.to_string())
             .header(AUTHORIZATION, format!("Bearer {}", self.token))
             .body(String::new())
             .map_err(io::Error::other)?;

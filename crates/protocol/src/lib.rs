@@ -19,6 +19,7 @@ pub mod columns;
 mod config;
 mod detailed_transfer;
 mod details;
+mod downgrade;
 mod extensions;
 mod feed;
 mod gateway_status;

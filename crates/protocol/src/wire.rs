@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::rope::{Rope, RopeBuilder};
 pub use self::stream::{StreamInput, decode_slice, decode_stream};
-use crate::{Request, Response};
+use crate::{ClusterVersion, Request, Response};
 
 pub const UPGRADE_PATH: &str = "/v1/binary";
 /// Later cluster versions only append requests, responses and errors to it.
@@ -24,6 +24,16 @@ pub const UPGRADE_PROTOCOL: &str = "bursa/5";
 /// after its own protocol.
 pub fn offers_protocol(header: &[u8]) -> bool {
     header.split(|&byte| byte == b',').any(|name| name.trim_ascii() == UPGRADE_PROTOCOL.as_bytes())
+}
+
+/// The header of the upgrade request that has the highest cluster version which the client can decode.
+pub const CLIENT_VERSION_HEADER: &str = "bursa-cluster-version";
+
+/// Returns the version in a value of [`CLIENT_VERSION_HEADER`], or `None` if it is malformed.
+pub fn parse_client_version(header: Option<&[u8]>) -> Option<ClusterVersion> {
+    // Clients of 0.4.0 send no such header.
+    let Some(header) = header else { return Some(ClusterVersion(8)) };
+    str::from_utf8(header).ok()?.parse().ok().map(ClusterVersion)
 }
 
 pub const REQUEST_FRAME_BYTES_MAX: usize = 4 << 20;

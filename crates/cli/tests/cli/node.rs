@@ -11,8 +11,8 @@ use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 use bursa_client::{Client, ClientConfig, ClientError, Revocation, create_transfer_id};
 use bursa_protocol::wire::{self, RequestFrame, ResponseFrame};
 use bursa_protocol::{
-    HistoryQuery, LedgerOperation, Operation, Request, RequestError, Response, Scope, Transfer,
-    Wait,
+    Event, HistoryQuery, LedgerOperation, Operation, RecordKind, Request, RequestError, Response,
+    Scope, Transfer, Wait,
 };
 
 const FLAGS: &str = "--shards 2 --accounts 4 --initial-balance 1000";
@@ -56,10 +56,18 @@ fn encode_request(request: Request) -> Vec<u8> {
 }
 
 fn read_response(stream: &mut TcpStream) -> Response {
-    let mut length = [0; 4];
-    stream.read_exact(&mut length).unwrap();
-    let mut payload = vec![0; u32::from_le_bytes(length) as usize];
-    stream.read_exact(&mut payload).unwrap();
+    let mut payload = Vec::new();
+    loop {
+        let mut length = [0; 4];
+        stream.read_exact(&mut length).unwrap();
+        let mut frame = vec![0; u32::from_le_bytes(length) as usize];
+        stream.read_exact(&mut frame).unwrap();
+        let (fragment, is_last) = wire::decode_fragment(&frame).unwrap_or((&frame, true));
+        payload.extend_from_slice(fragment);
+        if is_last {
+            break;
+        }
+    }
     wire::decode_value::<ResponseFrame>(&payload).unwrap().response
 }
 
@@ -214,6 +222,31 @@ fn a_malformed_frame_closes_only_its_connection() {
     stream.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     stream.read_to_end(&mut Vec::new()).unwrap();
     assert_unchanged(&mut cluster);
+}
+
+#[test]
+fn a_client_without_a_version_header_gets_the_events_of_version_8() {
+    let cluster = start_single_node();
+    // The second page is large, so it is sent in fragments.
+    for transfer_count in [0, 2000] {
+        let transfers = Vec::from_iter((0..transfer_count).map(|_| create_transfer(3)));
+        cluster.block_on(cluster.client.transfer(transfers, Wait::Saved)).unwrap();
+        // Account 3 pays nothing, so its id is reserved.
+        cluster.run_command("transaction --posting 1,3 2 1").assert_code(0);
+        let stored = cluster.block_on(cluster.client.get_events(1, 0, 4096)).unwrap();
+        assert!(stored.len() > transfer_count);
+        assert!(stored.iter().any(|event| event.details.request_digest.is_some()));
+        assert!(stored.iter().any(|event| event.record.kind == RecordKind::IdReserved));
+
+        let mut stream = open_binary_connection(&cluster);
+        let operation = Operation::History(HistoryQuery::GetEvents { first_index: 0, limit: 4096 });
+        stream.write_all(&encode_request(Request::Shard { shard: 1, operation })).unwrap();
+        let Response::Events(events) = read_response(&mut stream) else { panic!("no events") };
+        let get_position = |event: &Event| (event.index, event.get_checksum());
+        assert!(events.iter().map(get_position).eq(stored.iter().map(get_position)));
+        assert!(events.iter().all(|event| event.details.request_digest.is_none()));
+        assert!(events.iter().all(|event| event.record.kind != RecordKind::IdReserved));
+    }
 }
 
 #[test]

@@ -178,6 +178,15 @@ impl Upgrade {
         }
     }
 
+    fn assert_old_client_reads_new_records(&self) {
+        let id = create_transfer_id();
+        let command = format!("transaction --posting 0 1 0.01 --posting 0 1 0.01 --id {id}");
+        self.cluster.run_command(&command).assert_code(0);
+        self.cluster.run_command("transfer --from 1 --to 0 --amount 0.02").assert_code(0);
+        let output = Binary::Old.run_command(&self.cluster.directory, &format!("trace 0 {id}"));
+        output.assert_code(0).assert_contains("credited");
+    }
+
     fn kill_and_restart(&mut self, node: NodeId) {
         self.cluster.nodes.kill_node(node).unwrap();
         self.load.wait_for_progress();
@@ -250,6 +259,7 @@ fn run_rolling_upgrade(node_count: usize) {
     upgrade.replace_binaries(Binary::New);
     upgrade.finalize_with_kill();
     upgrade.assert_wallet_requests_are_served();
+    upgrade.assert_old_client_reads_new_records();
     Binary::Old.run_command(&upgrade.cluster.directory, "status --wait 60s").assert_code(0);
     Binary::Old
         .run_command(&upgrade.cluster.directory, "token create old --scope read")

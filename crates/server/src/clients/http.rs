@@ -11,7 +11,9 @@ use axum::{Extension, Router};
 use bursa_api::{Api, ApiState, Authenticator, Problem};
 use bursa_budget::MemoryBudget;
 use bursa_client::{Client, Pacer};
-use bursa_protocol::wire::{UPGRADE_PATH, UPGRADE_PROTOCOL, offers_protocol};
+use bursa_protocol::wire::{
+    CLIENT_VERSION_HEADER, UPGRADE_PATH, UPGRADE_PROTOCOL, offers_protocol, parse_client_version,
+};
 use hyper_util::rt::TokioIo;
 use rustls::server::Acceptor;
 use tokio::net::TcpListener;
@@ -174,13 +176,19 @@ async fn upgrade_connection(
         let problem = Problem::new(StatusCode::UPGRADE_REQUIRED, detail);
         return Ok((upgrade_headers, problem).into_response());
     }
+    let version_header = request.headers().get(CLIENT_VERSION_HEADER).map(|it| it.as_bytes());
+    let client_version = parse_client_version(version_header).ok_or_else(|| {
+        let detail =
+            format!("the header `{CLIENT_VERSION_HEADER}` must be an integer from 0 to 255");
+        Problem::new(StatusCode::BAD_REQUEST, detail)
+    })?;
     let memory = state.sessions.get_budget().add_connection();
     memory.set_client(&digest);
     connection.set_memory(Arc::clone(&memory));
     let serve = async move {
         if let Ok(stream) = hyper::upgrade::on(request).await {
-            let principal = Principal::Token(digest);
-            state.sessions.serve_stream(principal, memory, TokioIo::new(stream)).await;
+            let (principal, stream) = (Principal::Token(digest), TokioIo::new(stream));
+            state.sessions.serve_stream(principal, client_version, memory, stream).await;
         }
     };
     tokio::spawn(async move { connection.run_until_evicted(serve).await });

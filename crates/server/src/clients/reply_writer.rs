@@ -30,10 +30,10 @@ pub async fn write_replies(
         while let Some(first) = replies.recv().await {
             let (mut buffer, mut permits, mut next) = (Vec::new(), Vec::new(), Some(first));
             while let Some(mut reply) = next {
+                complete_frame(&mut reply.frame);
                 if measure_page(&reply.frame.response) >= LARGE_PAGE_BYTES {
                     large_sender.send(reply).map_err(|_| io::ErrorKind::BrokenPipe)?;
                 } else {
-                    complete_frame(&mut reply.frame);
                     wire::encode_frame(&reply.frame, &mut buffer);
                     permits.push(reply.permit);
                 }

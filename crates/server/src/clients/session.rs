@@ -10,8 +10,8 @@ use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass, Reserv
 use bursa_client::{Client, ClientError, Connection};
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
 use bursa_protocol::{
-    ArchiveStep, BATCH_LENGTH_MAX, BackupStep, Caller, ClusterMap, NodeId, ProcessUsage, Query,
-    Request, RequestError, Response, Scope, ShardId, VersionRange,
+    ArchiveStep, BATCH_LENGTH_MAX, BackupStep, Caller, ClusterMap, ClusterVersion, NodeId,
+    ProcessUsage, Query, Request, RequestError, Response, Scope, ShardId, VersionRange,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
@@ -110,13 +110,15 @@ impl Sessions {
     pub async fn serve_stream(
         self: Arc<Self>,
         principal: Principal,
+        client_version: ClusterVersion,
         memory: Arc<ConnectionMemory>,
         stream: impl AsyncRead + AsyncWrite,
     ) {
         let (reader, writer) = tokio::io::split(stream);
         let (session, replies) = self.open_session(principal, memory);
         let write_replies = write_replies(writer, replies, &self.encoders, |frame| {
-            self.complete_frame(principal, frame)
+            self.complete_frame(principal, frame);
+            frame.response.downgrade_to(client_version);
         });
         if let Err(error) = tokio::try_join!(session.read_requests(reader), write_replies) {
             tracing::debug!(%error, "binary connection ended");

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{ClusterVersion, NodeId};
 use bursa_replica::{Input, Lane, PACKET_BYTES_MAX};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -102,7 +102,9 @@ impl Acceptor {
                 let sessions = Arc::clone(&self.sessions);
                 let session = async move {
                     stream.get_mut().0.get_mut().move_to_current_runtime()?;
-                    sessions.serve_stream(Principal::Node(peer), memory, stream).await;
+                    // The fence keeps out a node that cannot decode the active version.
+                    let version = ClusterVersion::LATEST;
+                    sessions.serve_stream(Principal::Node(peer), version, memory, stream).await;
                     Ok(())
                 };
                 self.client_threads.select_peer_runtime().spawn(session).await?
