@@ -14,6 +14,10 @@ nothing. A total above the header counts too, since a cut cannot remove it. A to
 A test cuts three files at every byte. It found that `2500,`, the start of a payment with its amount first, passed for an unlabelled total of the rows before it. So
 such a total must reach past the reference column. The first version also took a payee named `Total Energies` above the header for a total, without looking it up; an older test caught that.
 
+A total covers only the amounts. The first version let it stand for the last payee ([VP4](bugs/VP4-file-cut-inside-last-payee.md)) and the currency
+([VP5](bugs/VP5-total-or-note-in-another-currency.md)) too. No comparison of lengths can show that an id is complete: after 998 and 999, a cut 1000 reads 100. So a payee that ends
+the file needs a line break. A cut reference in the last column still passes. It pays the right account and amount, but under another id than the whole file would.
+
 Two gaps remain without `--expected-total`, because the same bytes are also a correct file:
 
 - A file whose first subtotal is unlabelled or reads `Total`, and that is cut right after it.

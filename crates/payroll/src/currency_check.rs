@@ -2,7 +2,7 @@
 
 use bursa_protocol::{Asset, DEFAULT_ASSET_CODE};
 
-use crate::currency_label::{CurrencyLabel, split_label};
+use crate::currency_label::{CURRENCY_SYMBOLS, CurrencyLabel, split_label};
 use crate::normalize::normalize_appearance;
 use crate::sheet::{Sheet, SheetRow, is_currency_column, is_payee_name_column, is_text_column};
 use crate::spreadsheet::{ENCODING_CAUSE, has_digit};
@@ -84,19 +84,32 @@ impl<'a> CurrencyCheck<'a> {
         Some(Problem::for_cell(sheet.get_header_line(), "the header", name, cause))
     }
 
-    /// Finds a title such as `Amounts in JPY`. Only its capitals set a code apart from a word.
-    pub fn check_title(&self, row: &SheetRow) -> Option<Problem> {
-        let words = row.get_values().flat_map(|(_, value)| split_words(value));
-        let cause =
-            self.payer_asset.check_words(words.filter(|it| !it.contains(char::is_lowercase)))?;
-        let advice = format!("if the amounts are in that asset, pass --skip-line {}", row.line);
-        Some(Problem::for_line(row.line, format!("the title {cause}; {advice}")))
+    /// Finds a title or a note such as `Amounts in JPY`. Only its capitals set a code apart from a
+    /// word.
+    pub fn check_note(&self, row: &SheetRow) -> Option<Problem> {
+        self.check_row_words(row, |word| {
+            !word.contains(char::is_lowercase) && !is_common_word(word)
+        })
     }
 
-    pub fn check_total(&self, row: &SheetRow) -> Option<Problem> {
+    /// The label of a grand total has no names, so its currency counts in any spelling.
+    pub fn check_total(&self, row: &SheetRow, is_grand_total: bool) -> Option<Problem> {
         let amount = row.get_shown_cell(self.amount_column);
-        let cause = self.payer_asset.check_text(split_label(amount).1?.text)?;
-        Some(Problem::for_cell(row.line, "the total", amount, cause))
+        let label = split_label(amount).1;
+        match label.and_then(|label| self.payer_asset.check_text(label.text)) {
+            Some(cause) => Some(Problem::for_cell(row.line, "the total", amount, cause)),
+            None if is_grand_total => {
+                self.check_row_words(row, |word| !word.eq_ignore_ascii_case("all"))
+            }
+            None => self.check_note(row),
+        }
+    }
+
+    fn check_row_words(&self, row: &SheetRow, is_checked: fn(&&str) -> bool) -> Option<Problem> {
+        let words = row.get_values().flat_map(|(_, value)| self.payer_asset.split_text(value));
+        let cause = self.payer_asset.check_words(words.filter(is_checked))?;
+        let advice = format!("if the amounts are in that asset, pass --skip-line {}", row.line);
+        Some(Problem::for_line(row.line, format!("the row {cause}; {advice}")))
     }
 
     pub fn check_row(&mut self, row: &SheetRow) -> Option<Problem> {
@@ -176,6 +189,20 @@ impl PayerAsset<'_> {
         }
     }
 
+    /// Splits `text` at spaces and punctuation, except within an asset's code such as `EUR-B`.
+    fn split_text(self, text: &str) -> impl Iterator<Item = &str> {
+        const JOINERS: [char; 3] = ['_', '-', '.'];
+        let is_separator = |c: char| {
+            !(c.is_alphanumeric() || CURRENCY_SYMBOLS.contains(&c) || JOINERS.contains(&c))
+        };
+        text.split(is_separator).flat_map(move |word| {
+            let word = word.trim_matches(JOINERS);
+            let is_code = word.eq_ignore_ascii_case(self.code)
+                || self.assets.iter().any(|asset| asset.code.eq_ignore_ascii_case(word));
+            word.split(move |c| !is_code && JOINERS.contains(&c))
+        })
+    }
+
     fn check_words<'w>(self, mut words: impl Iterator<Item = &'w str>) -> Option<String> {
         words.find_map(|word| self.check_text(word))
     }
@@ -230,7 +257,7 @@ impl CurrencyColumn {
     }
 }
 
-/// Returns the words of a header or a title that could name a currency.
+/// Returns the words of a header that could name a currency.
 fn split_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
     text.split(['_', ' ', '(', ')', '[', ']', ',', ':', '/']).filter(|word| !is_common_word(word))
 }

@@ -171,10 +171,7 @@ pub fn read_unconfirmed_rows(
     problems.extend(find_duplicates(rows));
     let mut joined_rows = parser.joined_row_detector.find_problems(rows);
     problems.append(&mut joined_rows.problems);
-    let mut truncations = parser.truncation_detectors.into_iter().map(|it| it.problem);
-    joined_rows.overridable_problems.extend(truncations.next().flatten());
-    // No total shows that a payee is complete.
-    problems.extend(truncations.flatten());
+    joined_rows.overridable_problems.extend(parser.truncation_detector.problem);
     if !options.trusts_columns {
         problems.extend(find_rounded_ids(rows));
     }

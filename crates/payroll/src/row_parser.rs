@@ -20,7 +20,7 @@ use crate::spreadsheet::{
     check_identifier, fits_grand_total, has_digit, has_nonzero_digit, is_error_value,
     is_total_label, parse_external_id,
 };
-use crate::truncation::TruncationDetector;
+use crate::truncation::{TruncationDetector, check_payee_end};
 use crate::{
     DecimalSeparator, FileOptions, Payee, PayrollFile, Problem, Row, SkipReason, SkippedRow,
 };
@@ -42,8 +42,7 @@ pub struct RowParser<'a> {
     /// The first reason why the workbook is not plain.
     pub confirmable_problem: Option<Problem>,
     pub split_detector: Option<SplitDetector>,
-    /// That of the amount, then those of the payee columns.
-    pub truncation_detectors: Vec<TruncationDetector>,
+    pub truncation_detector: TruncationDetector,
     pub file: PayrollFile,
     pub control_totals: ControlTotals,
     pub joined_row_detector: JoinedRowDetector,
@@ -89,12 +88,7 @@ impl<'a> RowParser<'a> {
             confirmable_problem: None,
             file,
             control_totals: ControlTotals::default(),
-            truncation_detectors: Vec::from_iter(
-                [AMOUNT, ACCOUNT, EXTERNAL_ID].into_iter().filter_map(|name| {
-                    let (column, decimals) = (sheet.find_column(name)?, options.currency.decimals);
-                    Some(TruncationDetector::new(column, name, name == AMOUNT, decimals))
-                }),
-            ),
+            truncation_detector: TruncationDetector::new(amount_column, options.currency.decimals),
             joined_row_detector: JoinedRowDetector::new(
                 sheet,
                 reference_column,
@@ -141,14 +135,14 @@ impl<'a> RowParser<'a> {
         match (skip_reason, amount) {
             (None, amount) => self.parse_payment(row, amount, problems),
             (Some(SkipReason::ControlTotal), Ok(total)) => {
-                problems.extend(self.currency_check.check_total(row));
+                problems.extend(self.currency_check.check_total(row, self.is_grand_total(row)));
                 self.control_totals.add_total(row.line, total);
                 if self.is_grand_total(row) {
                     self.control_totals.add_grand_total(total);
                 }
             }
             (Some(SkipReason::ZeroAmount), _) => self.detect_damage(row),
-            (Some(_), _) => {}
+            (Some(_), _) => problems.extend(self.currency_check.check_note(row)),
         }
         if let Some(reason) = skip_reason {
             self.add_skipped_payee(row);
@@ -170,7 +164,6 @@ impl<'a> RowParser<'a> {
             if self.unmatched_lines.remove(&row.line) {
                 return titles.push(SkippedRow::new(row, SkipReason::SkipLine));
             }
-            problems.extend(self.currency_check.check_title(row));
             let is_total = is_total_label(row.get_cell(self.reference_column))
                 && (is_summary || row.get_values().count() == 2);
             let reason = match self.parse_amount(row) {
@@ -193,6 +186,12 @@ impl<'a> RowParser<'a> {
                 }
                 _ => SkipReason::Title,
             };
+            problems.extend(match reason {
+                SkipReason::ControlTotal => {
+                    self.currency_check.check_total(row, self.is_grand_total(row))
+                }
+                _ => self.currency_check.check_note(row),
+            });
             if !(is_summary && reason == SkipReason::ControlTotal) {
                 self.add_skipped_payee(row);
             }
@@ -274,6 +273,7 @@ impl<'a> RowParser<'a> {
         match (self.parse_reference(row), self.parse_row_payee(row), amount) {
             (Ok(reference), Ok((payee, cell)), Ok(amount)) => {
                 problems.extend(self.currency_check.check_row(row));
+                problems.extend(self.check_payee_truncation(row, &payee));
                 self.detect_damage(row);
                 self.control_totals.add_payment(amount);
                 if payee.get_external_id().is_some_and(|id| id != cell) {
@@ -284,6 +284,18 @@ impl<'a> RowParser<'a> {
             (reference, payee, amount) => {
                 problems.extend([reference.err(), payee.err(), amount.err()].into_iter().flatten());
             }
+        }
+    }
+
+    fn check_payee_truncation(&self, row: &SheetRow, payee: &Payee) -> Option<Problem> {
+        let check_account = || check_payee_end(row, ACCOUNT, self.account_column?);
+        match payee {
+            Payee::Account(_) => check_account(),
+            // A lost account could have been of another group than the default.
+            Payee::ExternalId(_) => check_account()
+                .or_else(|| check_payee_end(row, EXTERNAL_ID, self.external_id_column?)),
+            // The ledger refuses a row whose two ids disagree.
+            Payee::Both(..) => None,
         }
     }
 
@@ -303,7 +315,7 @@ impl<'a> RowParser<'a> {
     fn detect_damage(&mut self, row: &SheetRow) {
         self.joined_row_detector.add_row(row);
         self.split_detector.iter_mut().for_each(|detector| detector.add_row(row));
-        self.truncation_detectors.iter_mut().for_each(|detector| detector.add_row(row));
+        self.truncation_detector.add_row(row);
     }
 
     /// A format must not change the key: a CSV export holds the shown text, and would get other ids.

@@ -52,6 +52,41 @@ fn a_file_in_another_asset_is_refused() {
 }
 
 #[test]
+fn a_total_or_a_note_in_another_currency_is_refused() {
+    const HEADER: &str = "reference,account,amount\n";
+    const ROWS: &str = "E1,8,20\nE2,9,5\n";
+    let options = FileOptions { asset_code: "EUR", ..OPTIONS };
+    let create_totals = |code: &str| {
+        [
+            format!("{HEADER}{ROWS}Total {code},,25\n"),
+            format!("{HEADER}{ROWS}Total-{code},,25\n"),
+            format!("{HEADER}{ROWS}{code},,25\n"),
+            format!("Total {code},,25\n{HEADER}{ROWS}"),
+        ]
+    };
+    let create_notes = |code: &str| {
+        [
+            format!("{HEADER}{ROWS}Subtotal {code},,25\n"),
+            format!("{HEADER}Amounts in {code},,\n{ROWS}"),
+            format!("{HEADER}{ROWS}All amounts are in {code}.\n"),
+        ]
+    };
+    let totals = ["JPY", "jpy", "¥", "zł", "MAD"].into_iter().flat_map(create_totals);
+    for text in totals.chain(["JPY", "¥"].into_iter().flat_map(create_notes)) {
+        let message = read_amounts(&text, &options).expect_err(&text);
+        assert!(message.contains("the payer's asset is EUR"), "{text}: {message}");
+    }
+    let totals = ["EUR", "eur", "€", "all"].into_iter().flat_map(create_totals);
+    for text in totals.chain(["EUR", "€", "Ron"].into_iter().flat_map(create_notes)) {
+        assert_eq!(read_amounts(&text, &options), Ok(vec![2000, 500]), "{text}");
+    }
+    let text = format!("{HEADER}{ROWS}Amounts in EUR-B.\n");
+    assert!(read_amounts(text, &FileOptions { asset_code: "EUR-B", ..options }).is_ok());
+    let options = FileOptions { skipped_lines: &[2], ..options };
+    assert_eq!(read_amounts(format!("{HEADER}PHP team\n{ROWS}"), &options), Ok(vec![2000, 500]));
+}
+
+#[test]
 fn a_comma_before_three_digits_is_ambiguous_in_every_asset() {
     let create_file = |amount| format!("reference,account,amount\nE1,1,\"{amount}\"\n");
     for decimals in [0, 2, 3, 8] {

@@ -47,6 +47,29 @@ fn a_file_that_shows_its_cut_is_refused_without_a_total() {
 }
 
 #[test]
+fn no_total_confirms_a_payee_that_ends_the_file() {
+    let options = FileOptions { expected_total: Some(600), expected_row_count: Some(3), ..STRICT };
+    let files = [
+        ("reference,amount,account\nE1,1,998\nE2,2,1001\nE3,3,", "1234"),
+        ("reference,amount,account\nE1,1,998\nE2,2,999\nE3,3,", "1000"),
+        ("reference,amount,external_id\nE1,1,bo\nE2,2,cy\nE3,3,", "anna"),
+        ("reference,amount,external_id,account\nE1,1,bo,\nE2,2,cy,\nE3,3,", "anna,"),
+    ];
+    for (start, payee) in files {
+        for length in 1..=payee.len() {
+            let text = format!("{start}{}", &payee[..length]);
+            let message = read_amounts(&text, &options).expect_err(&text);
+            assert!(message.contains("may be cut off") && message.contains("add a line break"));
+        }
+        assert_eq!(read_amounts(format!("{start}{payee}\n"), &options), Ok(vec![100, 200, 300]));
+    }
+    for row in ["E1,6,,\"12\"", "E1,6,anna,12"] {
+        let text = format!("reference,amount,external_id,account\n{row}");
+        assert_eq!(read_amounts(text, &OPTIONS), Ok(vec![600]));
+    }
+}
+
+#[test]
 fn a_block_of_binary_data_is_refused_in_an_ignored_column() {
     for block in [vec![0; 4096], vec![0xFF; 512], b"\x7FELF\x02\x01".into()] {
         let start = b"reference,account,name,amount\nE1,3,Ann,1.00\nE2,4,Bo";

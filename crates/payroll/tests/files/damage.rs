@@ -3,7 +3,7 @@
 use bursa_protocol::Amount;
 use rand::prelude::*;
 
-use crate::{OPTIONS, read_payments};
+use crate::{OPTIONS, assert_refused, read_payments};
 
 const SEED_COUNT: u64 = 20_000;
 
@@ -37,7 +37,16 @@ fn a_formatted_file_gives_the_same_payments() {
         let file = File::generate(&mut random);
         let bytes = file.encode(&mut random);
         let text = String::from_utf8_lossy(&bytes);
-        assert_eq!(read_payments(&bytes, &OPTIONS), Ok(file.payments), "seed {seed}:\n{text}");
+        let mut result = read_payments(&bytes, &OPTIONS);
+        // A payee that ends the file could be cut off. The remedy in the message must suffice.
+        let (decoded, encoding, _) = encoding_rs::UTF_8.decode(&bytes);
+        let last_column = file.columns[file.rows.last().unwrap().len() - 1];
+        if last_column == Column::Payee && decoded.ends_with(char::is_alphanumeric) {
+            let line_end = if encoding == encoding_rs::UTF_16LE { &b"\n\0"[..] } else { b"\n" };
+            assert_refused(&bytes, "line", "add a line break");
+            result = read_payments([&bytes[..], line_end].concat(), &OPTIONS);
+        }
+        assert_eq!(result, Ok(file.payments), "seed {seed}:\n{text}");
     }
 }
 

@@ -267,7 +267,10 @@ fn a_file_that_is_cut_off_inside_its_last_value_is_refused() {
         ("reference,amount,external_id\na,1.00,emp-110\nb,2.00,emp-111\nc,3.00,emp-", "112"),
     ];
     for (start, value) in files {
-        assert!(read_amounts(format!("{start}{value}"), &OPTIONS).is_ok(), "{start}{value}");
+        // A payee that ends the file needs the line break.
+        let line_end = if start.starts_with("reference,amount") { "\n" } else { "" };
+        let text = format!("{start}{value}{line_end}");
+        assert!(read_amounts(&text, &OPTIONS).is_ok(), "{text}");
         for length in 1..value.len() {
             let text = format!("{start}{}", &value[..length]);
             // Only this cut leaves as many decimals as the other rows have.
@@ -276,7 +279,7 @@ fn a_file_that_is_cut_off_inside_its_last_value_is_refused() {
             }
         }
     }
-    assert!(read_amounts("amount,reference,account\n5,a,21\n6,b,122\n7,c,3", &OPTIONS).is_ok());
+    assert_refused("amount,reference,account\n5,a,21\n6,b,122\n7,c,3", "line 4", "may be cut off");
     let text = "reference,account,amount,note\na,1,5,x\nb,2,70.5,y\nc,3,12";
     assert_refused(text, "line 4: amount", "may be cut off");
     assert_eq!(read_amounts(format!("{text}\n"), &OPTIONS), Ok(vec![500, 7050, 1200]));
