@@ -36,7 +36,8 @@ A record without a digest is matched as before. If it is the leg of a capture wh
 The indexes already listed a later payer's payment under that payer, for refunds. Deduplication now matches those too, so the payments of 0.4.0 are protected without a new index.
 A transaction looks its id up under each payer that it names. A plain transfer still makes one lookup, and has one more predictable branch.
 
-These lookups are not gated on the cluster version, since they change no format. A recovery loses reservations as it loses rejections, and `resend` cannot repeat them.
+These lookups start at cluster version 9. They were not gated at first, since they change no format, but [their refusals were then not final](bugs/VP2-rejected-id-is-paid-during-upgrade.md).
+A recovery loses reservations as it loses rejections, and `resend` cannot repeat them.
 A second reading found [gaps in this binding](bugs/AN2-other-uses-of-a-later-payer.md), and one is open.
 
 ## A wrong guess

@@ -102,7 +102,7 @@ impl EntryBuilder<'_> {
     ) {
         let found = match is_injected(InjectedBug::DuplicateIdAccepted) {
             true => Vec::new(),
-            false if HAS_ROLES && self.requests.has_details() => {
+            false if HAS_ROLES && self.requests.has_details() && self.binds_later_payers() => {
                 self.find_applied_with_later_payers(transfers, prefetched, &get_slot)
             }
             false => self.find_applied(transfers, prefetched),
@@ -131,11 +131,14 @@ impl EntryBuilder<'_> {
                 let count =
                     found.iter().take_while(|(found_index, _)| *found_index == index).count();
                 let applied = found.split_off(..count).expect("they were counted");
-                let records = self.replay(&context, applied);
-                // Only a transaction has them, so the filter only tells the compiler.
-                let Some(records) = records.filter(|_| HAS_ROLES) else { continue };
-                paid_records = records;
-                context.role = Role::Transaction { paid_records: &paid_records, hold_ending: None };
+                if self.binds_later_payers() || self.has_own_records(&context.key, applied) {
+                    let records = self.replay(&context, applied);
+                    // Only a transaction has them, so the filter only tells the compiler.
+                    let Some(records) = records.filter(|_| HAS_ROLES) else { continue };
+                    paid_records = records;
+                    context.role =
+                        Role::Transaction { paid_records: &paid_records, hold_ending: None };
+                }
             }
             if self.is_full() {
                 self.refuse(&context.attempt, RetryReason::Congested, 0);
@@ -228,6 +231,11 @@ impl EntryBuilder<'_> {
         self.chain_uses(key, applied).filter(|found| found.is_scoped_to(key.from))
     }
 
+    #[inline(never)]
+    fn has_own_records(&self, key: &IdKey, applied: &AppliedIds) -> bool {
+        self.chain_decided(key, applied).next().is_some()
+    }
+
     /// Returns `applied`, and then the records of `key` that are not applied yet.
     pub(super) fn chain_uses<'b>(
         &'b self,
@@ -247,7 +255,7 @@ impl EntryBuilder<'_> {
         applied: &AppliedIds,
     ) -> Option<Vec<DetailedRecord>> {
         let TransferContext { attempt, key, .. } = context;
-        if self.chain_decided(key, applied).next().is_none() {
+        if !self.has_own_records(key, applied) {
             self.report_other_use(context, applied);
             return None;
         }
@@ -280,7 +288,9 @@ impl EntryBuilder<'_> {
         // A paid leg can have the fields of another transaction, whose total is that leg's amount.
         let is_same =
             has_same_fields(&first, transfer, details) && (record.is_rejection() || !has_legs);
-        if is_same || record.kind == RecordKind::Rejected(RejectReason::Cancelled) {
+        if record.kind == RecordKind::Rejected(RejectReason::Cancelled) {
+            self.replay_cancel(context, applied, &record);
+        } else if is_same {
             self.report_replay(attempt, &record);
         } else {
             self.report_rejection(attempt, RejectReason::IdConflict);

@@ -4,10 +4,16 @@
 use bursa_protocol::*;
 
 use super::{AppliedIds, Attempt, EntryBuilder, IdKey, PrefetchedId, PrefetchedIds};
-use super::{TransferContext, list_later_payer_rows};
+use super::{Role, TransferContext, list_later_payer_rows};
 use crate::leader::requests::Slot;
 
 impl EntryBuilder<'_> {
+    /// Whether a use of an id under another first payer refuses a request. While a node of version
+    /// 8 may lead, that refusal would not be final, since such a leader pays the request.
+    pub fn binds_later_payers(&self) -> bool {
+        self.has_request_digests()
+    }
+
     /// Like [`Self::find_applied`], and adds the uses of each transaction's id by its later payers.
     pub(super) fn find_applied_with_later_payers(
         &mut self,
@@ -63,13 +69,19 @@ impl EntryBuilder<'_> {
         let TransferContext { attempt, key, .. } = context;
         let uses = self.list_other_uses(context, applied);
         let cancel = RecordKind::Rejected(RejectReason::Cancelled);
-        let conflict = uses.iter().find(|it| it.record.kind != cancel);
-        if conflict.is_none() && !uses.is_empty() {
-            return self.report_replay(attempt, &uses[0].record);
+        let cancels =
+            Vec::from_iter(uses.iter().map(|it| it.record).filter(|it| it.kind == cancel));
+        let is_reserved_by_cancel = |DetailedRecord { record, details }: &DetailedRecord| {
+            record.kind == RecordKind::IdReserved
+                && cancels.iter().any(|it| details.first_payer == Some(it.from))
+        };
+        let conflict =
+            uses.iter().find(|it| it.record.kind != cancel && !is_reserved_by_cancel(it));
+        if conflict.is_none() && !cancels.is_empty() {
+            return self.replay_cancel(context, applied, &cancels[0]);
         }
         // The caller looks a conflict up under its own first payer, which must lead to the first use.
         if let Some(DetailedRecord { record, details }) = conflict
-            && self.has_request_digests()
             && !self.requests.is_resend(attempt.slot)
             && uses.iter().all(|it| it.record.from != key.from)
         {
@@ -83,6 +95,44 @@ impl EntryBuilder<'_> {
             self.post_reservation(key.from, record.id, &owner_key);
         }
         self.report_rejection(attempt, RejectReason::IdConflict);
+    }
+
+    /// Answers an attempt that `cancel` has stopped. The cancel named only one payer, so the id is
+    /// now used up for the attempt's other payers too.
+    pub(super) fn replay_cancel(
+        &mut self,
+        context: &TransferContext,
+        applied: &AppliedIds,
+        cancel: &Record,
+    ) {
+        let attempt = &context.attempt;
+        let mut keys = Vec::new();
+        if matches!(context.role, Role::Transaction { .. })
+            && self.binds_later_payers()
+            && !self.requests.is_resend(attempt.slot)
+        {
+            keys.push(context.key);
+            keys.extend(self.list_later_keys(attempt));
+            keys.retain(|key| {
+                self.get_shard(key.from) == self.ledger.shard && !self.has_use(key, applied)
+            });
+        }
+        // `retry_later` would say that the id is not settled.
+        if !keys.is_empty() && (self.is_disk_full || self.is_full()) {
+            return self.report_unknown(attempt);
+        }
+        for IdKey { from, .. } in keys {
+            self.post_reservation(from, cancel.id, &self.create_key(cancel.from, cancel.id));
+        }
+        self.report_replay(attempt, cancel);
+    }
+
+    /// Whether the payer of `key` has used its id, as a first or a later payer.
+    fn has_use(&self, key: &IdKey, applied: &AppliedIds) -> bool {
+        self.chain_uses(key, applied).any(|found| {
+            found.is_scoped_to(key.from)
+                || matches!(found, PrefetchedId::Settled(it) if it.record.from == key.from)
+        })
     }
 
     /// Whether a later payer has used the id again since a recovery lost its part of `paid_records`.

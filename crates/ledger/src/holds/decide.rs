@@ -372,7 +372,8 @@ fn combine_records(
     applied: &AppliedIds,
     memo: &mut Memo,
 ) -> IdUse {
-    let is_later_payer = builder.find_first_payer(key, applied).is_some();
+    let is_later_payer =
+        builder.binds_later_payers() && builder.find_first_payer(key, applied).is_some();
     let mut state = IdState { open, memo: *memo, is_later_payer, ..IdState::default() };
     let applied_count = applied.iter().filter(|(_, found)| found.is_scoped_to(key.from)).count();
     for (position, found) in builder.chain_decided(key, applied).enumerate() {

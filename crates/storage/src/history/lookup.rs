@@ -192,7 +192,7 @@ impl IdSearcher {
 
         let mut matches = search.matches;
         let IdMatches { events, failures, deferred } = &mut matches;
-        keep_settling_events(events);
+        keep_settling_events(events, self.role);
         let unsearched = failures.iter().flat_map(|(_, indexes)| indexes).chain(&*deferred);
         let unsearched: BTreeSet<usize> = unsearched.copied().collect();
         events.retain(|(index, event)| !event.record.is_rejection() || !unsearched.contains(index));
@@ -266,7 +266,7 @@ impl IdLookup {
         }
         let IdMatches { events: mut found, failures, .. } = searcher.find_ids();
         found.extend(search_blocks(in_memory, searcher.role, |index| searcher.ids[index]));
-        keep_settling_events(&mut found);
+        keep_settling_events(&mut found, searcher.role);
         let mut events = vec![Vec::new(); searcher.ids.len()];
         for (index, event) in found {
             events[index].push(event);
@@ -520,15 +520,43 @@ pub fn search_blocks(
         let ids = group.iter().map(|&(index, _)| (index, get_id(index)));
         group[0].1.parse().find_id_events(role, &SortedIds::from_iter(ids), &mut events);
     }
-    keep_settling_events(&mut events);
+    keep_settling_events(&mut events, role);
     events
 }
 
-/// Keeps each payment of each id, oldest first, or else its first rejection.
-fn keep_settling_events(events: &mut Vec<(usize, Event)>) {
-    events
-        .sort_unstable_by_key(|(index, event)| (*index, event.record.is_rejection(), event.index));
-    events.dedup_by(|(index, event), (kept_index, kept)| {
-        index == kept_index && (event.record.is_rejection() || event.index == kept.index)
+/// Keeps each payment of each id, oldest first, or else its first rejection. In [`IdRole::Used`], a
+/// record under another first payer hides no rejection, which still answers its own request.
+fn keep_settling_events(events: &mut Vec<(usize, Event)>, role: IdRole) {
+    let get_scope = |(index, event): &(usize, Event)| {
+        (*index, (role == IdRole::Used).then(|| event.details.get_id_owner(event.record.from)))
+    };
+    let get_rank = |(_, event): &(usize, Event)| (event.record.is_rejection(), event.index);
+    events.sort_unstable_by_key(|it| (get_scope(it), get_rank(it)));
+    events.dedup_by(|it, kept| {
+        get_scope(it) == get_scope(kept)
+            && (it.1.record.is_rejection() || it.1.index == kept.1.index)
     });
+    events.sort_unstable_by_key(|it| (it.0, get_rank(it)));
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::{Details, Record, RecordKind, RejectReason, Stamp};
+
+    use super::*;
+
+    #[test]
+    fn only_a_payment_under_the_same_first_payer_hides_a_rejection() {
+        let rejection = RecordKind::Rejected(RejectReason::InsufficientFunds);
+        for (first_payer, expected) in [(None, &[2][..]), (Some(7), &[2, 0])] {
+            let uses = [(rejection, None), (rejection, None), (RecordKind::Local, first_payer)];
+            let mut events = Vec::from_iter((0..).zip(uses).map(|(index, (kind, first_payer))| {
+                let (record, details) =
+                    (Record::new(kind, 3, 9), Details { first_payer, ..Details::NONE });
+                (0, Event { index, stamp: Stamp::default(), record, details })
+            }));
+            keep_settling_events(&mut events, IdRole::Used);
+            assert_eq!(Vec::from_iter(events.iter().map(|(_, event)| event.index)), expected);
+        }
+    }
 }

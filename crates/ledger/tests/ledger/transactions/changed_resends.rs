@@ -212,9 +212,9 @@ fn the_records_of_version_8_replay_and_are_not_paid_again() {
     for _ in 0..2 {
         assert_eq!(execute_rows(&mut cluster, None, &rows), ["credited", "insufficient_funds"]);
         assert_eq!(execute_row(&mut cluster, Create, &hold), "credited");
+        activate_version(&mut cluster, ClusterVersion::LATEST);
         let without_bonus = create_transaction(2, &[(&[CASH, CREDIT], 1, 5)]);
         assert_eq!(execute_row(&mut cluster, None, &without_bonus), "id_conflict");
-        activate_version(&mut cluster, ClusterVersion::LATEST);
     }
     assert_eq!(get_changes(&cluster, [3, 6, 1]), [-3, 0, 5]);
     let has_new_format = |it: DetailedRecord| {

@@ -154,6 +154,57 @@ fn the_cancel_of_a_source_that_has_paid_names_the_first_payer_in_every_version()
     assert_first_payer(&mut cluster, 3, 0);
 }
 
+#[test]
+fn version_8_decides_the_id_of_a_later_payer_as_its_own_release_does() {
+    let mut cluster = create_version_8_cluster();
+    let create_row = |number| create_transaction(number, &[(&[(0, Some(2)), CASH], 9, 5)]);
+    let mut first_uses = Vec::from([1, 4, 5].map(create_row));
+    first_uses.push(create_transfer(2, 3, 9, 5).into());
+    assert_eq!(execute_rows(&mut cluster, None, &first_uses), ["credited"; 4]);
+    assert_eq!(cancel(&mut cluster, 3, 3), "cancelled");
+    let rows = [
+        create_transfer(1, 3, 9, 5).into(),
+        create_row(2),
+        create_row(3),
+        create_transfer(4, 3, 9, 2 * BALANCE).into(),
+    ];
+    let hold = Hold { id: get_id(5), from: 3, to: 9, amount: 5, expires_in_ms: 60_000 };
+    for round in 0..3 {
+        if round == 2 {
+            activate_version(&mut cluster, ClusterVersion::LATEST);
+        }
+        let expected = ["credited", "credited", "credited", "insufficient_funds"];
+        assert_eq!(execute_rows(&mut cluster, None, &rows), expected);
+        assert_eq!(execute_row(&mut cluster, Create, &hold.to_row().into()), "credited");
+        assert_eq!(execute_rows(&mut cluster, None, &first_uses), ["credited"; 4]);
+    }
+    assert_eq!(get_changes(&cluster, [9]), [35]);
+}
+
+#[test]
+fn a_cancelled_transaction_uses_up_its_id_for_every_payer_that_it_names() {
+    let payers = [0, 3, 6];
+    for cancel_payer in payers {
+        let mut cluster = create_cluster(100);
+        assert_eq!(cancel(&mut cluster, cancel_payer, 1), "cancelled");
+        let original = create_transaction(1, &[(&[BONUS, CASH, CREDIT], 9, 5)]);
+        let mut rows = vec![original.clone(), original];
+        rows.extend(payers.map(|from| create_transaction(1, &[(&[(from, NO_MAX)], 9, 5)])));
+        let mut expected = vec!["cancelled"; 2];
+        expected
+            .extend(payers.map(|it| if it == cancel_payer { "cancelled" } else { "id_conflict" }));
+        // The first round finds the reservations in its own entry.
+        for _ in 0..2 {
+            assert_eq!(execute_rows(&mut cluster, None, &rows), expected);
+        }
+        assert_eq!(get_changes(&cluster, [9]), [0]);
+        let history = cluster.shards[0].history.iter_detailed();
+        let reservations = history.filter(|it| it.record.kind == RecordKind::IdReserved);
+        let owners = Vec::from_iter(reservations.map(|it| it.details.first_payer));
+        assert_eq!(owners, [Some(cancel_payer); 2]);
+    }
+}
+
 /// Returns a cluster whose recovery has restored only the first posting of the returned transaction.
 fn restore_first_posting() -> (Cluster, DetailedTransfer) {
     let mut cluster = create_cluster(100);
