@@ -554,3 +554,8 @@ Three of these were then made as strict as the second model asked: the refusals 
 
 `schemathesis_hooks.py` accepts the new 400 of a quote for two assets, as it does the other refusals that JSON Schema cannot express. No second model has read this.
 `an_export_fails_on_a_gap` also requires the segment after the gap. [The copies of the WAL's bounds](bounds-copies.md) lists two tests that changed with format 8, which no second model has read.
+
+## Later payers at version 8
+
+`the_records_of_version_8_replay_and_are_not_paid_again` required `id_conflict` for a later payer at version 8, which is [VP2](bugs/VP2-rejected-id-is-paid-during-upgrade.md).
+It now requires that conflict only after the activation of version 9, for the same records. This change has had no second reading.
