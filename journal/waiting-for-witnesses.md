@@ -24,6 +24,7 @@ Writing them at the next tick was too late: a shard whose processes were killed 
 
 - The leader exchanges receipts and answers the shards that it witnesses, so shards never wait for each other in a cycle, and a power loss from which all nodes return needs no operator.
 - It holds requests for 5 s, as before, and then answers like a shard without a leader. Held requests would otherwise take memory for hours.
+- Shard 0 also holds [most updates of the cluster map](bugs/VR2-map-changes-on-rolled-back-shard.md).
 - The shard's health is `refusing`, and `bursa status` names the witnesses and their nodes.
 - `resume-shard --lost-nodes` sends the request that already declares nodes lost. The leader then skips each witness that has no majority without them. A witness that merely
   waits for one dead node is resumed instead, and then answers.

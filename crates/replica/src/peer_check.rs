@@ -8,10 +8,11 @@
 use std::mem;
 use std::time::Duration;
 
-use bursa_protocol::{NodeId, Operation, RecoveryPhase, RequestError, ShardId};
+use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, Operation, RecoveryPhase, RequestError, ShardId};
 
 use crate::context::NodeContext;
 use crate::local_replica::LocalReplica;
+use crate::map_update::{has_new_ids, is_allowed_on_old_state};
 use crate::message::ShardMessage;
 use crate::output::Action;
 use crate::raft_types::{IncarnationDigest, ReplicaId, get_node};
@@ -73,12 +74,10 @@ impl PeerCheck {
         input: ShardInput,
         context: &NodeContext,
     ) -> Option<ShardInput> {
-        let (ShardInput::Request { id, operation }
-        | ShardInput::CallerRequest { id, operation, .. }) = &input
-        else {
+        let (ShardInput::Request { id, .. } | ShardInput::CallerRequest { id, .. }) = &input else {
             return Some(input);
         };
-        if !self.is_awaiting_peers(replica) || !matches!(operation, Operation::Ledger(_)) {
+        if !self.is_awaiting_peers(replica) || !needs_current_state(&input, replica, context) {
             return Some(input);
         }
         // No answer of a peer could make a revoked token valid.
@@ -198,4 +197,25 @@ impl PeerCheck {
         self.is_overdue = context.get_time() >= since.max(self.last_asking_time) + PEER_TIMEOUT;
         self.is_overdue && self.awaited_witnesses.is_empty()
     }
+}
+
+fn needs_current_state(input: &ShardInput, replica: &LocalReplica, context: &NodeContext) -> bool {
+    let (operation, has_token) = match input {
+        ShardInput::Request { operation, .. } => (operation, false),
+        ShardInput::CallerRequest { operation, .. } => (operation, true),
+        _ => return false,
+    };
+    let update = match operation {
+        Operation::UpdateClusterMap(update) if replica.shard == CLUSTER_MAP_SHARD => update,
+        _ => return matches!(operation, Operation::Ledger(_)),
+    };
+    // The request is judged again once the leader has applied its log.
+    let (Some(_), Some(machine)) = (replica.get_leader(), &replica.machine) else { return true };
+    let current = context.get_committed_map(machine);
+    // An outdated update gets its version conflict. No rollback affects the authority of a key.
+    update.version > current.version
+        && match has_token {
+            true => !is_allowed_on_old_state(update, current),
+            false => has_new_ids(update, current),
+        }
 }

@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use bursa_ledger::RequestId;
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, Caller, ClusterMap, LedgerOperation, Operation, RequestError, Response,
-    RunAction, Scope,
+    CLUSTER_MAP_SHARD, Caller, ClusterMap, LedgerOperation, Operation, RecoveryPhase, RequestError,
+    Response, RunAction, Scope,
 };
 
 use super::{PipelineContext, ShardPipeline, push_bounded};
+use crate::map_update::is_allowed_on_old_state;
 
 const HELD_REQUESTS_MAX: usize = 16_384;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -93,12 +94,21 @@ impl ShardPipeline {
         let (token, map) =
             (context.node.authenticate_caller(context.machine, caller)?, context.get_map());
         token.authorize_operation(operation)?;
-        // An update for a later version could otherwise follow, and undo, its sender's revocation.
         if let Operation::UpdateClusterMap(update) = operation
             && self.shard == CLUSTER_MAP_SHARD
-            && update.version != map.version + 1
         {
-            return Err(RequestError::VersionConflict);
+            // An update for a later version could otherwise follow, and undo, its sender's revocation.
+            if update.version != map.version + 1 {
+                return Err(RequestError::VersionConflict);
+            }
+            // A rewound shard may have lost the revocation of `token`.
+            let phase = context.machine.ledger.get_recovery_phase();
+            if matches!(phase, RecoveryPhase::Rewound { .. })
+                && !is_allowed_on_old_state(update, map)
+                && let Some(message) = phase.describe_closure(self.shard)
+            {
+                return Err(RequestError::Unavailable(message));
+            }
         }
         if token.scope.includes(Scope::Mint)
             && let Some(action) = admin_log::describe_admin_action(operation, map)

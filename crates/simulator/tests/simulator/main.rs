@@ -38,6 +38,7 @@ mod resends;
 mod restores;
 mod retention;
 mod rewinds;
+mod rolled_back_map;
 mod routing;
 mod scenario;
 mod seeds;
