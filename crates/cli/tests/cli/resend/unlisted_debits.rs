@@ -23,6 +23,8 @@ fn a_lost_row_borrows_only_what_an_unlisted_debit_since_the_loss_took_and_the_li
     // The even accounts are on the shard that is recovered.
     let [closed, emptied, unrepaid, unfunded, shop, target] = [0, 2, 4, 6, 8, 1];
     pay_transfer(&cluster, unfunded, target, 100);
+    // A funded shop could repay a customer before her payment, which then needs no loan.
+    pay_transfer(&cluster, shop, target, 100);
     let mut rows = String::from("id,from,to,amount\n");
     rewind_shard(&mut cluster, |cluster| {
         for customer in [closed, emptied] {
@@ -47,7 +49,7 @@ fn a_lost_row_borrows_only_what_an_unlisted_debit_since_the_loss_took_and_the_li
     assert_eq!(payers, [unrepaid, unfunded, 12], "{report}");
     assert_eq!(report["paid_count"], 4);
     let balances = [closed, emptied, shop, target].map(|id| cluster.get_balance(id));
-    assert_eq!(balances, [0, 0, 100, 500]);
+    assert_eq!(balances, [0, 0, 0, 600]);
     let audit = cluster.block_on(cluster.client.audit()).unwrap();
     assert_eq!((audit.is_ok(), audit.get_totals(0).recovery_adjustment), (true, 0));
 }
