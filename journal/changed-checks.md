@@ -559,3 +559,7 @@ Three of these were then made as strict as the second model asked: the refusals 
 
 `the_records_of_version_8_replay_and_are_not_paid_again` required `id_conflict` for a later payer at version 8, which is [VP2](bugs/VP2-rejected-id-is-paid-during-upgrade.md).
 It now requires that conflict only after the activation of version 9, for the same records. This change has had no second reading.
+
+## A payee at the end of a file
+
+Two tests required that a file which ends with an unquoted payee is accepted. [VP4](bugs/VP4-file-cut-inside-last-payee.md) describes their change, which has had no second reading.
