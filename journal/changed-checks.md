@@ -552,14 +552,14 @@ A second model read every removed or changed line of test code from `defd1aad` t
 Three of these were then made as strict as the second model asked: the refusals at cluster version 7 have a test in `format.rs`, the two reads are compared in every field but
 `height`, and the simulator requires an earlier payroll payment to the payee of a `payee_already_paid` record. F1 still has no test.
 
-`schemathesis_hooks.py` accepts the new 400 of a quote for two assets, as it does the other refusals that JSON Schema cannot express. No second model has read this.
-`an_export_fails_on_a_gap` also requires the segment after the gap. [The copies of the WAL's bounds](bounds-copies.md) lists two tests that changed with format 8, which no second model has read.
+`schemathesis_hooks.py` accepts the new 400 of a quote for two assets, as it does the other refusals that JSON Schema cannot express. A second model found this justified.
+`an_export_fails_on_a_gap` also requires the segment after the gap. [The copies of the WAL's bounds](bounds-copies.md) lists two tests that changed with format 8, which a second model found as strict.
 
 ## Later payers at version 8
 
 `the_records_of_version_8_replay_and_are_not_paid_again` required `id_conflict` for a later payer at version 8, which is [VP2](bugs/VP2-rejected-id-is-paid-during-upgrade.md).
-It now requires that conflict only after the activation of version 9, for the same records. This change has had no second reading.
+It now requires that conflict only after the activation of version 9, for the same records. A second model found this justified, and noted that no expected failure shows the second payment at version 8.
 
 ## A payee at the end of a file
 
-Two tests required that a file which ends with an unquoted payee is accepted. [VP4](bugs/VP4-file-cut-inside-last-payee.md) describes their change, which has had no second reading.
+Two tests required that a file which ends with an unquoted payee is accepted. [VP4](bugs/VP4-file-cut-inside-last-payee.md) describes their change, which a second model found justified.
