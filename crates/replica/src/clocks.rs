@@ -1,9 +1,9 @@
 //! Keeps one node's wall clock from moving a shard's time, which can never go back.
 
 use bursa_protocol::{ClusterVersion, Time};
-use serde::{Deserialize, Serialize};
 
 use crate::context::NodeContext;
+use crate::message::ClockReport;
 use crate::raft_types::{Membership, get_node};
 
 /// From this version on, nodes report their clocks.
@@ -11,13 +11,6 @@ pub const CLOCK_REPORT_VERSION: ClusterVersion = ClusterVersion(9);
 
 /// A leader's clock may differ this much from that of its voters, whose reports take time to arrive.
 const CLOCK_TOLERANCE_MS: u64 = 2000;
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClockReport {
-    pub unix_ms: u64,
-    /// The receiver's clock in the last report that the sender had read.
-    pub echo_unix_ms: Option<u64>,
-}
 
 /// Returns the time for a leader's next entry, or `None` until the reports of a majority decide it.
 ///

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::Lane;
-use crate::clocks::ClockReport;
 use crate::event_tail::EventTail;
 use crate::log_fragments::{LinkedEntry, LogGap};
 use crate::node_map::MapSummary;
@@ -90,6 +89,13 @@ pub enum Message {
     Clock(ClockReport),
     /// How much more state the sender's replicas may take. Needs [`StateSize::REPORT_VERSION`].
     FreeState(StateSize),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockReport {
+    pub unix_ms: u64,
+    /// The receiver's clock in the last report that the sender had read.
+    pub echo_unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

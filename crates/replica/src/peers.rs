@@ -8,8 +8,7 @@ use bursa_ledger::StateSize;
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
 use crate::Lane;
-use crate::clocks::ClockReport;
-use crate::message::Health;
+use crate::message::{ClockReport, Health};
 
 /// A peer that sent nothing for this long counts as unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);

@@ -9,10 +9,10 @@ use rand::seq::IteratorRandom;
 
 use super::Node;
 use crate::JobClass;
-use crate::clocks::{CLOCK_REPORT_VERSION, ClockReport};
+use crate::clocks::CLOCK_REPORT_VERSION;
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
-use crate::message::{Health, Message, Report, RoutedMessage};
+use crate::message::{ClockReport, Health, Message, Report, RoutedMessage};
 use crate::node_services::NodeServices;
 use crate::shard_input::ShardInput;
 use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
