@@ -563,3 +563,8 @@ It now requires that conflict only after the activation of version 9, for the sa
 ## A payee at the end of a file
 
 Two tests required that a file which ends with an unquoted payee is accepted. [VP4](bugs/VP4-file-cut-inside-last-payee.md) describes their change, which a second model found justified.
+
+## A loan for an unlisted debit
+
+`resend_pays_a_payment_and_its_refund_after_a_restored_debit` required `insufficient_funds` if the list omitted the restored debit, which is [VR1](bugs/VR1-unlisted-debit-blocks-resend.md).
+That list must now give the balances from before the loss, and leave no debt. A list without the repayment is still refused, now also if it omits the debit.

@@ -110,19 +110,22 @@ fn resend_pays_a_payment_and_its_refund_after_a_restored_debit() {
         cluster.directory.write_file("sent.csv", format!("id,from,to,amount,refund_of\n{rows}"));
         cluster.run_command("resend sent.csv")
     };
-    let cluster = recover_after(10, |it| _ = resend_rows(it, &rows.concat()).assert_code(0));
-    // Nothing is lent unless the list has both the restored debit and the repayment.
-    for other_row in &rows[1..] {
-        let output = resend_rows(&cluster, &format!("{}{other_row}", rows[0]));
-        output.assert_code(1).assert_contains("insufficient_funds");
-        assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [400, 600, 0]);
+    // The restored debit bounds the loan whether or not the list has it.
+    for listed_rows in [&rows[..], &rows[..2]] {
+        let cluster = recover_after(10, |it| _ = resend_rows(it, &rows.concat()).assert_code(0));
+        // Nothing is lent unless the list has the repayment.
+        for other_row in ["", &rows[2]] {
+            let output = resend_rows(&cluster, &format!("{}{other_row}", rows[0]));
+            output.assert_code(1).assert_contains("insufficient_funds");
+            assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [400, 600, 0]);
+        }
+        for _ in 0..2 {
+            resend_rows(&cluster, &listed_rows.concat()).assert_code(0);
+            assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [0, 600, 400]);
+            assert_eq!(cluster.block_on(cluster.client.audit()).unwrap().recovery_adjustment, 0);
+        }
+        cluster.assert_audit(1000);
     }
-    for _ in 0..2 {
-        resend_rows(&cluster, &rows.concat()).assert_code(0);
-        assert_eq!([0, 1, 2].map(|id| cluster.get_balance(id)), [0, 600, 400]);
-        assert_eq!(cluster.block_on(cluster.client.audit()).unwrap().recovery_adjustment, 0);
-    }
-    cluster.assert_audit(1000);
 }
 
 #[test]
