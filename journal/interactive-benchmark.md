@@ -214,6 +214,17 @@ With `credit_deadline_ms`, a run is `sustained` if it has no violation, and each
 
 Whatever is refused, shed, unsent or unknown is late. `missed_returns` must be 0 too: it counts each `kill` or `restart` that ends during the load, but whose node is not ready again before the load ends.
 
+### The latency breakdown
+
+`latency_breakdown` covers the judged requests that got a response, by kind, without the warm-up. It decides nothing, and `--compact` drops it.
+
+| Field | Meaning |
+|---|---|
+| `generator_ms` | From the scheduled send to the first send, and from the last poll that lacked the response to its handling. The response arrived somewhere in the second interval, so this is an upper bound, by about 2 ms on a quiet machine |
+| `cluster_ms` | The rest, with any resend after a timeout or reset. It is a lower bound: a node that stalls together with its generator may hide in `generator_ms` |
+| `late`, `late_in_cluster` | Past the deadline; and past it by `cluster_ms` alone. A transfer that is refused and sent again counts once for each request |
+| `by_start_ms`, `by_node`, `by_shard`, `by_destination_shard`, `worst_windows` | The same counts, and the sums of both times, by window, by the gateway that responded, and by shard |
+
 ### Overlays
 
 `workloads/overlays/` varies `interactive-payday.toml`. Each overlay removes or replaces its kill.

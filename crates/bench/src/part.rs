@@ -11,7 +11,7 @@ use bursa_protocol::{NodeId, ShardId};
 use bursa_workload::{Report, Tally};
 
 const LINE_PREFIX: &str = "bursa-part:";
-const FORMAT_VERSION: &str = "4";
+const FORMAT_VERSION: &str = "5";
 
 /// One of `count` load generators. It owns the nodes whose index is `index` modulo `count`, and
 /// the shards whose preferred leader is one of them.

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FaultAction, FaultWindow, Workload};
 
+const DEFAULT_READ_DEADLINE_MS: u64 = 100;
+
 /// The limit for 99.9% is this, or twice the deadline if that is more.
 const TAIL_LIMIT_MIN: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,17 @@ pub(crate) struct DeadlineTally {
     pub within_tail_limit: u64,
     pub after_fault: u64,
     pub finished_after_fault: u64,
+}
+
+impl Workload {
+    pub fn get_read_deadline(&self) -> Duration {
+        Duration::from_millis(self.read_deadline_ms.unwrap_or(DEFAULT_READ_DEADLINE_MS))
+    }
+
+    pub fn get_credit_deadline(&self, stream: usize) -> Option<Duration> {
+        let deadline_ms = self.streams[stream].credit_deadline_ms.or(self.credit_deadline_ms);
+        deadline_ms.map(Duration::from_millis)
+    }
 }
 
 pub(crate) fn get_phase(

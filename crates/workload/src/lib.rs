@@ -13,6 +13,7 @@ mod checker;
 mod deadline;
 mod histogram;
 mod ids;
+mod latency_breakdown;
 mod operation_log;
 mod outcome;
 mod outcome_log;
@@ -35,6 +36,7 @@ mod zipf;
 pub use checker::{
     Baseline, FinalState, HandoverLimit, InteractiveChecker, ShardCheck, ShardChecker, ShardLog,
 };
+pub use latency_breakdown::*;
 pub use operation_log::{Attempt, OperationLog};
 pub use outcome::{Outcome, Shedder, Status};
 pub use outcome_log::OutcomeLog;

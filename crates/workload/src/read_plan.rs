@@ -100,6 +100,10 @@ impl ReadPlan {
         Ok(plan)
     }
 
+    pub fn get_workload(&self) -> &crate::Workload {
+        self.transfers.get_workload()
+    }
+
     pub fn get_feeds(&self) -> &[ReadFeed] {
         &self.feeds
     }

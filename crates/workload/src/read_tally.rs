@@ -10,8 +10,6 @@ use crate::histogram::Histogram;
 use crate::stream_tally::get_window_ms;
 use crate::{FaultWindow, Read, ReadKind, ReadOrigin, ReadPlan};
 
-const DEFAULT_DEADLINE_MS: u64 = 100;
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadTallies {
     pub(crate) tallies: BTreeMap<(ReadOrigin, ReadKind), ReadTally>,
@@ -68,8 +66,7 @@ impl ReadTallies {
         if is_short_page {
             return tally.short_pages += 1;
         }
-        let deadline_ms = plan.transfers.get_workload().read_deadline_ms;
-        let deadline = Duration::from_millis(deadline_ms.unwrap_or(DEFAULT_DEADLINE_MS));
+        let deadline = plan.get_workload().get_read_deadline();
         let latency = end.saturating_sub(read.scheduled);
         tally.windows[window][1] += u64::from(latency <= deadline);
         tally.deadlines.record_latency(phase, latency, deadline);

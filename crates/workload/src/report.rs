@@ -11,7 +11,7 @@ use crate::deadline::DeadlineTally;
 use crate::read_tally::ReadTally;
 use crate::source_tally::FaultTally;
 use crate::stream_tally::{Counts, StreamTally, WindowTally};
-use crate::{FaultAction, ReadKind, Violation};
+use crate::{FaultAction, LatencyBreakdown, ReadKind, RequestKind, Violation};
 
 const ON_TIME_FRACTION_MIN: f64 = 0.99;
 const TAIL_FRACTION_MIN: f64 = 0.999;
@@ -64,6 +64,7 @@ pub struct Report {
     pub save_to_credit_blocks: Percentiles,
     pub streams: BTreeMap<String, StreamReport>,
     pub read_streams: BTreeMap<String, ReadReport>,
+    pub latency_breakdown: BTreeMap<RequestKind, LatencyBreakdown>,
     pub faults: Vec<FaultReport>,
     /// Indexed by shard.
     pub shards: Vec<ShardSeries>,
@@ -269,6 +270,35 @@ impl Report {
         write_table(formatter, &rows)
     }
 
+    fn write_latency_breakdown(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.latency_breakdown.is_empty() {
+            return Ok(());
+        }
+        let header = [
+            "requests",
+            "late",
+            "late in cluster",
+            "generator p50/p99 ms",
+            "cluster p50/p99 ms",
+            "most late: node (count)",
+        ];
+        let mut rows = vec![header.map(String::from).to_vec()];
+        for (kind, breakdown) in &self.latency_breakdown {
+            let LatencyBreakdown { total, generator_ms, cluster_ms, by_node, .. } = breakdown;
+            let mut row = vec![format!("{kind:?}").to_lowercase()];
+            row.extend([total.late, total.late_in_cluster].map(format_count));
+            row.extend([generator_ms, cluster_ms].map(|it| format!("{:.1}/{:.1}", it.p50, it.p99)));
+            let late_counts = by_node.iter().map(|(node, counts)| (counts.late, node));
+            row.push(match late_counts.max() {
+                Some((count @ 1.., node)) => format!("{node} ({})", format_count(count)),
+                _ => "-".into(),
+            });
+            rows.push(row);
+        }
+        writeln!(formatter)?;
+        write_table(formatter, &rows)
+    }
+
     fn write_streams(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let header = [
             "stream", "offered", "credited", "rejected", "refused", "unknown", "fees", "on time",
@@ -351,6 +381,7 @@ impl Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_streams(formatter)?;
         self.write_reads(formatter)?;
+        self.write_latency_breakdown(formatter)?;
         writeln!(
             formatter,
             "\nThroughput  {} credited per second, {}",

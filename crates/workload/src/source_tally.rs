@@ -94,10 +94,10 @@ impl SourceTally {
             let latency = credited_time.map(|time| time.saturating_sub(scheduled));
             let stream = &mut tally.streams[position.get_stream()];
             let phase = get_phase(workload, windows, scheduled);
-            let deadline_ms = workload.streams[position.get_stream()].credit_deadline_ms;
-            let (is_judged, latency_limit) = match deadline_ms.or(workload.credit_deadline_ms) {
-                Some(deadline_ms) => {
-                    let deadline = Duration::from_millis(deadline_ms);
+            let (is_judged, latency_limit) = match workload
+                .get_credit_deadline(position.get_stream())
+            {
+                Some(deadline) => {
                     if !is_rejected {
                         stream.deadlines.record_offer(phase);
                         latency.inspect(|&it| stream.deadlines.record_latency(phase, it, deadline));

@@ -17,6 +17,7 @@ pub struct Tally {
     pub usage: Usage,
     /// Added by the caller too.
     pub reads: ReadTallies,
+    pub latencies: LatencyTally,
     fingerprint: u64,
     shard_count: u32,
     duration_ms: u64,
@@ -54,6 +55,7 @@ impl Tally {
         let mut tally = Self {
             usage: Usage::default(),
             reads: ReadTallies::default(),
+            latencies: LatencyTally::default(),
             read_streams: workload
                 .read_streams
                 .iter()
@@ -102,6 +104,7 @@ impl Tally {
         self.shards.extend(&other.shards);
         self.usage += other.usage;
         self.reads.merge(&other.reads);
+        self.latencies.merge(&other.latencies);
         self.excused_receipts += other.excused_receipts;
         self.violations.merge(&other.violations);
         self.event_count += other.event_count;
@@ -117,12 +120,13 @@ impl Tally {
         Ok(())
     }
 
-    /// Shrinks the tally without weakening the verdict. It loses the series over time, latency
-    /// precision, and the ability to name the pair that lost a receipt.
+    /// Shrinks the tally without weakening the verdict. It loses the series over time, the latency
+    /// breakdown, latency precision, and the ability to name the pair that lost a receipt.
     pub fn compact(&mut self) {
         self.fold_pair_sums();
         self.series.clear();
         self.reads.compact();
+        self.latencies = LatencyTally::default();
         self.sources.goodput.clear();
         self.sources.streams.iter_mut().for_each(StreamTally::compact);
     }
@@ -159,6 +163,7 @@ impl Tally {
             checked_events: self.event_count,
             excused_receipts: self.excused_receipts,
             read_streams,
+            latency_breakdown: self.latencies.create_breakdowns(),
             max_credit_delay_blocks: self.max_credit_delay_blocks,
             delay_bound_blocks: self.delay_bound_blocks,
             save_to_credit_blocks: self.save_to_credit_blocks.get_percentiles(1.0),

@@ -106,7 +106,8 @@ impl Generator {
     ) -> impl Future<Output = anyhow::Result<Vec<WorkerLog>>> + use<> {
         let create_feed = |job| match job {
             Job::Transfers { shard_index, stream, request_size } => {
-                Feed::Transfers { source: Arc::clone(&sources[shard_index][stream]), request_size }
+                let source = Arc::clone(&sources[shard_index][stream]);
+                Feed::Transfers { source, stream, request_size }
             }
             Job::Reads { feed } => Feed::for_reads(plan, feed),
         };

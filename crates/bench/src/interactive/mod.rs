@@ -28,8 +28,8 @@ use bursa_client::Client;
 use bursa_protocol::{LedgerConfig, ShardId};
 use bursa_server::prefault_heap;
 use bursa_workload::{
-    FaultWindow, Outcome, OutcomeLog, Plan, Promise, ReadLog, ReadPlan, ReadTallies, ShardLog,
-    Source, Tally, Workload, format_count,
+    FaultWindow, LatencyTally, Outcome, OutcomeLog, Plan, Promise, ReadLog, ReadPlan, ReadTallies,
+    ShardLog, Source, Tally, Workload, format_count,
 };
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -352,6 +352,8 @@ impl<'a> InteractiveBenchmark<'a> {
             parts.for_each(|part| read_log.append(std::mem::take(part)));
             inputs.push((shard, source, read_log));
         }
+        let mut latencies = LatencyTally::default();
+        worker_logs.iter().for_each(|log| latencies.merge(&log.latencies));
         let contradictions = worker_logs.into_iter().flat_map(|log| log.contradictions);
         violations.extend(contradictions.map(|evidence| (Promise::P1, evidence)));
         let (logs, offers): (_, Vec<_>) = block_in_place(|| {
@@ -388,7 +390,7 @@ impl<'a> InteractiveBenchmark<'a> {
             .for_each(|it| read_tallies.merge(it));
         let checks = verdicts.into_iter().map(|it| (it.check, it.transfers)).collect();
         let mut tally = Tally::new(&plan, limit.as_ref(), checks);
-        tally.reads = read_tallies;
+        (tally.reads, tally.latencies) = (read_tallies, latencies);
 
         if let Some(nodes) = &mut self.cluster.nodes {
             nodes.check_nodes()?;

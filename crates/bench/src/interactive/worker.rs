@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use bursa_protocol::{Transfer, TransferUpdates};
+use bursa_protocol::{NodeId, Transfer, TransferUpdates, get_shard};
 use bursa_workload::{
-    Batch, Read, ReadAnswer, ReadId, ReadKind, ReadLog, ReadPlan, STATEMENT_LINE_COUNT, Source,
+    Batch, LatencyRecorder, LatencyTally, Read, ReadAnswer, ReadId, ReadKind, ReadLog, ReadOrigin,
+    ReadPlan, RequestKind, RequestTiming, STATEMENT_LINE_COUNT, Source,
 };
 use http::StatusCode;
 use parking_lot::Mutex;
@@ -71,7 +72,7 @@ pub struct Assignment {
 
 pub enum Feed {
     /// One stream of one shard.
-    Transfers { source: Arc<Mutex<Source>>, request_size: usize },
+    Transfers { source: Arc<Mutex<Source>>, stream: usize, request_size: usize },
     /// The next read of a feed of the plan.
     Reads(Option<Read>),
 }
@@ -81,6 +82,7 @@ pub struct WorkerLog {
     /// Indexed by shard.
     pub reads: Vec<ReadLog>,
     pub response_count: u64,
+    pub latencies: LatencyTally,
     /// The first responses that did not fit their requests.
     pub contradictions: Vec<String>,
 }
@@ -105,6 +107,9 @@ struct State {
     /// By the keys of their tickets.
     sent_requests: Slab<SentRequest>,
     open_count: usize,
+    /// When the poll before the current one began. A response has arrived since then.
+    previous_poll: Duration,
+    latencies: LatencyRecorder,
     log: WorkerLog,
     error: Option<anyhow::Error>,
 }
@@ -112,6 +117,8 @@ struct State {
 struct Request {
     http: HttpRequest,
     content: Content,
+    scheduled: Duration,
+    first_send: Option<Duration>,
 }
 
 struct SentRequest {
@@ -195,10 +202,13 @@ impl Worker {
                 None => Duration::ZERO,
             };
             let Self { pool, state } = &mut worker;
+            let poll_start = clock.get_time();
             pool.wait_for_events(timeout)?;
             pool.handle_events(now, &mut |ticket, response| state.end_request(ticket, response));
+            state.previous_poll = poll_start;
         }
-        worker.state.error.map_or(Ok(worker.state.log), Err)
+        let State { log, latencies, error, .. } = worker.state;
+        error.map_or(Ok(WorkerLog { latencies: latencies.tally, ..log }), Err)
     }
 
     /// Returns how long nothing more can be sent, or `None` if more is due.
@@ -241,9 +251,11 @@ impl Worker {
                 let (request, _) = state.queues[node].pop_front().expect("the queue has a request");
                 state.queues[other].push_back((request, now));
             } else if let Some(slot) = pool.acquire_slot(node) {
-                let (request, _) = state.queues[node].pop_front().expect("the queue has a request");
+                let (mut request, _) =
+                    state.queues[node].pop_front().expect("the queue has a request");
                 state.queued_operation_count -= request.count_operations();
                 let (entry, start) = (state.sent_requests.vacant_entry(), state.clock.get_time());
+                request.first_send.get_or_insert(start);
                 let ticket = Ticket { key: entry.key(), deadline: start + REQUEST_TIMEOUT };
                 let http = &entry.insert(SentRequest { request, node, start }).request.http;
                 let mut failures = Vec::new();
@@ -261,6 +273,8 @@ impl State {
     fn new(clock: Clock, plan: Arc<ReadPlan>, feeds: Vec<Feed>, node_count: usize) -> Self {
         let mut state = Self {
             clock,
+            previous_poll: Duration::ZERO,
+            latencies: LatencyRecorder::new(plan.get_workload()),
             plan,
             due_times: vec![None; feeds.len()],
             feeds,
@@ -280,7 +294,9 @@ impl State {
     fn end_request(&mut self, ticket: Ticket, response: Option<HttpResponse>) {
         let SentRequest { request, node, start } = self.sent_requests.remove(ticket.key);
         let Some(response) = response else { return self.resends.push_back((request, node)) };
-        let (end, path) = (self.clock.get_time(), request.http.path);
+        let end = self.clock.get_time();
+        self.record_timing(&request, node, end);
+        let path = request.http.path;
         self.open_count -= 1;
         self.log.response_count += 1;
         let HttpResponse { status, body } = response;
@@ -301,6 +317,45 @@ impl State {
             let evidence = format!("node {node} gave a wrong answer to {path}: {error:#}");
             self.log.contradictions.push(evidence);
         }
+    }
+
+    /// Leaves out the requests that have no deadline.
+    fn record_timing(&mut self, request: &Request, node: usize, received: Duration) {
+        let workload = self.plan.get_workload();
+        let (kind, deadline, shard, destination_shard) = match &request.content {
+            Content::Transfers { feed, transfers, .. } => {
+                let Feed::Transfers { stream, request_size, .. } = self.feeds[*feed] else {
+                    unreachable!("feed {feed} has sent a transfer")
+                };
+                let Some(deadline) = workload.get_credit_deadline(stream) else { return };
+                let [from, to] = [transfers[0].from, transfers[0].to]
+                    .map(|account| get_shard(account, workload.shard_count));
+                match request_size {
+                    1 => (RequestKind::Transfer, deadline, from, Some(to)),
+                    _ => (RequestKind::Batch, deadline, from, None),
+                }
+            }
+            Content::Read(read) => match self.plan.get_feeds()[read.id.feed as usize].origin {
+                ReadOrigin::ReadStream(index) if !workload.read_streams[index].judged => return,
+                _ => (
+                    read.kind.into(),
+                    workload.get_read_deadline(),
+                    self.plan.get_shard(read),
+                    None,
+                ),
+            },
+        };
+        self.latencies.record_request(RequestTiming {
+            kind,
+            node: node as NodeId,
+            shard,
+            destination_shard,
+            deadline,
+            scheduled: request.scheduled,
+            sent: request.first_send.expect("the request was sent"),
+            polled: self.previous_poll,
+            received,
+        });
     }
 
     fn is_done(&self) -> bool {
@@ -343,20 +398,21 @@ impl State {
         let Reverse((due, feed)) = self.schedule.pop()?;
         self.due_times[feed].take_if(|current| *current == due)?;
         let request = match &mut self.feeds[feed] {
-            Feed::Transfers { source, request_size } => {
+            Feed::Transfers { source, request_size, .. } => {
                 let mut source = source.lock();
                 source.record_lag(now);
                 // Taking only what is due at `due` keeps resends in order with new transfers.
                 source.take_batch(due, *request_size).map(|(batch, transfers)| {
                     let body = Some(encode_transfers(&transfers).into());
                     let http = HttpRequest { path: TRANSFERS_PATH.into(), body };
-                    Request { http, content: Content::Transfers { feed, batch, transfers } }
+                    let content = Content::Transfers { feed, batch, transfers };
+                    Request { http, content, scheduled: due, first_send: None }
                 })
             }
             Feed::Reads(next) => next.take().map(|read| {
                 *next = self.plan.find_next_read(read.id.get_next());
                 let http = HttpRequest { path: format_path(&read), body: None };
-                Request { http, content: Content::Read(read) }
+                Request { http, content: Content::Read(read), scheduled: due, first_send: None }
             }),
         };
         self.schedule_feed(feed);
