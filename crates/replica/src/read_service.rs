@@ -25,6 +25,9 @@ use crate::shard_outcome::ShardOutcome;
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(100);
 const FOLLOWER_BACKOFF: Duration = Duration::from_millis(300);
 
+/// A round that takes this long is logged.
+const SLOW_ROUND_DURATION: Duration = Duration::from_millis(30);
+
 /// Bounds the time of one poll, after a stall has released many rounds at once.
 const READS_PER_POLL: usize = 1024;
 
@@ -41,6 +44,8 @@ pub struct ReadService {
     visited_index: u64,
     backoff_end: Duration,
     deadline: Option<Duration>,
+    /// What the oldest round lacked after the last poll. Only for the log.
+    wait_cause: &'static str,
 }
 
 struct WaitingRead {
@@ -66,6 +71,7 @@ impl ReadService {
             visited_index: 0,
             backoff_end: Duration::ZERO,
             deadline: None,
+            wait_cause: "",
         }
     }
 
@@ -213,8 +219,26 @@ impl ReadService {
             queue.has_confirmed_round(index, membership, &consensus.incarnations)
         };
         while reads.len() < READS_PER_POLL && has_confirmed_round(&self.queue) {
-            reads.append(&mut self.queue.pop_round());
+            let duration = context.get_time() - self.queue.get_first_arrival().unwrap_or_default();
+            let mut round = self.queue.pop_round();
+            if duration >= SLOW_ROUND_DURATION {
+                tracing::debug!(
+                    shard = replica.shard,
+                    is_leader = replica.is_leading(),
+                    read_count = round.len(),
+                    duration_ms = duration.as_millis(),
+                    cause = self.wait_cause,
+                    "a round of reads was slow"
+                );
+            }
+            reads.append(&mut round);
         }
+        self.wait_cause = match self.queue.get_first_read_index() {
+            None => "leader",
+            Some(index) if index > consensus.raft.get_last_position().index => "entry",
+            Some(index) if index > consensus.raft.get_applied_index() => "apply",
+            Some(_) => "quorum",
+        };
         let can_query = standing.is_serving_leader || !replica.is_leading();
         self.deadline = match has_confirmed_round(&self.queue) {
             true => Some(Duration::ZERO),

@@ -71,6 +71,11 @@ impl ReadQueue {
         Some(self.rounds.front()?.started_at)
     }
 
+    /// That of the oldest round.
+    pub fn get_first_read_index(&self) -> Option<u64> {
+        self.rounds.front()?.read_index
+    }
+
     pub fn get_term(&self) -> u64 {
         self.owner.1
     }
