@@ -237,7 +237,7 @@ pub struct ReplicaStatus {
     pub retaining_nodes: Vec<NodeId>,
     /// On the leader only: the entries that it has proposed and not applied.
     pub entries_in_flight: u64,
-    /// On the leader only: the last height that it has heard from each shard that it witnesses.
+    /// The last height that it has heard from each shard that it witnesses.
     pub heard_heights: Vec<(ShardId, u64)>,
 }
 

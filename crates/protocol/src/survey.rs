@@ -2,7 +2,7 @@
 //! recovery commands and the simulator's operator all decide by it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::*;
 
@@ -66,7 +66,7 @@ impl<'a> ShardSurvey<'a> {
         statuses: impl IntoIterator<Item = &'a NodeStatus>,
     ) -> Self {
         let (mut replicas, mut reached_nodes) = (Vec::new(), BTreeSet::new());
-        let (mut highest_term, mut heard_height) = (0, 0);
+        let (mut highest_term, mut heard_heights) = (0, BTreeMap::new());
         for status in statuses {
             reached_nodes.insert(status.node);
             let replica = status.replicas.iter().find(|replica| replica.shard == shard);
@@ -74,10 +74,16 @@ impl<'a> ShardSurvey<'a> {
             let announced_term = status.announced_terms.get(shard as usize).copied();
             let terms = announced_term.into_iter().chain(replica.map(|replica| replica.term));
             highest_term = terms.fold(highest_term, u64::max);
-            let heights = status.replicas.iter().flat_map(|replica| &replica.heard_heights);
-            let heights = heights.filter_map(|&(peer, height)| (peer == shard).then_some(height));
-            heard_height = heights.fold(heard_height, u64::max);
+            for witness in &status.replicas {
+                // A lagging replica may still hold a height from before a recovery of `shard`.
+                let progress = (get_recovery_epoch(witness.term), witness.applied_index);
+                for &(_, height) in witness.heard_heights.iter().filter(|it| it.0 == shard) {
+                    let latest = heard_heights.entry(witness.shard).or_default();
+                    *latest = (progress, height).max(*latest);
+                }
+            }
         }
+        let heard_height = heard_heights.values().map(|&(_, height)| height).max().unwrap_or(0);
         // The leader of a rewound shard has lost least, and otherwise the one that Raft would elect.
         replicas.sort_by_key(|(_, replica)| {
             Reverse(replica.log_end.map(|end| (replica.role == Role::Leader, end.last_entry)))

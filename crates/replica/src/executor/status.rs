@@ -60,7 +60,7 @@ impl ShardExecutor {
                 .pipeline
                 .as_ref()
                 .map_or(0, |it| it.count_entries_in_flight()),
-            heard_heights: leader_ledger.iter().flat_map(|it| it.list_heard_heights()).collect(),
+            heard_heights: machine.iter().flat_map(|it| it.ledger.list_heard_heights()).collect(),
         }
     }
 

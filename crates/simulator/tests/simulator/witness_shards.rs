@@ -139,6 +139,19 @@ fn no_restarts_make_old_copies_pass_for_moved_ones() {
     assert!(!scenario.plan_recovery(1, &ALL_NODES).unwrap().plan.is_lossless);
 }
 
+/// A lossless recovery would keep entries of the old leader that a later one has replaced.
+#[test]
+fn a_witness_without_a_leader_exposes_old_copies() {
+    let (mut scenario, voters) = roll_back_voters(MemoryDisk::copy_image);
+    let witness_node = scenario.cluster.get_map().get_replica_nodes(0)[0];
+    stop_nodes(&mut scenario, &ALL_NODES, Stop::Kill);
+    let nodes = [&voters[..], &[witness_node]].concat();
+    start_nodes(&mut scenario, &nodes);
+    assert_no_leader(&mut scenario, 1);
+    assert_eq!(scenario.cluster.find_leader(0), None);
+    assert!(!scenario.plan_recovery(1, &nodes).unwrap().plan.is_lossless);
+}
+
 /// The copies hold every entry, but may not know yet that the last report is committed.
 #[test]
 fn current_copies_pass_for_moved_ones_right_after_a_report() {
