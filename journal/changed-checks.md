@@ -568,3 +568,10 @@ Two tests required that a file which ends with an unquoted payee is accepted. [V
 
 `resend_pays_a_payment_and_its_refund_after_a_restored_debit` required `insufficient_funds` if the list omitted the restored debit, which is [VR1](bugs/VR1-unlisted-debit-blocks-resend.md).
 That list must now give the balances from before the loss, and leave no debt. A list without the repayment is still refused, now also if it omits the debit.
+A second model read this change, and found the check as strict.
+
+## Closures that a recovery pauses
+
+Since [VR4](bugs/VR4-closure-sweeps-lost-capture.md), a closure that a recovery finds unfinished waits for `release-payroll`. The simulator's convergence check now sends that release to the shards that have such a closure,
+and the promise check waits for the closures after its release instead of before. Both still require every closure to complete. `resend::histories` also closes accounts with open holds, which changes
+what its seeds draw, and accepts `closing` for those. No second model has read these changes yet.

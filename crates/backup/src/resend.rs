@@ -5,6 +5,7 @@
 
 mod fees;
 mod loans;
+mod paused_closures;
 mod unlisted_debits;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -196,6 +197,8 @@ impl Resender<'_> {
         let mut unlisted_totals = PayerTotals::new();
         loop {
             while self.run_pass().await? {}
+            self.may_have_late_credits |=
+                paused_closures::resume_sweeps(self.client, &self.rows).await?;
             if !self.rows.iter().any(Row::awaits_other_rows) {
                 return Ok(borrowers);
             } else if std::mem::take(&mut self.may_have_late_credits) {

@@ -18,7 +18,7 @@ use crate::record::{
 };
 use crate::session::{ClusterSettings, EventCursor, RECOVERY_TIMEOUT, Session};
 use crate::settle_drafts::{pay_drafts_again, settle_drafts};
-use crate::settle_wallet::settle_wallet;
+use crate::settle_wallet::{settle_closures, settle_wallet};
 use crate::workload::{
     ACCOUNTS_PER_SHARD, FROZEN_INDEX, HIGH_MAX_FEE, HOT_INDEX, LARGE_BALANCE, LOW_BALANCE_INDEX,
     Payroll, PayrollAccounts, Role, SecondAsset, ShardAccounts, Workload, generate_id,
@@ -211,6 +211,7 @@ pub(crate) fn record_run<'h>(
     if let Some(cli) = load.cli.as_ref().filter(|_| load.expects_rewind && load.has_wallet) {
         pay_drafts_again(&mut session, cli)?;
     }
+    settle_closures(&mut session)?;
     settle_drafts(&mut session)?;
     if let Some(asset) = &workload.second_asset {
         session.retry_until("the audit of the second asset", |s| s.read_settled_audit(asset.id))?;

@@ -12,12 +12,10 @@ use crate::workload::HIGH_MAX_FEE;
 const MAX_CAPTURE_RESENDS: usize = 200;
 
 /// Resends captures and payments, which also completes the transactions that a recovery left without some legs. Then
-/// voids every hold, and waits for each closure.
+/// voids every hold.
 pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
     let (mut payments, mut captures, mut hold_keys) = (Vec::new(), Vec::new(), BTreeSet::new());
     let mut captures_with_legs = Vec::new();
-    // For each account, its sweep target and whether a reply has confirmed its closure.
-    let mut closures = BTreeMap::new();
     for operation in &session.operations {
         match &operation.call {
             Call::SendPayment { payment, outcome } if outcome.may_add_event() => {
@@ -33,9 +31,6 @@ pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
                     _ if outcome.acceptance().is_some() => captures.push(capture),
                     _ => {}
                 }
-            }
-            Call::CloseAccount { account, sweep_to, closure } => {
-                closures.entry(*account).or_insert((*sweep_to, false)).1 |= closure.is_some();
             }
             _ => {}
         }
@@ -58,6 +53,18 @@ pub(crate) fn settle_wallet(session: &mut Session) -> Result<()> {
     }
     for batch in Vec::from_iter(hold_keys).chunks(RESEND_BATCH_SIZE) {
         repeat_until_final(session, batch.to_vec(), Session::void_holds)?;
+    }
+    Ok(())
+}
+
+/// Waits for each closure. After a rewind, that needs the release of payroll.
+pub(crate) fn settle_closures(session: &mut Session) -> Result<()> {
+    // For each account, its sweep target and whether a reply has confirmed its closure.
+    let mut closures = BTreeMap::new();
+    for operation in &session.operations {
+        if let Call::CloseAccount { account, sweep_to, closure } = &operation.call {
+            closures.entry(*account).or_insert((*sweep_to, false)).1 |= closure.is_some();
+        }
     }
     for (account, (sweep_to, is_confirmed)) in closures {
         if !is_confirmed {

@@ -57,6 +57,18 @@ pub enum SweepBlocker {
     SweepTargetClosed,
     /// Remove the spending limit that the account got after its closure began.
     AccountLimited,
+    /// A recovery may have lost a capture or a seizure of these funds. Resend those, and then release
+    /// payroll.
+    AwaitingResend,
+}
+
+/// The closures of a shard that are blocked by [`SweepBlocker::AwaitingResend`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PausedClosures {
+    /// The shard's number of recoveries.
+    pub recovery_count: u32,
+    /// Each account with its sweep target.
+    pub closures: Vec<(AccountId, AccountId)>,
 }
 
 /// The request has changed nothing.
@@ -92,6 +104,7 @@ impl SweepBlocker {
             Self::AccountFrozen => "account_frozen",
             Self::SweepTargetClosed => "sweep_target_closed",
             Self::AccountLimited => "account_limited",
+            Self::AwaitingResend => "awaiting_resend",
         }
     }
 }

@@ -24,7 +24,10 @@ impl Response {
             }
             // Either earlier blocker would name a wrong remedy.
             Self::Closure(Some(closure)) if client_version < CLOSING_RULES_VERSION => {
-                closure.blocked_by.take_if(|blocker| *blocker == SweepBlocker::AccountLimited);
+                use SweepBlocker::{AccountLimited, AwaitingResend};
+                closure
+                    .blocked_by
+                    .take_if(|blocker| matches!(blocker, AccountLimited | AwaitingResend));
             }
             // After any other cause, a command that follows the run would start the next one.
             Self::Payroll(PayrollResponse::Status(status)) => {
@@ -129,7 +132,11 @@ mod tests {
             })))
         };
         let frozen = Some(SweepBlocker::AccountFrozen);
-        for (blocker, expected) in [(Some(SweepBlocker::AccountLimited), None), (frozen, frozen)] {
+        for (blocker, expected) in [
+            (Some(SweepBlocker::AccountLimited), None),
+            (Some(SweepBlocker::AwaitingResend), None),
+            (frozen, frozen),
+        ] {
             assert_downgrade(create_response(blocker), create_response(expected));
         }
     }

@@ -137,6 +137,7 @@ pub enum Response {
     Limits(Vec<Option<AccountLimits>>),
     Settings(crate::ShardSettings),
     IdOwner(Option<crate::IdOwner>),
+    PausedClosures(crate::PausedClosures),
 }
 
 /// Progress of one `Transfer` request. Results are streamed, so a congested or dead destination

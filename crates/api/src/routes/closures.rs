@@ -56,7 +56,8 @@ pub(super) struct ClosureView {
     held: Decimal,
     /// The shards that may still pay the account.
     pending_shards: Vec<u32>,
-    /// `account_frozen`, `account_limited` or `sweep_target_closed`, while no sweep is possible.
+    /// `account_frozen`, `account_limited`, `sweep_target_closed` or, after a recovery,
+    /// `awaiting_resend`, while no sweep is possible.
     blocked_by: Option<&'static str>,
 }
 

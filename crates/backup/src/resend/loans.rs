@@ -29,7 +29,7 @@ impl Row<'_> {
     }
 
     /// Also if this command has paid it, since a recovery may have restored some of its legs.
-    fn is_paid(&self) -> bool {
+    pub(super) fn is_paid(&self) -> bool {
         use TransferResult::{Credited, Saved};
         matches!(
             self.outcome,

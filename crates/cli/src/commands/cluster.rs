@@ -121,7 +121,7 @@ enum Action {
     },
     /// Show what the latest recovery or restore of a shard could and could not restore
     RecoveryReport(recovery_report::ReportArguments),
-    /// Let payroll pay pending rows again after a recovery or a restore. Repeat the lost cancels first
+    /// Let payroll pay pending rows, and closures sweep, again after a recovery or a restore. Repeat the lost cancels first
     ReleasePayroll(payroll::Arguments),
     /// Wait until receipts flow between two shards again
     ResumePair(recovery::ResumeArguments),

@@ -1,6 +1,7 @@
 //! What `resend` refuses, and how it reports that.
 
 mod histories;
+mod paused_closures;
 mod unlisted_debits;
 mod wallet;
 

@@ -285,6 +285,7 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         (CreateAccounts { external_ids: vec!["own".into()] }, WRITE_ALL),
         (SetFrozen { account: OWN, frozen: false, freeze_version: 0 }, ADMIN),
         (ResumePair { peer: 0 }, ADMIN),
+        (ResumeSweeps { recovery_count: 0, accounts: vec![OWN] }, ADMIN),
         // The sweep target does not exist, so these close nothing.
         (create_closure(OWN, false), WRITE_OWN),
         (create_closure(OTHER, false), WRITE_ALL),

@@ -9,6 +9,7 @@ use super::balances::EntryBalances;
 use super::{Role, TransferContext};
 use crate::closures::ClosedSet;
 use crate::injected_bugs::{InjectedBug, is_injected};
+use crate::leader::requests::OpenRequests;
 use crate::ledger::Ledger;
 use crate::refunds::Refunds;
 
@@ -72,13 +73,17 @@ impl<'a> BalanceRules<'a> {
         &self,
         context: &TransferContext,
         refunds: &Refunds,
+        requests: &OpenRequests,
     ) -> Result<(), RejectReason> {
         let transfer = &context.attempt.transfer;
         // A closing account's holds can still be captured, and its money seized until it is swept.
+        // A paused one also pays the resent capture of a hold that has expired since the loss.
         let may_pay_while_closing = || {
             matches!(context.role, Role::Capture { .. })
                 || context.is_seizure()
                     && self.ledger.closures.get_status(transfer.from) == AccountStatus::Closing
+                || self.ledger.closures.paused.contains(&transfer.from)
+                    && requests.is_resend(context.attempt.slot)
         };
         if let Some(closed) = self.closed
             && (closed.contains(transfer.to)

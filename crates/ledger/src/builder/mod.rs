@@ -122,7 +122,7 @@ impl<'a> EntryBuilder<'a> {
     /// Checks that the payer, who must exist, can pay the transfer's amount to its payee.
     #[inline(always)]
     pub fn check_funds(&mut self, context: &TransferContext) -> Result<Funds, RejectReason> {
-        self.rules.check_debit(context, self.refunds)?;
+        self.rules.check_debit(context, self.refunds, self.requests)?;
         let funds = self.rules.check_balance(context, &mut self.balances)?;
         let rules = self.rules;
         rules.check_limits(context, |payer| self.get_remaining_limit(payer)).map(|()| funds)

@@ -32,6 +32,7 @@ impl Ledger {
             ClosureStep::Complete { account } => {
                 let is_closing = self.closures.unfinished.remove(&account).is_some();
                 ensure!(is_closing, "{step:?} is for an account that is not closing");
+                self.closures.paused.remove(&account);
                 let ClosedAccount { log_index, sweep_to, .. } = *self.get_closed_account(account);
                 ensure!(log_index < self.closures.confirmed_count, "{step:?} is not confirmed");
                 records.push(Record::new(RecordKind::AccountClosed, account, sweep_to));
@@ -50,8 +51,24 @@ impl Ledger {
                 let is_ignored = is_injected(InjectedBug::ClosureIgnoredBySource);
                 self.closures.copy_log(peer, if is_ignored { &[] } else { accounts }, position);
             }
+            ClosureStep::Resume { account } => _ = self.closures.paused.remove(&account),
         }
         Ok(())
+    }
+
+    /// Stops every sweep of the unfinished closures until `resend` or an admin's release resumes it.
+    pub(crate) fn pause_closures(&mut self) {
+        if self.get_cluster_version() >= Closures::PAUSE_VERSION {
+            self.closures.paused = self.closures.unfinished.keys().copied().collect();
+        }
+    }
+
+    pub(crate) fn list_paused_closures(&self) -> PausedClosures {
+        let accounts = self.closures.paused.iter();
+        PausedClosures {
+            recovery_count: self.get_last_recovery().map_or(0, |it| it.recovery_count),
+            closures: accounts.map(|&it| (it, self.get_closed_account(it).sweep_to)).collect(),
+        }
     }
 
     /// # Panics
@@ -95,9 +112,10 @@ impl Ledger {
             && self.get_cluster_version() >= CLOSING_RULES_VERSION
         {
             Some(SweepBlocker::AccountLimited)
+        } else if self.closures.is_closed(self.get_closed_account(account).sweep_to) {
+            Some(SweepBlocker::SweepTargetClosed)
         } else {
-            let is_closed = self.closures.is_closed(self.get_closed_account(account).sweep_to);
-            is_closed.then_some(SweepBlocker::SweepTargetClosed)
+            self.closures.paused.contains(&account).then_some(SweepBlocker::AwaitingResend)
         }
     }
 

@@ -1,4 +1,4 @@
-//! Decides a request to close an account.
+//! Decides a request to close an account, or to resume its sweeps.
 
 use bursa_protocol::*;
 
@@ -46,6 +46,20 @@ pub fn plan_close_request(
         let probe_number = planner.sender.send_probe(planner.builder.ledger, destination);
         Query::VerifySweepTarget { request, freeze_version, probe_number }
     }
+}
+
+pub fn plan_resumption(
+    planner: &mut Planner,
+    recovery_count: u32,
+    mut accounts: Vec<AccountId>,
+) -> Query {
+    let ledger = planner.builder.ledger;
+    if ledger.get_last_recovery().is_some_and(|it| it.recovery_count == recovery_count) {
+        accounts.retain(|account| ledger.closures.paused.contains(account));
+        let steps = accounts.into_iter().map(|account| ClosureStep::Resume { account });
+        planner.header.account_updates.extend(steps.map(AccountUpdate::Closure));
+    }
+    Query::ListPausedClosures
 }
 
 /// Returns whether `request` starts a closure or changes one, unlike a resend.

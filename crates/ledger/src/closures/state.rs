@@ -3,7 +3,7 @@
 //! A shard appends each of its accounts that starts closing to a log. Every other shard copies that
 //! log into its [`ClosedSet`], and from then on refuses the account as a payee.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bursa_protocol::{
@@ -29,6 +29,10 @@ pub struct Closures {
     /// as the new one is copied. A snapshot has them in a section of their own.
     #[serde(skip)]
     pub replaced: AccountsByPeer,
+    /// Those of `unfinished` that are not swept, because a recovery may have lost a capture or a
+    /// seizure of their funds. A snapshot has them in a section of their own.
+    #[serde(skip)]
+    pub paused: BTreeSet<AccountId>,
 }
 
 type AccountsByPeer = BTreeMap<ShardId, PayeeSet>;
@@ -85,6 +89,10 @@ pub enum ClosureStep {
         accounts: Vec<AccountId>,
         position: LogPosition,
     },
+    /// Removes `account` from [`Closures::paused`].
+    Resume {
+        account: AccountId,
+    },
 }
 
 impl ClosureStep {
@@ -104,6 +112,9 @@ impl LogPosition {
 impl Closures {
     /// From this version on, a shard removes the closures that their own shard has lost.
     pub const REMOVAL_VERSION: ClusterVersion = ClusterVersion(9);
+
+    /// From this version on, a recovery pauses the shard's unfinished closures.
+    pub const PAUSE_VERSION: ClusterVersion = ClusterVersion(9);
 
     /// Whether this shard has committed the closure of `account`, which may be another shard's.
     pub fn is_closed(&self, account: AccountId) -> bool {

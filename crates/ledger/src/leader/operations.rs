@@ -9,7 +9,7 @@ use super::sender::Sender;
 use crate::accounts::PlannedAccounts;
 use crate::builder::{EntryBuilder, PrefetchedIds};
 use crate::closures::decide::ClosureCoordinator;
-use crate::closures::requests::{plan_close_request, validate_close_request};
+use crate::closures::requests::{plan_close_request, plan_resumption, validate_close_request};
 use crate::early_credits::{EarlyCredits, ResultReader, UncertainCredit};
 use crate::entry::Header;
 use crate::ledger::Ledger;
@@ -37,6 +37,7 @@ pub enum Query {
         status: AccountStatus,
     },
     GetClosure(AccountId),
+    ListPausedClosures,
     /// Waits for the feedback to `probe_number`, which shows whether the sweep target exists.
     VerifySweepTarget {
         request: CloseRequest,
@@ -119,6 +120,10 @@ pub fn validate(
             check_account("account", &request.account).and(validate_close_request(request))
         }
         GetClosure { account } => check_account("account", account).map(|()| 16),
+        ResumeSweeps { accounts, .. } => {
+            accounts.iter().try_for_each(|account| check_account("account", account))?;
+            check_batch(accounts.len()).map(|length| length.max(256))
+        }
         SetFrozen { account, .. } => check_account("account", account).map(|()| 1),
         SetLimits { account, .. } => match get_account_name(*account) {
             Some(name) => Err(format!("account is the system account {name}")),
@@ -234,6 +239,9 @@ impl Planner<'_, '_> {
                 self.set_limits(account, version, limits)
             }
             LedgerOperation::GetClosure { account } => Query::GetClosure(account),
+            LedgerOperation::ResumeSweeps { recovery_count, accounts } => {
+                plan_resumption(self, recovery_count, accounts)
+            }
             LedgerOperation::ResumePair { peer } => Query::ResumePair {
                 peer,
                 probe_number: self.sender.send_probe(self.builder.ledger, peer),
@@ -340,6 +348,7 @@ impl Query {
             Self::GetClosure(account) => {
                 Response::Closure(closure_coordinator.get_closure(ledger, account).map(Box::new))
             }
+            Self::ListPausedClosures => Response::PausedClosures(ledger.list_paused_closures()),
             Self::VerifySweepTarget {
                 request: CloseRequest { sweep_to, .. },
                 probe_number,

@@ -146,6 +146,7 @@ impl Ledger {
         self.recovery.peer_gaps.remove(&self.shard);
         let unix_ms = self.get_stamp().unix_ms;
         Arc::make_mut(&mut self.payroll).cancel_runs_for_recovery(unix_ms);
+        self.pause_closures();
         if !is_injected(InjectedBug::RecoveryWithoutReconciliation) {
             self.close(RecoveryPhase::Copying);
         }

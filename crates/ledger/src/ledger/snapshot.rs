@@ -45,6 +45,7 @@ enum SnapshotSection {
     ReplacedClosures,
     PayrollTokens,
     RejectedCaptures,
+    PausedClosures,
 }
 
 impl SnapshotSection {
@@ -67,6 +68,7 @@ impl SnapshotSection {
         Self::ReplacedClosures,
         Self::PayrollTokens,
         Self::RejectedCaptures,
+        Self::PausedClosures,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -84,6 +86,7 @@ impl SnapshotSection {
             Self::Settings => Settings::FIRST_VERSION,
             Self::PeerAssetAccounts => PeerAssetAccounts::FIRST_VERSION,
             Self::ReplacedClosures => Closures::REMOVAL_VERSION,
+            Self::PausedClosures => Closures::PAUSE_VERSION,
             Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
             Self::RejectedCaptures => RejectedCaptures::FIRST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
@@ -210,6 +213,7 @@ impl Ledger {
             SnapshotSection::Settings => encode_value(&self.settings, output),
             SnapshotSection::PeerAssetAccounts => encode_value(&self.assets.peer_accounts, output),
             SnapshotSection::ReplacedClosures => encode_value(&self.closures.replaced, output),
+            SnapshotSection::PausedClosures => encode_value(&self.closures.paused, output),
             SnapshotSection::Debts => encode_value(&self.debts, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
@@ -253,6 +257,7 @@ impl Ledger {
             SnapshotSection::Settings => self.set_settings(take_value(input)?),
             SnapshotSection::PeerAssetAccounts => self.assets.peer_accounts = take_value(input)?,
             SnapshotSection::ReplacedClosures => self.closures.replaced = take_value(input)?,
+            SnapshotSection::PausedClosures => self.closures.paused = take_value(input)?,
             SnapshotSection::Debts => self.debts = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,

@@ -73,6 +73,10 @@ impl Ledger {
             _ => batches.apply_update(key, update, unix_ms),
         };
         result.map_err(|cause| create_violation(format_args!("batch {key:?} {cause}")))?;
+        // The release follows the resend, and is the last step of a recovery.
+        if let BatchUpdate::Release { .. } = update {
+            self.closures.paused.clear();
+        }
         if let BatchUpdate::Run(RunUpdate::Start { has_reservation: true, .. }) = update {
             let (reserved, balance) =
                 (self.payroll.runs.get_reserved(key.0), self.accounts.get_balance(key.0));

@@ -1,5 +1,7 @@
 //! Closing accounts: refusals, sweeps, and what a closure waits for.
 
+mod recoveries;
+
 use bursa_protocol::*;
 
 use crate::harness::*;

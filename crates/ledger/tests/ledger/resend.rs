@@ -25,7 +25,7 @@ fn create_operation(kind: ResendKind, rows: &[Row]) -> LedgerOperation {
     LedgerOperation::Resend { kind: kind.into(), transfers, details, bounds }
 }
 
-fn resend_rows(cluster: &mut Cluster, kind: ResendKind, rows: &[Row]) -> Vec<&'static str> {
+pub fn resend_rows(cluster: &mut Cluster, kind: ResendKind, rows: &[Row]) -> Vec<&'static str> {
     let request = cluster.submit(0, create_operation(kind, rows));
     get_outcomes(&cluster.wait_for_results(request))
 }

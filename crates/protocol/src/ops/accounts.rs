@@ -48,6 +48,23 @@ define_operations! {
             cost: RequestCost::for_page(SHARD_COUNT_MAX, 4),
         }
 
+        /// Resumes the sweeps of `accounts` if the shard has had `recovery_count` recoveries, so a
+        /// delayed copy changes nothing. Answered with the closures that are still paused.
+        ResumeSweeps {
+            recovery_count: u32,
+            #[serde(deserialize_with = "decode_batch")]
+            accounts: Vec<AccountId>,
+        } = 91 {
+            since: 9,
+            is_write: true,
+            response: PausedClosures = Response::PausedClosures(paused) => paused,
+            authorize: |token| token.require_scope(Scope::Admin),
+            cost: RequestCost {
+                request_bytes: size_of_val(&accounts[..]),
+                ..RequestCost::for_page(CLOSING_ACCOUNTS_MAX as u32, 2 * size_of::<AccountId>())
+            },
+        }
+
         /// Answered in request order.
         GetAccounts {
             #[serde(deserialize_with = "decode_batch")]

@@ -156,6 +156,15 @@ impl Checker {
             && in_flight.all(|debit| debit.to != account && Some(debit) != last_sweep)
     }
 
+    /// Returns the shards with a closure that a recovery may have paused.
+    pub fn list_shards_with_paused_closures(&self) -> BTreeSet<ShardId> {
+        let is_closing = |&&account: &&AccountId| {
+            self.model.get_account(account).is_some_and(|it| it.status == AccountStatus::Closing)
+        };
+        let accounts = self.closures.requested_before_recovery.iter().filter(is_closing);
+        accounts.map(|&account| self.model.get_shard(account)).collect()
+    }
+
     /// Describes a closure that is not complete, although it waits for no hold and no operator.
     pub fn find_unfinished_closure(&self) -> Option<String> {
         self.closures.requests.keys().find_map(|&account| {

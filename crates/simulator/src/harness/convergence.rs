@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    ClusterHealth, LedgerOperation, NodeId, NodeStatus, Operation, ReplicaStatus, Response, Role,
-    ShardId,
+    ClusterHealth, LedgerOperation, NodeId, NodeStatus, Operation, PayrollAction, PayrollRequest,
+    ReplicaStatus, Response, Role, ShardId, get_fee_account,
 };
 use bursa_storage::split_segment_name;
 
@@ -85,9 +85,29 @@ impl Harness {
         })
     }
 
+    /// Takes the operator's last step of a recovery, on the shards whose closures may await it.
+    fn release_paused_closures(&mut self, timeout: Duration) -> Verdict {
+        let create_release = |shard| {
+            let request = PayrollRequest {
+                payer: get_fee_account(shard),
+                batch_name: String::new(),
+                expected_recovery: None,
+                action: PayrollAction::Release,
+            };
+            (shard, Operation::Ledger(LedgerOperation::Payroll(request.into())))
+        };
+        let shards = self.checker.list_shards_with_paused_closures();
+        if !shards.is_empty() {
+            let is_done = |call: &Call| matches!(call.responses[..], [Response::Payroll(_)]);
+            self.execute_all(shards.into_iter().map(create_release).collect(), timeout, is_done)?;
+        }
+        Ok(())
+    }
+
     /// Waits until every closure and receipt is complete and all replicas are in place and equal,
     /// and then checks their whole histories, their blocks and an audit.
     pub fn verify_convergence(&mut self, timeout: Duration) -> Verdict {
+        self.release_paused_closures(timeout)?;
         self.wait_until_resolved("liveness", timeout, |it| it.checker.find_unfinished_closure())?;
         self.wait_until_resolved("P4", timeout, Self::find_uncredited_receipt)?;
         self.wait_until_resolved("liveness", timeout, |harness| {

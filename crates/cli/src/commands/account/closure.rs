@@ -79,6 +79,9 @@ fn format_closure(context: &Context, closure: &Closure) -> String {
         Some(SweepBlocker::SweepTargetClosed) => format!(
             "blocked: account {sweep_to} is closing or closed; repeat `account close` with another --sweep-to"
         ),
+        Some(SweepBlocker::AwaitingResend) => {
+            "blocked: the shard was recovered; run `bursa resend`, and then `bursa cluster release-payroll`".into()
+        }
         None => format!("it continues by itself; `bursa account closure {account}` shows its progress"),
     });
     lines.join("\n")

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bursa_client::{Client, create_transfer_id};
-use bursa_protocol::{AccountId, Amount, Asset, Hold, have_same_asset};
+use bursa_protocol::{AccountId, AccountStatus, Amount, Asset, Hold, have_same_asset};
 use bursa_server::find_free_base_port;
 use futures::future::join_all;
 use serde_json::Value;
@@ -91,7 +91,32 @@ fn run_suffixes(cluster: &TestCluster, wallets: &mut [Wallet]) -> Suffixes {
     let runs = wallets.iter_mut().map(|it| it.run_requests(cluster, SUFFIX_REQUEST_COUNT_MAX));
     cluster.block_on(join_all(runs));
     std::thread::sleep(Duration::from_millis(SHORT_LIFETIME_MS));
+    wait_for_sweeps(cluster, wallets, &|id| id);
     Suffixes { kept_change_counts, balances: read_balances(cluster, wallets, &|id| id) }
+}
+
+/// Waits until the short holds have expired, and each closing account has only held funds.
+fn wait_for_sweeps(
+    cluster: &TestCluster,
+    wallets: &[Wallet],
+    get_id: &dyn Fn(AccountId) -> AccountId,
+) {
+    let is_swept = async |(wallet, change): (&Wallet, &Change)| {
+        let &Change::Close { account, .. } = change else { return true };
+        let holds = wallet.open_holds.iter();
+        let holds = holds.filter(|it| it.from == account && it.expires_in_ms > SHORT_LIFETIME_MS);
+        let closure = cluster.client.get_closure(get_id(account)).await.unwrap().unwrap();
+        match holds.map(|hold| hold.amount).sum() {
+            0 => closure.status == AccountStatus::Closed,
+            held => closure.balance <= held,
+        }
+    };
+    let changes =
+        wallets.iter().flat_map(|wallet| wallet.changes.iter().map(move |it| (wallet, it)));
+    wait_until("every sweep is credited", || {
+        cluster.block_on(join_all(changes.clone().map(is_swept))).into_iter().all(|it| it)
+            && !cluster.block_on(cluster.client.audit()).unwrap().has_money_in_flight()
+    });
 }
 
 fn read_balances(
@@ -159,6 +184,7 @@ fn follow_manual(cluster: &TestCluster, wallets: &[Wallet], suffixes: &Suffixes)
     let get_id = &|id| new_ids.get(&id).copied().unwrap_or(id);
     repeat_changes(&list_restrictions, get_id);
     cluster.run_json("cluster release-payroll", 0);
+    wait_for_sweeps(cluster, wallets, get_id);
 
     wait_until("the seals have repaid what they can", || {
         read_balances(cluster, wallets, get_id)

@@ -65,7 +65,8 @@ impl Change {
             }
             Self::Close { account, sweep_to } => {
                 let closure = client.close_account(get_id(account), get_id(sweep_to)).await;
-                assert_eq!(closure.unwrap().status, AccountStatus::Closed);
+                let Closure { status, held, .. } = closure.unwrap();
+                assert!(status == AccountStatus::Closed || held > 0, "{self:?} is {status:?}");
             }
         }
     }
@@ -130,7 +131,7 @@ impl Wallet {
             (4, _) => return self.run_payroll(cluster, transfer).await,
             (5, _) => return self.restrict_account(client, payer).await,
             (6 | 7, _) => return self.lift_restriction(client).await,
-            (8, _) => return self.close_account(client, payer).await,
+            (8, _) => return self.close_account(client, from).await,
             (9..=12, _) => return self.create_hold(client, transfer).await,
             (13..=17, _) if !self.open_holds.is_empty() => return self.end_hold(client).await,
             (18..=21, _) => match self.draw_refund(transfer) {
@@ -242,17 +243,17 @@ impl Wallet {
         }
     }
 
-    /// Closes only customers' accounts that no hold and no other change names.
-    async fn close_account(&mut self, client: &Client, account: &Account) {
+    /// Closes only customers' accounts that are no hold's payee, and that no other change names.
+    async fn close_account(&mut self, client: &Client, account: AccountId) {
         let is_named = self.changes.iter().any(|change| match *change {
-            Change::Hold(hold) | Change::Void(hold) => [hold.from, hold.to].contains(&account.id),
-            Change::SetFrozen(id, _) | Change::SetLimit(id, _) => id == account.id,
+            Change::Hold(hold) | Change::Void(hold) => hold.to == account,
+            Change::SetFrozen(id, _) | Change::SetLimit(id, _) => id == account,
             Change::Close { .. } => false,
         });
-        let is_customer = self.accounts[&account.id].get_group().get_name().is_some();
-        if is_customer && !is_named && get_asset(account.id) == FIRST_ASSET {
-            self.active_accounts.retain(|&id| id != account.id);
-            let change = Change::Close { account: account.id, sweep_to: self.sweep_target };
+        let is_customer = self.accounts[&account].get_group().get_name().is_some();
+        if is_customer && !is_named && get_asset(account) == FIRST_ASSET {
+            self.active_accounts.retain(|&id| id != account);
+            let change = Change::Close { account, sweep_to: self.sweep_target };
             self.apply_change(client, change).await;
         }
     }
@@ -268,6 +269,9 @@ impl Wallet {
         if let [HoldResult::Held { .. }] = client.create_holds(vec![hold]).await.unwrap()[..] {
             self.open_holds.push(hold);
             self.changes.push(Change::Hold(hold));
+            if self.random.random_bool(0.25) {
+                self.close_account(client, from).await;
+            }
         }
     }
 

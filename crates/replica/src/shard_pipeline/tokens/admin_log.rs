@@ -42,6 +42,9 @@ pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) ->
                 actions.chain(seizures).chain(describe_system_transfers(expand_legs(rows)));
             Some(Vec::from_iter(actions).join(", "))
         }
+        LedgerOperation::ResumeSweeps { ref accounts, .. } => {
+            (!accounts.is_empty()).then(|| format!("resume the sweeps of accounts {accounts:?}"))
+        }
         LedgerOperation::ResumePair { peer } => Some(format!("resume the pair with shard {peer}")),
         LedgerOperation::Payroll(ref request) if request.action == PayrollAction::Release => {
             Some("release payroll".into())

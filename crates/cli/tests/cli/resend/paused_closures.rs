@@ -1,0 +1,75 @@
+//! Closures that a backup has caught with an open hold, which expires before the resend.
+
+use bursa_client::create_transfer_id;
+use bursa_protocol::{AccountId, AccountStatus, Amount, Capture, Hold, SweepBlocker, Wait};
+use bursa_server::find_free_base_port;
+
+use super::unlisted_debits::pay_transfer;
+use crate::support::{TestCluster, TestDirectory, wait_until};
+
+const INIT_FLAGS: &str = "--shards 2 --accounts 16 --initial-balance 100 --block-interval-ms 100";
+const SHOP: AccountId = 10;
+
+/// Returns the row of the capture.
+fn capture_hold(cluster: &TestCluster, Hold { id, from, to, .. }: Hold, amount: Amount) -> String {
+    let capture = Capture { id, from, amount: Some(amount), max_fee: 0 };
+    let results = cluster.block_on(cluster.client.capture_holds(vec![capture], Wait::Credited));
+    assert_eq!(results.unwrap()[0].get_status_name(), "credited");
+    format!("{id},{from},{to},0.{amount:02}\n")
+}
+
+#[test]
+fn a_restored_closure_is_swept_only_after_its_lost_capture_is_paid() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let (store, directory) = (TestDirectory::create(), TestDirectory::create());
+    let url = format!("file://{}", store.get_path().display());
+    // Each is swept to the next account, which is on the other shard.
+    let customers @ [captured, voided, unlisted, frozen] = [0, 2, 4, 6];
+    let holds = customers.map(|from| Hold {
+        id: create_transfer_id(),
+        from,
+        to: SHOP,
+        amount: 100,
+        expires_in_ms: 30_000,
+    });
+    cluster.block_on(cluster.client.create_holds(holds.to_vec())).unwrap();
+    for customer in customers {
+        cluster.block_on(cluster.client.start_closure(customer, customer + 1)).unwrap();
+    }
+    cluster.run_json(&format!("backup create {url}"), 0);
+    let mut rows = String::from("id,from,to,amount\n");
+    rows += &capture_hold(&cluster, holds[0], 60);
+    rows += &capture_hold(&cluster, holds[3], 70);
+    cluster.block_on(cluster.client.void_holds(vec![(voided, holds[1].id)])).unwrap();
+    wait_until("the void is swept", || cluster.get_balance(voided + 1) == 200);
+    rows += &pay_transfer(&cluster, voided + 1, SHOP, 200);
+    drop(cluster);
+
+    let port = find_free_base_port(3).unwrap();
+    directory.run_command(&format!("restore {url} --nodes 3 --base-port {port}")).assert_code(0);
+    let cluster = TestCluster::launch(directory);
+    cluster.run_command("status --wait 60s").assert_code(0);
+    let get_closure = |id| cluster.block_on(cluster.client.get_closure(id)).unwrap().unwrap();
+    wait_until("the holds have expired", || customers.iter().all(|&id| get_closure(id).held == 0));
+    cluster.block_on(cluster.client.set_frozen(frozen, true)).unwrap();
+    cluster.directory.write_file("sent.csv", rows);
+    let report = cluster.run_json("resend sent.csv", 1);
+    assert_eq!(report["paid_count"], 2, "{report}");
+    assert_eq!(report["unpaid"][0]["reason"], "account_frozen");
+    cluster.block_on(cluster.client.set_frozen(frozen, false)).unwrap();
+    for customer in [unlisted, frozen] {
+        assert_eq!(get_closure(customer).blocked_by, Some(SweepBlocker::AwaitingResend));
+    }
+    assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
+    assert_eq!(
+        [captured, voided, unlisted, frozen].map(|id| cluster.get_balance(id)),
+        [0, 0, 100, 0]
+    );
+
+    cluster.run_json("cluster release-payroll", 0);
+    wait_until("every account is closed", || {
+        customers.iter().all(|&id| get_closure(id).status == AccountStatus::Closed)
+    });
+    assert_eq!(customers.map(|id| cluster.get_balance(id + 1)), [140, 0, 200, 130]);
+    assert_eq!(cluster.get_balance(SHOP), 430);
+}
