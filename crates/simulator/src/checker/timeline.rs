@@ -69,7 +69,9 @@ impl Timeline {
             require!(is_first || is_restored, "P1", "{record:?} settles an id for the second time");
         }
         if let RecordKind::Debit | RecordKind::Credit = record.kind {
-            require!(self.halves.insert(get_payment(&record)), "P1", "{record:?} is repeated");
+            let is_new =
+                self.halves.insert(get_payment(&record)) || self.has_other_first_payer(&event);
+            require!(is_new, "P1", "{record:?} is repeated");
             let pair = [record.from, record.to].map(|id| get_shard(id, self.shard_count));
             let count = self.receipt_counts.entry(pair).or_default();
             require!(record.sequence == *count, "P2", "{record:?} must have sequence {count}");
@@ -87,6 +89,19 @@ impl Timeline {
         }
         self.events.push(event);
         Ok(())
+    }
+
+    /// Whether each payment that equals `event` belongs to a transaction with another first payer.
+    /// Those are different transactions before cluster version 9, whose records have no digest. Only
+    /// the source has that digest.
+    fn has_other_first_payer(&self, event: &Event) -> bool {
+        let record = &event.record;
+        let uses = self.events.iter().filter(|it| it.record.id == record.id);
+        let has_digest = uses.clone().any(|it| it.details.request_digest.is_some());
+        let mut equal_payments = uses.filter(|it| {
+            it.record.kind == record.kind && get_payment(&it.record) == get_payment(record)
+        });
+        !has_digest && equal_payments.all(|it| get_key(it) != get_key(event))
     }
 
     /// Returns whether `record` ends a hold or pays a capture, and so may reuse its id.
