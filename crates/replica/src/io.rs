@@ -39,10 +39,12 @@ pub enum Input {
     /// Nobody waits for this request any more. If it is a queued read, it fails soon.
     AbandonedRequest(RequestId),
     Completion(Completion),
-    /// The shares of recent time in which the thread that calls the node had work, and had a CPU.
+    /// The shares of recent time in which the thread that calls the node had work, had a CPU, and
+    /// waited in the kernel's run queue.
     Load {
         busy_permille: u32,
         cpu_permille: u32,
+        run_queue_permille: u32,
     },
 }
 

@@ -36,7 +36,7 @@ use self::map_gossip::MapGossip;
 pub use self::open::{check_continuity, create_state};
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::ExecutorSummary;
-use crate::flood_detector::FloodDetector;
+use crate::flood_detector::{EventRate, FloodDetector};
 use crate::io::Outcome;
 use crate::message::Message;
 use crate::node_map::{MapState, MapSummary};
@@ -62,6 +62,7 @@ pub struct Node {
     /// See [`crate::message::Health::process_nonce`].
     process_nonce: u64,
     pacer: Pacer,
+    event_rate: EventRate,
     flood_detector: FloodDetector,
     history: HistoryState,
     wal_maintenance: WalMaintenance,
@@ -102,8 +103,9 @@ impl Node {
             Input::QueueDelay(delay) => self.services.bulk_pacer.record_queue_delay(delay),
             Input::AbandonedRequest(id) => self.services.reads.abandon_request(id),
             Input::Completion(completion) => self.complete_job(*completion.0),
-            Input::Load { busy_permille, cpu_permille } => {
-                self.pacer.record_load(busy_permille);
+            Input::Load { busy_permille, cpu_permille, run_queue_permille } => {
+                // The busy time omits the wait between a wake-up and the CPU.
+                self.pacer.record_load(busy_permille.max(cpu_permille + run_queue_permille));
                 self.services.health.record_cpu_usage(cpu_permille);
             }
         }
@@ -141,6 +143,9 @@ impl Node {
                 .min()
                 .unwrap_or(u64::MAX)
         };
+        if services.wal.get_pending_bytes() > 0 || !services.outbox.is_empty() {
+            self.pacer.poll_empty_round(now, &services.context.wal);
+        }
         if now >= self.pacer.get_append_time(services.wal.get_pending_bytes())
             && let Some(job) = services.wal.start_append(
                 now,
@@ -154,7 +159,7 @@ impl Node {
         services.update_wal_status();
         let is_full_flush = now >= self.pacer.next_flush && !services.outbox.is_empty();
         if is_full_flush {
-            self.pacer.record_flush(now);
+            self.pacer.record_flush(now, services.outbox.count_deferred_work());
         }
         services.outbox.flush(is_full_flush, |peer, effect| {
             services.context.peers.get_mut(peer).last_sent = now;
@@ -193,7 +198,7 @@ impl Node {
 
     /// Returns the monotonic time before which only a full entry is built.
     pub fn get_next_round(&self) -> Duration {
-        self.pacer.next_round
+        self.pacer.get_round_time(&self.services.context.wal)
     }
 
     /// Returns the monotonic time before which new reads only wait.

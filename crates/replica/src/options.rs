@@ -46,8 +46,10 @@ pub struct NodeOptions {
     /// Below this much free space the node reports a full disk. The reserve lets saved transfers
     /// be credited.
     pub disk_reserve_bytes: u64,
-    /// The time between rounds of log entries. `None` adapts it to load and cluster size.
+    /// The time between rounds of log entries. `None` adapts it to their cost and the spare CPU time.
     pub entry_interval: Option<Duration>,
+    /// The node's share of its machine's cores, which bounds the CPU time that rounds may take.
+    pub core_count: usize,
     pub routing: Routing,
     /// Entries of at least this size are built and applied by jobs of `JobClass::Shard`. Absent if
     /// the driver has no core for such jobs.
@@ -118,6 +120,7 @@ impl Default for NodeOptions {
             bulk_bytes_per_second_min: 32 << 20,
             disk_reserve_bytes: 512 << 20,
             entry_interval: None,
+            core_count: 8,
             fully_ticked_replicas_max: 128,
             open_probes_max: 16_384,
             sends_to_self: false,

@@ -20,6 +20,15 @@ const SHARED_PACKET_BYTES_MAX: usize = 64 << 10;
 #[derive(Default)]
 pub struct Outbox {
     batches: BTreeMap<(NodeId, Lane), Batch>,
+    /// Since the last full flush.
+    deferred_message_count: u32,
+}
+
+/// What longer intervals between full flushes would merge.
+#[derive(Clone, Copy, Default)]
+pub struct DeferredWork {
+    pub packet_count: u32,
+    pub message_count: u32,
 }
 
 #[derive(Default)]
@@ -37,6 +46,7 @@ impl Outbox {
     pub fn push(&mut self, peer: NodeId, lane: Lane, message: Message, is_urgent: bool) {
         let batch = self.batches.entry((peer, lane)).or_default();
         batch.is_urgent |= is_urgent;
+        self.deferred_message_count += u32::from(!is_urgent);
         if batch.messages.len() >= PACKET_MESSAGES_MAX {
             let next = Vec::with_capacity(PACKET_MESSAGES_MAX);
             batch.full_lists.push(mem::replace(&mut batch.messages, next));
@@ -46,6 +56,13 @@ impl Outbox {
 
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
+    }
+
+    /// Returns the packets that only a full flush would send now, and the deferred messages since the
+    /// last one.
+    pub fn count_deferred_work(&self) -> DeferredWork {
+        let packet_count = self.batches.values().filter(|batch| !batch.is_urgent).count() as u32;
+        DeferredWork { packet_count, message_count: self.deferred_message_count }
     }
 
     /// Saves the control packets that hold only acknowledgements, where a data packet leaves anyway.
@@ -69,6 +86,9 @@ impl Outbox {
 
     pub fn flush(&mut self, is_full_flush: bool, mut emit: impl FnMut(NodeId, Effect)) {
         self.merge_acknowledgements(is_full_flush);
+        if is_full_flush {
+            self.deferred_message_count = 0;
+        }
         let batches = self.batches.extract_if(.., |_, batch| is_full_flush || batch.is_urgent);
         let lists = batches.flat_map(|(key, Batch { full_lists, messages, .. })| {
             full_lists.into_iter().chain([messages]).map(move |messages| (key, messages))

@@ -309,6 +309,7 @@ impl Process {
             seed: rand::random(),
             options: NodeOptions {
                 large_step_bytes: (self.get_worker_count() > 0).then_some(LARGE_STEP_BYTES),
+                core_count: (self.core_count / self.host_node_count.max(1)).max(1),
                 runtime_store,
                 trusts_rebooted_disks: self.directory.settings.trust_rebooted_disks,
                 ..self.directory.settings.tuning.get_node_options(memory_bytes)

@@ -47,8 +47,7 @@ impl Node {
             self.services.context.router.get_peer_count(&self.services.context.map),
         );
         let event_count = summaries.iter().map(|summary| summary.status.event_count).sum();
-        self.pacer.record_event_count(event_count, self.services.get_time());
-        self.pacer.record_read_count(self.services.counters.reads, self.services.get_time());
+        let event_rate = self.event_rate.update_rate(event_count, self.services.get_time());
         self.adjust_bulk_rate();
         let NodeServices { health, context, .. } = &mut self.services;
         let needs_peers = summaries.iter().any(|summary| !summary.is_sole_voter);
@@ -56,7 +55,7 @@ impl Node {
         context.has_fault = health.get_fault().is_some();
         context.is_avoided = health.is_avoided(context.get_time());
         context.is_flooded = self.flood_detector.update(
-            self.pacer.get_records_per_second() / context.options.history.segment_length as f64,
+            event_rate / context.options.history.segment_length as f64,
             summaries.iter().any(|summary| summary.is_receiving_snapshot),
             context.get_time(),
         );

@@ -132,7 +132,8 @@ impl Node {
             .filter(|it| it.get_own().version > initial_map.version || *it.get_own() == initial_map)
             .unwrap_or_else(|| NodeMap::new(initial_map.clone(), MapState::Unverified));
         let map = node_map.get_own().clone();
-        let pacer = Pacer::new(options.entry_interval, map.ledger.get_block_interval());
+        let pacer =
+            Pacer::new(options.entry_interval, map.ledger.get_block_interval(), options.core_count);
         let wal = WalQueue::new(wal, recovery.damage_end);
         let context = NodeContext {
             node,
@@ -213,6 +214,7 @@ impl Node {
             services,
             replicas: BTreeMap::new(),
             pacer,
+            event_rate: Default::default(),
             history: Default::default(),
             wal_maintenance: Default::default(),
             flood_detector: Default::default(),

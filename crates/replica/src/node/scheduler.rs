@@ -19,6 +19,7 @@ use crate::pacer::Pacer;
 use crate::raft_types::draw_replica_id;
 use crate::shard_input::ShardInput;
 use crate::slot::{ExecutorSlot, Schedule};
+use crate::wal_status::WalStatus;
 
 /// Bounds the time of one poll, and so the delay of heartbeats, under overload.
 const PROPOSED_BYTES_PER_POLL: usize = 1 << 20;
@@ -138,10 +139,11 @@ impl Node {
         shared: &mut SharedContext,
     ) {
         let (services, pacer, mut proposed_bytes) = (&mut self.services, &mut self.pacer, 0);
-        let (is_continued, mut entry_count) = (self.round_cursor.is_some(), 0);
+        let mut has_proposed = self.round_cursor.is_some();
         for (&shard, slot) in self.replicas.range_mut(self.round_cursor.take().unwrap_or(0)..) {
             let schedule = slot.update_schedule(&services.context);
-            if get_next_entry_time(slot, schedule, pacer).is_none_or(|time| time > now) {
+            let entry_time = get_next_entry_time(slot, schedule, pacer, &services.context.wal);
+            if entry_time.is_none_or(|time| time > now) {
                 continue;
             }
             if proposed_bytes >= PROPOSED_BYTES_PER_POLL {
@@ -152,7 +154,8 @@ impl Node {
             if is_large && applied_shards.contains(&shard) {
                 continue;
             }
-            (slot.last_proposal, entry_count) = (now, entry_count + 1);
+            (slot.last_proposal, has_proposed) = (now, true);
+            pacer.record_entry();
             let executor = slot.get_executor_mut().expect("only an idle executor is due");
             if is_large {
                 start_job(
@@ -168,8 +171,8 @@ impl Node {
                 services.take_output(shard, &mut executor.replica.output);
             }
         }
-        if (is_continued || entry_count > 0) && now >= pacer.next_round {
-            pacer.record_round(now, entry_count);
+        if has_proposed && now >= pacer.get_round_time(&services.context.wal) {
+            pacer.record_round(now);
         }
     }
 
@@ -178,20 +181,30 @@ impl Node {
         let slots = self.replicas.values();
         let deadlines = slots.flat_map(move |slot| {
             let schedule = slot.get_schedule(context);
-            get_next_entry_time(slot, schedule, &self.pacer).into_iter().chain(schedule.poll_time)
+            let entry_time = get_next_entry_time(slot, schedule, &self.pacer, &context.wal);
+            entry_time.into_iter().chain(schedule.poll_time)
         });
         deadlines.chain(self.round_cursor.map(|_| Duration::ZERO))
     }
 }
 
-/// A leader that has missed a round with a large entry does not wait for the next one as well.
-fn get_next_entry_time(slot: &ExecutorSlot, schedule: Schedule, pacer: &Pacer) -> Option<Duration> {
+/// A leader that has missed a round with a large entry does not wait for the next one as well. Nor
+/// does it wait for the WAL, since its job takes about as long as an append.
+fn get_next_entry_time(
+    slot: &ExecutorSlot,
+    schedule: Schedule,
+    pacer: &Pacer,
+    wal: &WalStatus,
+) -> Option<Duration> {
     let round = match schedule {
         Schedule { is_entry_full: true, .. } => Duration::ZERO,
         Schedule { is_entry_large: true, .. } if slot.last_proposal < pacer.last_round => {
             pacer.last_round
         }
-        _ => pacer.next_round,
+        Schedule { is_entry_large: true, .. } => {
+            pacer.next_round.max(slot.last_proposal + pacer.get_interval())
+        }
+        _ => pacer.get_round_time(wal),
     };
     Some(schedule.entry_time?.max(round))
 }

@@ -13,8 +13,10 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(100);
 pub struct LoadMeter {
     sampled_at: Instant,
     busy_time: Duration,
-    /// That of the thread which took the sample.
-    cpu_time: (ThreadId, Duration),
+    /// The thread that took the sample, whose times follow.
+    thread: ThreadId,
+    cpu_time: Duration,
+    run_queue_time: Duration,
 }
 
 impl LoadMeter {
@@ -27,7 +29,9 @@ impl LoadMeter {
         Self {
             sampled_at: Instant::now(),
             busy_time: total / metrics.num_workers() as u32,
-            cpu_time: (thread::current().id(), cpu_time),
+            thread: thread::current().id(),
+            cpu_time,
+            run_queue_time: read_run_queue_time().unwrap_or_default(),
         }
     }
 
@@ -43,13 +47,22 @@ impl LoadMeter {
                 busy_time => get_permille(busy_time),
             };
             // With several `peer_threads`, the task moves between them.
-            let cpu_permille = match self.cpu_time.0 == previous.cpu_time.0 {
-                true => get_permille(self.cpu_time.1.saturating_sub(previous.cpu_time.1)),
-                false => busy_permille,
+            let (cpu_permille, run_queue_permille) = match self.thread == previous.thread {
+                true => (
+                    get_permille(self.cpu_time.saturating_sub(previous.cpu_time)),
+                    get_permille(self.run_queue_time.saturating_sub(previous.run_queue_time)),
+                ),
+                false => (busy_permille, 0),
             };
-            Input::Load { busy_permille, cpu_permille }
+            Input::Load { busy_permille, cpu_permille, run_queue_permille }
         })
     }
+}
+
+/// Returns how long this thread has waited for a CPU. A kernel may be built without that accounting.
+fn read_run_queue_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    Some(Duration::from_nanos(statistics.split(' ').nth(1)?.parse().ok()?))
 }
 
 #[cfg(test)]

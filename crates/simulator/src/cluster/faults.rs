@@ -178,7 +178,7 @@ impl Cluster {
         self.schedule_input(
             self.now,
             node,
-            Input::Load { busy_permille, cpu_permille: busy_permille },
+            Input::Load { busy_permille, cpu_permille: busy_permille, run_queue_permille: 0 },
         );
     }
 
