@@ -183,9 +183,6 @@ mod tests {
 
     use super::*;
 
-    const BUSY_REQUEST_COUNT: usize = 80;
-    const BUSY_DELAY: Duration = Duration::from_millis(2);
-
     struct Fixture {
         connection: Connection,
         node: DuplexStream,
@@ -210,25 +207,6 @@ mod tests {
         async fn read_byte_count(&mut self) -> usize {
             self.node.read(&mut vec![0; WRITE_BYTES_TARGET]).await.unwrap()
         }
-
-        /// Sends each request after the previous one has arrived, and returns the total delay.
-        async fn measure_delay(&mut self, request_count: u32, account_count: usize) -> Duration {
-            let started_at = Instant::now();
-            for _ in 0..request_count {
-                assert_eq!(self.send_request(account_count).await, self.read_byte_count().await);
-            }
-            started_at.elapsed()
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn only_the_small_writes_of_a_busy_thread_are_delayed() {
-        let pacer = Arc::<Pacer>::default();
-        let mut fixture = Fixture::new(&pacer);
-        assert_eq!(fixture.measure_delay(100, 1).await, Duration::ZERO);
-        let _open_requests = [(); BUSY_REQUEST_COUNT].map(|()| pacer.open_request());
-        assert_eq!(fixture.measure_delay(3, UNPACED_BYTES_MIN).await, Duration::ZERO);
-        assert_eq!(fixture.measure_delay(3, 1).await, 3 * BUSY_DELAY);
     }
 
     #[tokio::test]
@@ -245,13 +223,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_request_joins_a_delayed_write() {
-        let pacer = Arc::<Pacer>::default();
+    async fn the_requests_of_one_turn_share_a_write_and_wait_for_no_timer() {
+        let (pacer, started_at) = (Arc::<Pacer>::default(), Instant::now());
         let mut fixture = Fixture::new(&pacer);
-        let _open_requests = [(); BUSY_REQUEST_COUNT].map(|()| pacer.open_request());
+        let _open_requests = [(); 1000].map(|()| pacer.open_request());
         let first_bytes = fixture.send_request(1).await;
-        tokio::time::sleep(BUSY_DELAY / 2).await;
-        let second_bytes = fixture.send_request(2).await;
-        assert_eq!(fixture.read_byte_count().await, first_bytes + second_bytes);
+        // This task runs after the writer has received the first request.
+        let requests = fixture.connection.requests.clone();
+        let frame = RequestFrame::without_timeout(1, Request::GetClusterMap);
+        let mut second_bytes = Vec::new();
+        wire::encode_frame(&frame, &mut second_bytes);
+        let reader = tokio::spawn(async move { fixture.read_byte_count().await });
+        tokio::spawn(async move { tokio::spawn(async move { requests.send(frame).await }).await });
+        assert_eq!(reader.await.unwrap(), first_bytes + second_bytes.len());
+        assert_eq!(started_at.elapsed(), Duration::ZERO);
     }
 }

@@ -17,6 +17,7 @@ mod accounts;
 mod assets;
 mod attempts;
 mod backoff;
+mod busy_time;
 mod call_driver;
 mod cancel;
 mod client;

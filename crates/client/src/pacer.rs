@@ -1,17 +1,19 @@
-//! Shares a [`FlushSchedule`] between the connections and the calls of one gateway thread.
+//! Shares a [`PollSchedule`] between the event loop and the calls of one thread.
 
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bursa_gateway::{FlushSchedule, get_connection_interval};
+use bursa_gateway::PollSchedule;
 use parking_lot::Mutex;
 use tokio::task::yield_now;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
+
+use crate::busy_time::read_busy_time;
 
 pub struct Pacer {
     origin: Instant,
-    schedule: Mutex<FlushSchedule>,
+    schedule: Mutex<PollSchedule>,
     open_count: AtomicU32,
 }
 
@@ -25,22 +27,21 @@ impl Default for Pacer {
 }
 
 impl Pacer {
-    /// Blocks a busy thread briefly. Call it whenever the thread's runtime is about to park.
-    pub fn delay_poll(&self) {
-        let delay = self.schedule.lock().take_poll_delay(self.get_open_count(), self.get_time());
+    /// Blocks the calling thread briefly if it is short of CPU time, and returns for how long. Call it
+    /// before each poll that may block, always on the same thread.
+    pub fn delay_poll(&self, open_count: u32) -> Duration {
+        let delay =
+            self.schedule.lock().take_poll_delay(open_count, self.get_time(), read_busy_time);
         std::thread::sleep(delay);
-    }
-
-    /// Returns the least time between two polls of a client's HTTP/2 connection, if there is one.
-    pub fn get_connection_interval(&self) -> Option<Duration> {
-        get_connection_interval(self.get_open_count())
+        delay
     }
 
     pub(crate) fn get_time(&self) -> Duration {
         self.origin.elapsed()
     }
 
-    pub(crate) fn get_open_count(&self) -> u32 {
+    /// Counts the calls of the gateway client that has this pacer.
+    pub fn get_open_count(&self) -> u32 {
         self.open_count.load(Relaxed)
     }
 
@@ -49,13 +50,9 @@ impl Pacer {
         OpenRequest(self)
     }
 
-    /// Even without a delay, it lets the thread's runnable tasks add their requests first.
+    /// Lets the thread's runnable tasks add their requests, so that it flushes once per turn of its
+    /// event loop.
     pub(crate) async fn wait_for_flush(&self) {
-        let flush_time =
-            self.schedule.lock().get_flush_time(self.get_open_count(), self.get_time());
-        if let Some(flush_time) = flush_time {
-            sleep_until(self.origin + flush_time).await;
-        }
         if self.get_open_count() > 1 {
             yield_now().await;
         }

@@ -2,13 +2,13 @@
 //! serves each read, and when it writes to its peers. The caller supplies the time and does the I/O.
 
 mod batch_gate;
-mod flush_schedule;
 mod load_shedder;
+mod poll_schedule;
 mod read_batcher;
 
 pub use batch_gate::{BATCH_WAIT_TIMEOUT, BatchEnd, BatchGate};
-pub use flush_schedule::{FlushSchedule, get_connection_interval};
 pub use load_shedder::{LoadShedder, RequestClass, SAMPLE_INTERVAL};
+pub use poll_schedule::PollSchedule;
 pub use read_batcher::{
     OutgoingBatch, READ_ATTEMPT_COUNT_MAX, ReadBatcher, ReadRoute, is_batchable,
 };

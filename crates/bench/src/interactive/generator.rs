@@ -25,8 +25,8 @@ const UNJUDGED_CONNECTION_COUNT_MAX: u32 = 2048;
 /// Such a stream's backlog is dropped this long after the last block.
 const UNJUDGED_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// At 33 µs per request, it leaves a thread half idle, so that its queue adds little latency.
-const THREAD_REQUEST_RATE: f64 = 15_000.0;
+/// At 45 µs per request, a thread is then idle enough to delay none of its polls.
+const THREAD_REQUEST_RATE: f64 = 8_000.0;
 
 /// The transfers of a batch that cost the generator as much as a request.
 const TRANSFERS_PER_REQUEST_COST: u64 = 16;
@@ -48,7 +48,6 @@ pub struct GeneratorOptions<'a> {
 struct Thread {
     handle: WorkerHandle,
     is_judged: bool,
-    request_rate: f64,
     jobs: Vec<Job>,
 }
 
@@ -83,11 +82,11 @@ impl Generator {
             let threads = divide_jobs(jobs, options.thread_count_max);
             let connection_count = options.part.get_share(connection_count) as usize;
             let shares = divide_connections(connection_count, threads.len(), &options);
-            let start_thread = async |((request_rate, jobs), shares)| {
+            let start_thread = async |(jobs, shares)| {
                 let endpoints =
                     Endpoint::create_all(&config, workload.http_version.unwrap_or_default())?;
                 let handle = WorkerHandle::start(endpoints, shares, Arc::clone(readiness)).await?;
-                anyhow::Ok(Thread { handle, is_judged: group.is_none(), request_rate, jobs })
+                anyhow::Ok(Thread { handle, is_judged: group.is_none(), jobs })
             };
             generator
                 .threads
@@ -111,12 +110,12 @@ impl Generator {
             }
             Job::Reads { feed } => Feed::for_reads(plan, feed),
         };
-        let run_thread = |Thread { handle, is_judged, request_rate, jobs }| {
+        let run_thread = |Thread { handle, is_judged, jobs }| {
             let timeout =
                 if is_judged { drain_timeout } else { UNJUDGED_DRAIN_TIMEOUT.min(drain_timeout) };
             let feeds = jobs.into_iter().map(create_feed).collect();
             let deadline = workload.get_duration() + timeout;
-            handle.run(Assignment { clock, deadline, plan: Arc::clone(plan), feeds, request_rate })
+            handle.run(Assignment { clock, deadline, plan: Arc::clone(plan), feeds })
         };
         let runs: Vec<_> = self.threads.into_iter().map(run_thread).collect();
         try_join_all(runs)
@@ -164,9 +163,8 @@ fn list_jobs(
     jobs
 }
 
-/// Gives each job, largest first, to the thread that has the least work. Returns each thread's
-/// request rate and jobs.
-fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<(f64, Vec<Job>)> {
+/// Gives each job, largest first, to the thread that has the least work. Returns each thread's jobs.
+fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<Vec<Job>> {
     let rate: f64 = jobs.iter().map(|(_, cost)| cost).sum();
     let thread_count =
         ((rate / THREAD_REQUEST_RATE).ceil() as usize).min(thread_count_max).min(jobs.len());
@@ -178,7 +176,7 @@ fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<(f64, 
         thread.0 += cost;
         thread.1.push(job);
     }
-    threads
+    threads.into_iter().map(|(_, jobs)| jobs).collect()
 }
 
 /// Divides `total` among the threads and the part's own nodes. Each thread has at least one

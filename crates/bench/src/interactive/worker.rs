@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use bursa_client::Pacer;
 use bursa_protocol::{NodeId, Transfer, TransferUpdates, get_shard};
 use bursa_workload::{
     Batch, LatencyRecorder, LatencyTally, Read, ReadAnswer, ReadId, ReadKind, ReadLog, ReadOrigin,
@@ -32,13 +33,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Requests that are due sooner share a wake-up.
 const SLEEP_MIN: Duration = Duration::from_micros(100);
-
-/// A busy thread wakes only this often, so that many sends and responses share a wake-up. That adds
-/// up to twice as much to a latency.
-const BATCH_INTERVAL: Duration = Duration::from_millis(2);
-
-/// Requests per second from which a thread is busy.
-const BATCHING_RATE_MIN: f64 = 5000.0;
 
 /// Bounds the delay of a timeout, and of an ejection.
 const SLEEP_MAX: Duration = Duration::from_millis(2);
@@ -66,8 +60,6 @@ pub struct Assignment {
     pub deadline: Duration,
     pub plan: Arc<ReadPlan>,
     pub feeds: Vec<Feed>,
-    /// Of all `feeds`, per second.
-    pub request_rate: f64,
 }
 
 pub enum Feed {
@@ -185,20 +177,20 @@ impl Request {
 
 impl Worker {
     fn run(pool: Pool, assignment: Assignment) -> anyhow::Result<WorkerLog> {
-        let Assignment { clock, deadline, plan, feeds, request_rate } = assignment;
+        let Assignment { clock, deadline, plan, feeds } = assignment;
         let state = State::new(clock, plan, feeds, pool.get_node_count());
         let mut worker = Self { pool, state };
         clock.block_until_start();
+        let pacer = Pacer::default();
         while let now = clock.get_time()
             && now < deadline
             && !worker.state.is_done()
         {
             let timeout = match worker.send_due_requests(now) {
-                Some(_) if request_rate >= BATCHING_RATE_MIN => {
-                    std::thread::sleep((now + BATCH_INTERVAL).saturating_sub(clock.get_time()));
-                    Duration::ZERO
-                }
-                Some(wait) => wait.clamp(SLEEP_MIN, SLEEP_MAX),
+                Some(wait) => match pacer.delay_poll(worker.state.open_count as u32) {
+                    Duration::ZERO => wait.clamp(SLEEP_MIN, SLEEP_MAX),
+                    _ => Duration::ZERO,
+                },
                 None => Duration::ZERO,
             };
             let Self { pool, state } = &mut worker;

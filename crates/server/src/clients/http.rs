@@ -10,7 +10,7 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use bursa_api::{Api, ApiState, Authenticator, Problem};
 use bursa_budget::MemoryBudget;
-use bursa_client::{Client, Pacer};
+use bursa_client::Client;
 use bursa_protocol::wire::{
     CLIENT_VERSION_HEADER, UPGRADE_PATH, UPGRADE_PROTOCOL, offers_protocol, parse_client_version,
 };
@@ -57,7 +57,6 @@ struct UpgradeState {
 struct HttpThread {
     runtime: Handle,
     api: Api,
-    pacer: Arc<Pacer>,
 }
 
 /// The limits of the client port.
@@ -86,9 +85,8 @@ impl HttpServer {
         let upgrade = get(upgrade_connection).with_state(state);
         let apis = Api::create_instances(api, clients, &Router::new().route(UPGRADE_PATH, upgrade));
         let runtimes = threads.get_runtimes().iter().cloned();
-        let threads = (runtimes.zip(apis).zip(threads.get_pacers().iter().cloned()))
-            .map(|((runtime, api), pacer)| HttpThread { runtime, api, pacer })
-            .collect();
+        let threads =
+            runtimes.zip(apis).map(|(runtime, api)| HttpThread { runtime, api }).collect();
         let (shutdown, mut receiver) = watch::channel(());
         let accept_loop = accept_connections(listener, tls, threads, limits, receiver.clone());
         tokio::spawn(async move {
@@ -117,7 +115,7 @@ async fn accept_connections(
 ) {
     let turn_count = TLS_HANDSHAKES_PER_THREAD * threads.len();
     let tls = tls.map(|tls| (tls, HandshakeQueue::start(turn_count)));
-    for HttpThread { runtime, api, pacer } in threads.iter().cycle() {
+    for HttpThread { runtime, api } in threads.iter().cycle() {
         let (stream, address) = accept_connection(&listener).await;
         if let Err(error) = configure_client_stream(&stream, SILENCE_TIMEOUT) {
             tracing::debug!(%address, %error, "cannot configure a client connection");
@@ -126,11 +124,10 @@ async fn accept_connections(
         let slot = limits.connections.admit_connection(limits.http_budget.add_connection()).await;
         let connection = Arc::clone(&slot.connection);
         let (tls, api, shutdown) = (tls.clone(), api.clone(), shutdown.clone());
-        let pacer = Arc::clone(pacer);
         runtime.spawn(async move {
             let serve = async {
                 let socket = ClientSocket::new(adopt_stream(stream)?, slot);
-                serve_socket(socket, &connection, tls, api, &pacer, shutdown).await
+                serve_socket(socket, &connection, tls, api, shutdown).await
             };
             match connection.run_until_evicted(serve).await {
                 None => tracing::debug!(%address, "client connection evicted"),
@@ -146,11 +143,10 @@ async fn serve_socket(
     connection: &Arc<Connection>,
     tls: Option<(Tls, HandshakeQueue)>,
     api: Api,
-    pacer: &Pacer,
     shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     let Some((tls, queue)) = tls else {
-        return serve_http(socket, connection, api, pacer, shutdown).await;
+        return serve_http(socket, connection, api, shutdown).await;
     };
     let handshake = queue.run_handshake(async {
         let start = LazyConfigAcceptor::new(Acceptor::default(), socket).await?;
@@ -161,7 +157,7 @@ async fn serve_socket(
     });
     let mut stream = Box::pin(timeout(TLS_HANDSHAKE_TIMEOUT, handshake)).await??;
     stream.get_mut().1.set_buffer_limit(Some(TLS_WRITE_BUFFER_BYTES));
-    serve_http(stream, connection, api, pacer, shutdown).await
+    serve_http(stream, connection, api, shutdown).await
 }
 
 async fn upgrade_connection(

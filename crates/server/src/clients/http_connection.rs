@@ -10,7 +10,6 @@ use axum::http::{StatusCode, Version};
 use axum::response::IntoResponse;
 use bursa_api::{Api, Problem, ShedRead};
 use bursa_budget::{ConnectionMemory, MemoryClass, Reservation};
-use bursa_client::Pacer;
 use bursa_protocol::wire::UPGRADE_PATH;
 use futures::{FutureExt, future};
 use hyper::service::service_fn;
@@ -19,7 +18,6 @@ use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
-use super::paced_connection::run_paced;
 use super::request_body::{BodyHeaders, RequestBody};
 use super::stream_budget::StreamBudget;
 use crate::connection_table::Connection;
@@ -52,19 +50,17 @@ pub async fn serve_http(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     connection: &Arc<Connection>,
     api: Api,
-    pacer: &Pacer,
     mut shutdown: watch::Receiver<()>,
 ) -> anyhow::Result<()> {
     let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
     let head_bytes_max = HTTP_BUFFER_BYTES << u32::from(has_long_cursors);
     let builder = create_builder(head_bytes_max);
-    let [has_request, has_recent_request, is_http2] = &<[AtomicBool; 3]>::default();
+    let [has_request, has_recent_request] = &<[AtomicBool; 2]>::default();
     let memory = connection.get_memory();
     let stream_budget = StreamBudget::new(Arc::clone(&memory));
     let service = service_fn(move |request: Request<_>| {
         has_request.store(true, Ordering::Relaxed);
         has_recent_request.store(true, Ordering::Relaxed);
-        is_http2.store(request.version() == Version::HTTP_2, Ordering::Relaxed);
         if request.version() < Version::HTTP_11 {
             connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
         }
@@ -100,12 +96,9 @@ pub async fn serve_http(
         }
     });
     let mut serve = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-    // HTTP/1 has one request at a time, so pacing would save nothing.
-    let get_poll_interval =
-        || is_http2.load(Ordering::Relaxed).then(|| pacer.get_connection_interval())?;
     tokio::select! {
         biased;
-        result = run_paced(serve.as_mut(), get_poll_interval, || connection.get_transferred_bytes()) => return result.map_err(anyhow::Error::from_boxed),
+        result = serve.as_mut() => return result.map_err(anyhow::Error::from_boxed),
         () = wait_for_close => {}
     }
     serve.as_mut().graceful_shutdown();

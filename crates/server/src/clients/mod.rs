@@ -5,7 +5,6 @@ mod gateway;
 mod handshake_queue;
 mod http;
 mod http_connection;
-mod paced_connection;
 mod read_pause;
 mod reply_writer;
 mod request_body;

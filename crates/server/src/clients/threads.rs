@@ -28,7 +28,7 @@ impl ClientThreads {
             builder
                 .thread_name("client")
                 .event_interval(TASKS_PER_SOCKET_POLL)
-                .on_thread_park(move || pacer.delay_poll());
+                .on_thread_park(move || _ = pacer.delay_poll(pacer.get_open_count()));
             let runtime = builder.enable_all().build()?;
             let handle = runtime.handle().clone();
             spawn_thread("client", move || runtime.block_on(std::future::pending()))?;

@@ -120,7 +120,7 @@ fn a_long_poll_and_an_unread_export_block_no_other_stream() {
     });
 }
 
-/// The open transfers make the thread pace the connection, and the upload needs many of its polls.
+/// The open transfers allow the thread to delay its polls, and the upload needs many of them.
 #[test]
 fn a_paced_connection_completes_a_large_upload_and_its_open_transfers() {
     let mut cluster = TestCluster::launch(TestDirectory::init_cluster(3, INIT_FLAGS));
