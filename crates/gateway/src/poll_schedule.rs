@@ -68,21 +68,27 @@ mod tests {
         schedule: PollSchedule,
         now: Duration,
         busy_time: Duration,
+        load: f64,
     }
 
     impl Thread {
         /// Polls once per `STEP` until the average has settled.
         fn run_with_load(&mut self, load: f64) {
+            self.load = load;
             for _ in 0..600 {
-                self.busy_time += STEP.mul_f64(load);
                 self.take_delay_us(STEP, 1);
             }
         }
 
-        fn take_delay_us(&mut self, elapsed: Duration, open_count: u32) -> u64 {
+        fn advance_time(&mut self, elapsed: Duration) {
             self.now += elapsed;
+            self.busy_time += elapsed.mul_f64(self.load);
+        }
+
+        fn take_delay_us(&mut self, elapsed: Duration, open_count: u32) -> u64 {
+            self.advance_time(elapsed);
             let delay = self.schedule.take_poll_delay(open_count, self.now, || self.busy_time);
-            self.now += delay;
+            self.advance_time(delay);
             (delay.as_secs_f64() * 1e5).round() as u64 * 10
         }
     }
@@ -124,6 +130,7 @@ mod tests {
     fn the_first_request_after_an_idle_period_is_not_delayed() {
         let mut thread = Thread::default();
         thread.run_with_load(1.0);
+        thread.load = 0.0;
         thread.take_delay_us(AVERAGING_TIME, 0);
         assert_eq!(thread.take_delay_us(Duration::ZERO, 1000), 0);
     }
