@@ -198,6 +198,7 @@ bursa bench workloads/interactive-payday.toml --scale 2 --http-version 1.1 --con
 
 - Requests arrive as a Poisson process, and the transfers of a request share its scheduled send.
 - Each goes to a random ready node, however busy, and a node's connections are used in turn. A node without any open connection is skipped, as after a reset. One of HTTP/2 carries up to 256 requests.
+- With `--part`, requests go to the part's own nodes. While none of them is ready, the requests of one wake-up of a thread go to one random other node, and so share packets ([why](slow-replicas.md)).
 - `/readyz` is probed every 250 ms, with that timeout. Two misses eject a node, and one success readmits it. If all are ejected, all are used.
 - After 1 s or a reset, a request is resent at once to another node. With HTTP/1.1, the timeout closes the connection.
 - A read that gets a 503 is not resent, and is late.

@@ -37,6 +37,8 @@ pub struct Pool {
     nodes: Vec<NodePool>,
     /// The slots that have taken a request since the last flush.
     unflushed_slots: Vec<usize>,
+    /// Takes the new requests until the next flush, while no preferred node is ready.
+    fallback_node: Option<usize>,
     buffers: Buffers,
     next_scan: Instant,
     readiness: Arc<Readiness>,
@@ -140,6 +142,7 @@ impl Pool {
             slots,
             nodes,
             unflushed_slots: Vec::new(),
+            fallback_node: None,
             buffers: Buffers::default(),
             next_scan: Instant::now(),
             readiness,
@@ -178,7 +181,13 @@ impl Pool {
                 }
             }
         }
-        best.expect("a cluster has a node").1
+        let (_, node) = best.expect("a cluster has a node");
+        if failed_node.is_some() || self.nodes[node].share.is_preferred {
+            return node;
+        }
+        // A part shares its machine with the node that was ejected, often for lack of CPU time. A
+        // packet per request would then measure that machine's network, and not the other nodes.
+        *self.fallback_node.get_or_insert(node)
     }
 
     /// Returns the slot for the next request to `node`, unless no connection is free.
@@ -211,6 +220,7 @@ impl Pool {
 
     /// Connections are used in turn, so requests share a write only if the thread has a backlog.
     pub fn flush_requests(&mut self, on_end: &mut impl OnEnd) {
+        self.fallback_node = None;
         self.unflushed_slots.sort_unstable();
         self.unflushed_slots.dedup();
         while let Some(index) = self.unflushed_slots.pop() {
