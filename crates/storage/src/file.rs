@@ -13,7 +13,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 use self::parity::ParityBuilder;
 pub use self::reader::{stream_file, verify_file};
 use crate::checksum::{Checksummed, compute_checksum, correct_bit};
-use crate::disk::{AlignedBuffer, WRITE_PART_BYTES};
+use crate::disk::{AlignedBuffer, WriteSize};
 use crate::{BLOCK_BYTES, Disk, DiskFile, FORMAT_VERSION, OpenMode, StorageError};
 
 const MAGIC: [u8; 4] = *b"BRSF";
@@ -60,7 +60,8 @@ impl FileHeader {
 
 /// Creates or replaces the file `name`, atomically and durably.
 pub fn write_file(disk: &dyn Disk, name: &str, payload: &[u8]) -> Result<(), StorageError> {
-    Ok(replace_file(disk, name, &[FileHeader::for_payload(payload).as_bytes(), payload])?)
+    let header = FileHeader::for_payload(payload);
+    Ok(replace_file(disk, name, &[header.as_bytes(), payload], WriteSize::Large)?)
 }
 
 /// Like [`write_file`] with the concatenation of `parts`, but [`read_file_with_correction`] corrects
@@ -71,6 +72,7 @@ pub fn write_file_with_digest(
     name: &str,
     parts: &[&[u8]],
     has_parity: bool,
+    write_size: WriteSize,
 ) -> Result<(), StorageError> {
     let mut context = Context::new(&SHA256);
     parts.iter().for_each(|part| context.update(part));
@@ -84,7 +86,7 @@ pub fn write_file_with_digest(
         parity.build()
     });
     parts.extend(trailer.as_deref());
-    Ok(replace_file(disk, name, &parts)?)
+    Ok(replace_file(disk, name, &parts, write_size)?)
 }
 
 /// A reusable buffer that holds a payload where direct I/O can write it without a copy.
@@ -115,7 +117,12 @@ impl PayloadBuffer {
     }
 
     /// Writes the same file as [`write_file`].
-    pub fn write_file(&mut self, disk: &dyn Disk, name: &str) -> Result<(), StorageError> {
+    pub fn write_file(
+        &mut self,
+        disk: &dyn Disk,
+        name: &str,
+        write_size: WriteSize,
+    ) -> Result<(), StorageError> {
         let header = FileHeader::for_payload(self.get_payload());
         let length = self.bytes.len() - self.file_start;
         let padded_length = length.next_multiple_of(BLOCK_BYTES);
@@ -130,7 +137,8 @@ impl PayloadBuffer {
         blocks[..PAYLOAD_OFFSET].copy_from_slice(header.as_bytes());
         blocks[length..].fill(0);
         let result = replace_file_with(disk, name, |_, file| {
-            let mut parts = (0..).step_by(WRITE_PART_BYTES).zip(blocks.chunks(WRITE_PART_BYTES));
+            let part_bytes = write_size.get_bytes();
+            let mut parts = (0..).step_by(part_bytes).zip(blocks.chunks(part_bytes));
             parts.try_for_each(|(offset, part)| file.write_at(offset, part))
         });
         self.bytes.truncate(start + length);
@@ -242,8 +250,16 @@ pub fn remove_file_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {
 }
 
 /// Atomically replaces the file `name` with `parts`, padded with zeros to whole blocks.
-fn replace_file(disk: &dyn Disk, name: &str, parts: &[&[u8]]) -> io::Result<()> {
-    replace_file_with(disk, name, |_, file| write_parts(file, parts))
+fn replace_file(
+    disk: &dyn Disk,
+    name: &str,
+    parts: &[&[u8]],
+    write_size: WriteSize,
+) -> io::Result<()> {
+    replace_file_with(disk, name, |_, file| {
+        WRITE_BUFFER
+            .with_borrow_mut(|buffer| buffer.write_parts_with_size(file, 0, parts, write_size))
+    })
 }
 
 pub fn write_parts(file: &dyn DiskFile, parts: &[&[u8]]) -> io::Result<()> {
@@ -293,7 +309,7 @@ mod tests {
             let payload = Vec::from_iter((0..length).map(|index| (index % 251 + 1) as u8));
             buffer.clear();
             buffer.append_with(|output| output.extend_from_slice(&payload));
-            buffer.write_file(&disk, "actual").unwrap();
+            buffer.write_file(&disk, "actual", WriteSize::Small).unwrap();
             write_file(&disk, "expected", &payload).unwrap();
             let read_bytes = |name| std::fs::read(directory.path().join(name)).unwrap();
             assert!(read_bytes("actual") == read_bytes("expected"), "{length} bytes");

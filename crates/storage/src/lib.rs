@@ -23,7 +23,7 @@ mod reserved_space;
 mod runtime_store;
 mod wal;
 
-pub use disk::{BLOCK_BYTES, Disk, DiskFile, OpenMode, OsDisk};
+pub use disk::{BLOCK_BYTES, Disk, DiskFile, OpenMode, OsDisk, WriteSize};
 pub use error::StorageError;
 pub use file::{
     read_file, read_file_with_correction, read_mirrored_file, remove_file_if_present,

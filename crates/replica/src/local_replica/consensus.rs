@@ -18,7 +18,7 @@ const ESTIMATED_ENTRIES_MAX: u64 = 64;
 
 /// Applying pauses while this many segments wait for the disk. They take about 80 MB, and let the
 /// busiest shard continue through a slowdown of several seconds.
-const UNWRITTEN_SEGMENTS_MAX: u64 = 32;
+pub const UNWRITTEN_SEGMENTS_MAX: u64 = 32;
 
 /// A follower that is this far from having applied its log drops further appends.
 const UNAPPLIED_ENTRIES_MAX: u64 = 4096;

@@ -2,18 +2,19 @@
 
 use bursa_protocol::ShardId;
 use bursa_storage::{
-    Disk, StorageError, parse_id_index_name, parse_segment_name, parse_statement_index_name,
-    remove_file_if_present,
+    Disk, StorageError, WriteSize, parse_id_index_name, parse_segment_name,
+    parse_statement_index_name, remove_file_if_present,
 };
 
 use super::LocalReplica;
+use super::consensus::UNWRITTEN_SEGMENTS_MAX;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
 use crate::raft_types::{LogPosition, Membership};
 use crate::segment_stagger::SegmentStagger;
 use crate::shard_outcome::{FileOutcome, ShardOutcome};
-use crate::snapshot::{SnapshotHeader, write_snapshot};
+use crate::snapshot::{SnapshotHeader, write_snapshot_with_size};
 use crate::snapshot_name::get_snapshot_name;
 
 /// A replica writes no segment while another has over this many times its unwritten events. See
@@ -104,6 +105,7 @@ impl LocalReplica {
             && let Some(writer) =
                 self.machine.as_mut().and_then(|machine| machine.history.take_segment_writer())
         {
+            let writer = writer.with_write_size(select_write_size(context));
             self.run_history_file_job(HistoryFileJob::Seal(writer), context);
         } else if self.files.is_checkpoint_requested {
             self.start_checkpoint(context);
@@ -205,11 +207,21 @@ impl LocalReplica {
         );
         let state = self.machine.as_ref().expect("the replica has state").copy_state();
         let (disk, shard) = (context.store.disk.clone(), self.shard);
+        let write_size = select_write_size(context);
         self.run_file_job(move || {
-            FileOutcome::Checkpoint(
-                write_snapshot(&*disk, shard, &header, Some(&state)).map(|()| header),
-            )
+            let result = write_snapshot_with_size(&*disk, shard, &header, Some(&state), write_size);
+            FileOutcome::Checkpoint(result.map(|()| header))
         });
+    }
+}
+
+/// Segments and checkpoints yield to the WAL only while memory can take the backlog. It may be the
+/// small writes themselves that cannot keep up, and at the limit a replica stops applying.
+fn select_write_size(context: &NodeContext) -> WriteSize {
+    let segment_length = context.options.history.segment_length as u64;
+    match context.unwritten_count_max < UNWRITTEN_SEGMENTS_MAX / 2 * segment_length {
+        true => WriteSize::Small,
+        false => WriteSize::Large,
     }
 }
 
@@ -229,4 +241,21 @@ fn delete_shard_files(disk: &dyn Disk, shard: ShardId) -> Result<(), StorageErro
         disk.remove_file(file)?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_fixtures::create_context;
+
+    #[test]
+    fn writes_become_large_well_before_a_replica_stops_applying() {
+        let mut context = create_context(Default::default());
+        let segment_length = context.options.history.segment_length as u64;
+        let sizes = [0, 15, 16, UNWRITTEN_SEGMENTS_MAX].map(|segment_count| {
+            context.unwritten_count_max = segment_count * segment_length;
+            select_write_size(&context)
+        });
+        assert_eq!(sizes, [WriteSize::Small, WriteSize::Small, WriteSize::Large, WriteSize::Large]);
+    }
 }

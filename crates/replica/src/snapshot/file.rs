@@ -2,7 +2,7 @@
 
 use bursa_protocol::wire::{Rope, StreamInput, decode_stream, encode_value, take_value};
 use bursa_protocol::{ClusterVersion, ShardId};
-use bursa_storage::{Disk, StorageError, stream_file, write_file_with_digest};
+use bursa_storage::{Disk, StorageError, WriteSize, stream_file, write_file_with_digest};
 use serde::{Deserialize, Serialize};
 
 use crate::raft_types::{LogPosition, Membership, ReplicaId, get_first_term, get_recovery_epoch};
@@ -36,12 +36,22 @@ pub fn write_snapshot(
     header: &SnapshotHeader,
     state: Option<&StateCopy>,
 ) -> Result<(), StorageError> {
+    write_snapshot_with_size(disk, shard, header, state, WriteSize::Large)
+}
+
+pub fn write_snapshot_with_size(
+    disk: &dyn Disk,
+    shard: ShardId,
+    header: &SnapshotHeader,
+    state: Option<&StateCopy>,
+    write_size: WriteSize,
+) -> Result<(), StorageError> {
     let has_parity = state.is_some_and(|it| it.ledger.get_cluster_version() >= PARITY_VERSION);
     let (mut encoded_header, encoded_state) = (Vec::new(), state.map(StateCopy::encode_rope));
     encode_value(header, &mut encoded_header);
     let mut parts = vec![&encoded_header[..]];
     parts.extend(encoded_state.iter().flat_map(Rope::iter_parts));
-    write_file_with_digest(disk, &get_snapshot_name(shard), &parts, has_parity)
+    write_file_with_digest(disk, &get_snapshot_name(shard), &parts, has_parity, write_size)
 }
 
 pub fn read_snapshot(

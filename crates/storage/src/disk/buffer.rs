@@ -4,34 +4,35 @@ use std::ops::Range;
 use super::{BLOCK_BYTES, DiskFile};
 use crate::StorageError;
 
-/// A file is written in parts of this size, one at a time. A WAL append waits for all writes that the
-/// device has queued before it. See journal/disk-contention.md.
-pub const WRITE_PART_BYTES: usize = 128 << 10;
-
-/// The largest single write of an append. Bounds the memory that staging it takes.
-const APPEND_PART_BYTES: usize = 4 << 20;
-
 /// A failed read can take seconds, so the rest of a file counts as unreadable after this many.
 const FAILED_READS_MAX: usize = 64;
 
-/// A reusable staging buffer for direct I/O.
-pub struct AlignedBuffer {
-    bytes: Vec<u8>,
-    write_bytes_max: usize,
+/// The size of the parts in which a file is written, one at a time. See journal/disk-contention.md.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WriteSize {
+    /// Leaves a saturated device to the WAL, whose appends wait for all writes queued before them.
+    /// The bandwidth is only one part per latency of the device.
+    Small,
+    /// Limited only to bound the memory that staging takes.
+    Large,
 }
 
-impl Default for AlignedBuffer {
-    fn default() -> Self {
-        Self { bytes: Vec::new(), write_bytes_max: WRITE_PART_BYTES }
+impl WriteSize {
+    pub(crate) fn get_bytes(self) -> usize {
+        match self {
+            Self::Small => 128 << 10,
+            Self::Large => 4 << 20,
+        }
     }
+}
+
+/// A reusable staging buffer for direct I/O.
+#[derive(Default)]
+pub struct AlignedBuffer {
+    bytes: Vec<u8>,
 }
 
 impl AlignedBuffer {
-    /// Returns a buffer for writes that commits wait for.
-    pub fn for_appends() -> Self {
-        Self { bytes: Vec::new(), write_bytes_max: APPEND_PART_BYTES }
-    }
-
     /// Reads `length` bytes of the file `name`, rounded down to whole blocks.
     pub fn read_range(
         &mut self,
@@ -85,10 +86,20 @@ impl AlignedBuffer {
     pub fn write_parts(
         &mut self,
         file: &dyn DiskFile,
-        mut offset: u64,
+        offset: u64,
         parts: &[&[u8]],
     ) -> io::Result<()> {
-        let blocks = self.get_blocks(Self::get_padded_length(parts).min(self.write_bytes_max));
+        self.write_parts_with_size(file, offset, parts, WriteSize::Large)
+    }
+
+    pub fn write_parts_with_size(
+        &mut self,
+        file: &dyn DiskFile,
+        mut offset: u64,
+        parts: &[&[u8]],
+        write_size: WriteSize,
+    ) -> io::Result<()> {
+        let blocks = self.get_blocks(Self::get_padded_length(parts).min(write_size.get_bytes()));
         let mut filled = 0;
         for mut part in parts.iter().copied() {
             while !part.is_empty() {

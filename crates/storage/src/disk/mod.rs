@@ -6,7 +6,8 @@ mod os;
 use std::fmt::Debug;
 use std::io;
 
-pub(crate) use buffer::{AlignedBuffer, WRITE_PART_BYTES};
+pub(crate) use buffer::AlignedBuffer;
+pub use buffer::WriteSize;
 pub use os::OsDisk;
 
 /// The alignment of direct I/O. A power loss damages no block that was not being written.

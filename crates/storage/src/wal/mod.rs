@@ -190,7 +190,7 @@ impl Wal {
             current_file,
             position: log.end,
             gap_end: log.gap_end,
-            buffer: AlignedBuffer::for_appends(),
+            buffer: AlignedBuffer::default(),
         };
         Ok((wal, log.recovery))
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bursa_memory_storage::MemoryDisk;
 use bursa_storage::{
-    Disk, StorageError, Wal, WalOptions, WalRecord, read_file, read_file_with_correction,
-    remove_temporary_files, write_file, write_file_with_digest,
+    Disk, StorageError, Wal, WalOptions, WalRecord, WriteSize, read_file,
+    read_file_with_correction, remove_temporary_files, write_file, write_file_with_digest,
 };
 
 #[test]
@@ -19,7 +19,7 @@ fn payloads_round_trip_at_block_and_buffer_boundaries() {
 }
 
 #[test]
-fn a_file_is_written_in_parts_of_128_kib_and_an_append_at_once() {
+fn a_file_is_written_in_parts_of_128_kib_only_with_the_small_write_size() {
     let count_extra_writes = |write: &dyn Fn(Arc<MemoryDisk>, Vec<u8>)| {
         let [small, large] = [100 << 10, 2000 << 10].map(|length| {
             let disk = Arc::new(MemoryDisk::new());
@@ -28,7 +28,13 @@ fn a_file_is_written_in_parts_of_128_kib_and_an_append_at_once() {
         });
         large - small
     };
-    assert_eq!(count_extra_writes(&|disk, bytes| write_file(&*disk, "file", &bytes).unwrap()), 15);
+    assert_eq!(count_extra_writes(&|disk, bytes| write_file(&*disk, "file", &bytes).unwrap()), 0);
+    for (write_size, expected) in [(WriteSize::Small, 15), (WriteSize::Large, 0)] {
+        let write = |disk: Arc<MemoryDisk>, bytes: Vec<u8>| {
+            write_file_with_digest(&*disk, "file", &[&bytes], false, write_size).unwrap()
+        };
+        assert_eq!(count_extra_writes(&write), expected, "{write_size:?}");
+    }
     let append = |disk, bytes: Vec<u8>| {
         let record = WalRecord { group: 0, header: Vec::new(), body: bytes.into() };
         Wal::create(disk, WalOptions::default()).unwrap().append(&[record]).unwrap()
@@ -91,7 +97,7 @@ fn a_newer_format_is_refused_and_is_not_damage() {
 fn a_file_with_a_digest_survives_any_flipped_bit() {
     let (disk, payload) = (MemoryDisk::new(), [9; 1000]);
     for offset in 0..4096 {
-        write_file_with_digest(&disk, "file", &[&payload], false).unwrap();
+        write_file_with_digest(&disk, "file", &[&payload], false, WriteSize::Large).unwrap();
         assert_eq!(read_file(&disk, "file").unwrap(), payload);
         disk.corrupt_file("file", |bytes| bytes[offset] ^= 1 << (offset % 8)).unwrap();
         assert!(read_file(&disk, "file").unwrap_err().is_damage(), "offset {offset}");
@@ -104,7 +110,7 @@ fn a_digest_rejects_damage_that_has_the_checksum_of_one_flipped_bit() {
     // The generator polynomial of CRC-32 leaves the checksum unchanged at any offset.
     const GENERATOR: [u8; 5] = [0x41, 0x06, 0x71, 0xDB, 0x01];
     let disk = MemoryDisk::new();
-    write_file_with_digest(&disk, "file", &[&[9; 1000]], false).unwrap();
+    write_file_with_digest(&disk, "file", &[&[9; 1000]], false, WriteSize::Large).unwrap();
     let add_generator = |bytes: &mut [u8]| {
         bytes[500..].iter_mut().zip(GENERATOR).for_each(|(byte, mask)| *byte ^= mask)
     };

@@ -14,7 +14,7 @@ use crate::file::{PayloadBuffer, read_file};
 use crate::history::HistoryView;
 use crate::history::block::EncodedBlock;
 use crate::history::view::SegmentBlocks;
-use crate::{Disk, StorageError};
+use crate::{Disk, StorageError, WriteSize};
 
 thread_local! {
     /// About 10 MB. Fresh buffers would have the kernel zero as much for every segment.
@@ -27,6 +27,7 @@ pub struct SegmentWriter {
     shard: ShardId,
     number: u64,
     blocks: SegmentBlocks,
+    write_size: WriteSize,
 }
 
 #[derive(Default)]
@@ -43,6 +44,10 @@ struct PageWriter {
 }
 
 impl SegmentWriter {
+    pub fn with_write_size(self, write_size: WriteSize) -> Self {
+        Self { write_size, ..self }
+    }
+
     /// Writes the segment durably.
     pub fn write(self) -> Result<SegmentInfo, StorageError> {
         let blocks = self.blocks.iter().enumerate().map(|(index, block)| {
@@ -54,7 +59,7 @@ impl SegmentWriter {
             let name = info.get_file_name();
             match read_file(&*self.disk, &name).is_ok_and(|old| old == payload.get_payload()) {
                 true => self.disk.sync_directory()?,
-                false => payload.write_file(&*self.disk, &name)?,
+                false => payload.write_file(&*self.disk, &name, self.write_size)?,
             }
             // The old file may have been marked as damaged.
             remove_marker(&*self.disk, &name)?;
@@ -69,6 +74,7 @@ impl SegmentWriter {
             shard: view.shard,
             number: view.get_segment_count(),
             blocks: view.unwritten[0].clone(),
+            write_size: WriteSize::Large,
         }
     }
 }

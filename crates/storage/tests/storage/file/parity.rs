@@ -4,15 +4,21 @@ use std::ops::Range;
 
 use bursa_memory_storage::MemoryDisk;
 use bursa_storage::{
-    BLOCK_BYTES, StorageError, read_file_with_correction, stream_file, verify_file,
+    BLOCK_BYTES, StorageError, WriteSize, read_file_with_correction, stream_file, verify_file,
     write_file_with_digest,
 };
 
 /// Returns the payload, and the number of blocks of the file.
 fn write_payload(disk: &MemoryDisk, length: usize, has_parity: bool) -> (Vec<u8>, usize) {
     let payload = Vec::from_iter((0..length).map(|index| (index % 251 + 1) as u8));
-    write_file_with_digest(disk, "file", &Vec::from_iter(payload.chunks(5000)), has_parity)
-        .unwrap();
+    write_file_with_digest(
+        disk,
+        "file",
+        &Vec::from_iter(payload.chunks(5000)),
+        has_parity,
+        WriteSize::Small,
+    )
+    .unwrap();
     (payload, disk.get_used_bytes() as usize / BLOCK_BYTES)
 }
 
