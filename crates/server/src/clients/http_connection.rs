@@ -19,7 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
 use super::request_body::{BodyHeaders, RequestBody};
-use super::stream_budget::StreamBudget;
+use super::stream_budget::{StreamBudget, charge_response};
 use crate::connection_table::Connection;
 use crate::gated_future::GatedFuture;
 
@@ -82,11 +82,7 @@ pub async fn serve_http(
             if response.extensions().get::<ShedRead>().is_some() {
                 connection.has_shed_read.store(true, Ordering::Relaxed);
             }
-            let response = body_headers.mark_response(response);
-            match budget {
-                Some(budget) => budget.charge_response(response),
-                None => Ok(response),
-            }
+            charge_response(body_headers.mark_response(response), budget.as_ref())
         })
     });
     let wait_for_close = GatedFuture::new(async {

@@ -3,14 +3,16 @@
 //! The API charges large responses. A small one costs little over HTTP/1, but an HTTP/2 connection
 //! can leave one unread on each of its streams.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::response::Response;
 use bursa_api::CHARGED_RESPONSE_BYTES_MIN;
 use bursa_budget::{ConnectionMemory, MemoryClass, Reservation};
-use futures::FutureExt;
+use hyper::body::{Buf, Frame, SizeHint};
 
 /// The task, the state and the headers of a stream.
 const STREAM_BYTES: usize = 2 << 10;
@@ -30,9 +32,11 @@ pub struct StreamCharge {
     reservation: Option<Reservation>,
 }
 
-struct ChargedBody {
-    bytes: Bytes,
-    _charge: StreamCharge,
+/// A body or its bytes. The charge goes with the bytes, which the HTTP library keeps after it has
+/// dropped their body.
+pub struct Charged<T> {
+    content: T,
+    charge: Option<StreamCharge>,
 }
 
 impl StreamBudget {
@@ -51,21 +55,19 @@ impl StreamBudget {
         }
         Some(charge)
     }
+}
 
-    /// The charge goes with the bytes, which the HTTP library keeps after it has dropped their body.
-    /// An error resets the stream, since an error response would be left unread too.
-    pub fn charge_response(self: &Arc<Self>, response: Response) -> Result<Response, &'static str> {
-        let length = response.body().size_hint().exact().unwrap_or(0) as usize;
-        if !(1..CHARGED_RESPONSE_BYTES_MIN).contains(&length) {
-            return Ok(response);
-        }
-        let charge = self.charge_stream(length).ok_or("no memory is free for unread responses")?;
-        Ok(response.map(|body| {
-            let bytes = axum::body::to_bytes(body, length).now_or_never().and_then(Result::ok);
-            let bytes = bytes.expect("a body of known length is in memory");
-            Body::from(Bytes::from_owner(ChargedBody { bytes, _charge: charge }))
-        }))
-    }
+/// `budget` is present over HTTP/2. An error resets the stream, since an error response would be left
+/// unread too.
+pub fn charge_response(
+    response: Response,
+    budget: Option<&Arc<StreamBudget>>,
+) -> Result<Response<Charged<Body>>, &'static str> {
+    let length = response.body().size_hint().exact().unwrap_or(0) as usize;
+    let charge = (budget.filter(|_| (1..CHARGED_RESPONSE_BYTES_MIN).contains(&length)))
+        .map(|budget| budget.charge_stream(length).ok_or("no memory is free for unread responses"))
+        .transpose()?;
+    Ok(response.map(|content| Charged { content, charge }))
 }
 
 impl Drop for StreamCharge {
@@ -77,8 +79,39 @@ impl Drop for StreamCharge {
     }
 }
 
-impl AsRef<[u8]> for ChargedBody {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
+impl HttpBody for Charged<Body> {
+    type Data = Charged<Bytes>;
+    type Error = axum::Error;
+
+    /// A body of known length is in memory, and has one frame.
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Self::Data>, Self::Error>>> {
+        let Self { content, charge } = &mut *self;
+        let add_charge = |content| Charged { content, charge: charge.take() };
+        Pin::new(content).poll_frame(context).map_ok(|frame| frame.map_data(add_charge))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.content.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.content.size_hint()
+    }
+}
+
+impl Buf for Charged<Bytes> {
+    fn remaining(&self) -> usize {
+        self.content.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.content
+    }
+
+    fn advance(&mut self, byte_count: usize) {
+        self.content.advance(byte_count);
     }
 }
