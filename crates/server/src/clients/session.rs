@@ -318,6 +318,10 @@ impl Session {
         if !is_large {
             return self.sessions.dispatch_request(request);
         }
+        if let Some(reservation) = memory.try_reserve(MemoryClass::Page, cost.page_bytes) {
+            request.responder.permit.reservation.merge(reservation);
+            return self.sessions.dispatch_request(request);
+        }
         // The connection's other requests do not wait with this one.
         let sessions = Arc::clone(&self.sessions);
         tokio::spawn(async move {
