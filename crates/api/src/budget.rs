@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::http::header::CONTENT_TYPE;
-use axum::http::{Extensions, HeaderValue, Method};
+use axum::http::{Extensions, Method};
 use axum::response::{IntoResponse, Response};
 use bursa_budget::{ConnectionMemory, Encoders, MemoryClass, Reservation};
 use bursa_protocol::{Event, RecordKind, Reference};
@@ -13,6 +12,7 @@ use http_body::Body as _;
 use serde::Serialize;
 
 use crate::Problem;
+use crate::json::create_json_response;
 
 /// A smaller response counts as one of the connection's fixed buffers. Over HTTP/2, the server charges it.
 pub const CHARGED_RESPONSE_BYTES_MIN: usize = 16 << 10;
@@ -29,6 +29,9 @@ const ESCAPE_BYTES: usize = 5;
 /// A longer page reserves its memory only once it is known to have more records than this. Readers
 /// that are caught up, or whose shard has no leader, then hold little.
 const SHORT_PAGE_LENGTH: u32 = 1024;
+
+/// Such a page does not wait for the encoders.
+const TINY_PAGE_BYTES_MAX: usize = 128 * RECORD_BYTES;
 
 /// The records of a page, with the memory that they and their encoding may take.
 pub(crate) struct ReservedPage<T> {
@@ -152,17 +155,26 @@ impl<T: Send + 'static> ReservedPage<T> {
         encoders: &Encoders,
         encode: impl FnOnce(T, &mut Vec<u8>) + Send + 'static,
     ) -> Bytes {
-        let Self { content, mut reservation } = self;
-        let capacity = reservation.get_bytes();
+        let (bytes, reservation) = self.encode_content(encoders, encode).await;
+        wrap_page(bytes, reservation)
+    }
+
+    async fn encode_content(
+        self,
+        encoders: &Encoders,
+        encode: impl FnOnce(T, &mut Vec<u8>) + Send + 'static,
+    ) -> (Vec<u8>, Reservation) {
+        let Self { content, reservation } = self;
+        let is_tiny = reservation.get_bytes() <= TINY_PAGE_BYTES_MAX;
+        // Most pages take under half of their reservation, and to shrink by more would copy them.
+        let capacity = reservation.get_bytes() >> u32::from(is_tiny);
         let job = move || {
             let mut bytes = Vec::with_capacity(capacity);
             encode(content, &mut bytes);
             bytes.shrink_to_fit();
-            reservation.resize(bytes.capacity());
-            ChargedBytes::wrap(bytes, reservation)
+            (bytes, reservation)
         };
-        // A tiny page must not wait for the encoders.
-        if capacity <= 128 * RECORD_BYTES { job() } else { Box::pin(encoders.run_job(job)).await }
+        if is_tiny { job() } else { Box::pin(encoders.run_job(job)).await }
     }
 
     pub async fn encode_json<View: Serialize>(
@@ -182,15 +194,19 @@ impl<T: Send + 'static> ReservedPage<T> {
         encoders: &Encoders,
         encode: impl FnOnce(T, &mut Vec<u8>) + Send + 'static,
     ) -> Response {
-        let body = self.encode_bytes(encoders, encode).await;
-        let needs_marker = body.len() >= CHARGED_RESPONSE_BYTES_MIN;
-        let mut response = Response::new(body.into());
-        response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        if needs_marker {
-            response.extensions_mut().insert(Charged);
+        let (bytes, reservation) = self.encode_content(encoders, encode).await;
+        if bytes.len() < CHARGED_RESPONSE_BYTES_MIN {
+            return create_json_response(bytes);
         }
+        let mut response = create_json_response(wrap_page(bytes, reservation));
+        response.extensions_mut().insert(Charged);
         response
     }
+}
+
+fn wrap_page(bytes: Vec<u8>, mut reservation: Reservation) -> Bytes {
+    reservation.resize(bytes.capacity());
+    ChargedBytes::wrap(bytes, reservation)
 }
 
 /// Charges a complete body until it is sent. Only the answer to a `GET` can be refused instead,

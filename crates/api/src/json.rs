@@ -3,11 +3,21 @@
 use std::fmt;
 use std::marker::PhantomData;
 
+use axum::body::Body;
+use axum::http::HeaderValue;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Response;
 use bursa_protocol::{BATCH_LENGTH_MAX, parse_digits};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
+
+pub(crate) fn create_json_response(body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response
+}
 
 /// An amount in minor units, as a decimal string. JSON numbers lose precision above 2^53 in many
 /// parsers.

@@ -286,8 +286,9 @@ fn create_foreign_error(resource: &str) -> ClientError {
 }
 
 fn compute_checksum(values: impl IntoIterator<Item = u64>) -> u64 {
-    let bytes: Vec<u8> = values.into_iter().flat_map(u64::to_le_bytes).collect();
-    crc32fast::hash(&bytes).into()
+    let mut hasher = crc32fast::Hasher::new();
+    values.into_iter().for_each(|value| hasher.update(&value.to_le_bytes()));
+    hasher.finalize().into()
 }
 
 /// A cursor carries a balance, which would be wrong for another period.
@@ -298,7 +299,7 @@ fn get_statement_owner(account: AccountId, period: Period) -> u64 {
 
 /// `owner` is the shard or the statement. The number of `fields` tells the two apart.
 fn encode_cursor(owner: u64, fields: &[u64]) -> String {
-    let checksum = compute_checksum([&[owner], fields].concat());
+    let checksum = compute_checksum([owner].iter().chain(fields).copied());
     let mut text = String::with_capacity(17 * (fields.len() + 1));
     let mut write_text = || {
         fields.iter().try_for_each(|field| write!(text, "{field:x}_"))?;

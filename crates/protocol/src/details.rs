@@ -153,6 +153,7 @@ impl Details {
         self.first_payer.unwrap_or(from)
     }
 
+    #[inline]
     pub const fn get_memo(&self) -> Memo {
         Memo { reference: self.reference, code: self.code }
     }
@@ -169,6 +170,7 @@ impl Details {
 }
 
 impl Memo {
+    #[inline]
     pub const fn is_empty(&self) -> bool {
         self.reference.is_none() && self.code.is_none()
     }
@@ -179,8 +181,9 @@ impl Memo {
     }
 
     /// Whether `other` has each field that is present here.
+    #[inline]
     pub fn is_subset_of(&self, other: Self) -> bool {
-        self.with_defaults(other) == other
+        self.is_empty() || self.with_defaults(other) == other
     }
 }
 
