@@ -134,6 +134,7 @@ impl<'a> Input<'a> for &'a [u8] {
 }
 
 /// Decodes one value from the start of `input` and advances `input` past it.
+#[inline]
 pub fn take_value<'a, T: Deserialize<'a>>(input: &mut impl Input<'a>) -> Result<T, DecodeError> {
     input.take_value().map_err(|error| DecodeError(error.to_string()))
 }

@@ -54,6 +54,9 @@ struct Input {
     offset: usize,
     /// Of the group at `offset`.
     next_account: Option<AccountId>,
+    /// Where that group's `older_segments` are in `chunk`. Its rows precede them.
+    segment_offsets: Range<usize>,
+    row_bytes: usize,
 }
 
 enum InputSource {
@@ -142,11 +145,22 @@ impl Build {
                 self.writer.sync()?;
                 return Ok(BuildProgress::Unfinished(Box::new(self)));
             }
+            let has_account = |input: &&mut Input| input.next_account == Some(account);
+            let mut inputs = self.inputs.iter_mut().filter(has_account);
+            // Most groups of a large run get no new row.
+            if let (Some(input), None) = (inputs.next(), inputs.next())
+                && matches!(&input.source, InputSource::Run { prefix, .. } if prefix.is_whole())
+            {
+                let group = &input.chunk[input.offset..input.segment_offsets.end];
+                self.writer.add_group(account, |output| output.extend_from_slice(group))?;
+                input.find_next_account(view)?;
+                continue;
+            }
             let mut row_count = 0;
-            for input in self.inputs.iter_mut().filter(|it| it.next_account == Some(account)) {
+            for input in self.inputs.iter_mut().filter(has_account) {
                 let end_segment = input.get_end_segment();
                 let end_index = view.layout.get_first_index(end_segment, 0);
-                let group = input.take_group();
+                let group = input.get_group(account);
                 for row in split_rows(group.rows).filter(|row| row.get_event_index() < end_index) {
                     // A row after an omitted event would hide that event.
                     if row_count < limits.row_count_max && older_segments.is_empty() {
@@ -164,7 +178,8 @@ impl Build {
             }
             if row_count > 0 || !older_segments.is_empty() {
                 let older_segments = older_segments.take_encoded(limits.range_count_max);
-                self.writer.add_group(Group { account, rows: &rows, older_segments })?;
+                let group = Group { account, rows: &rows, older_segments };
+                self.writer.add_group(account, |output| group.encode(output))?;
                 rows.clear();
             }
         }
@@ -174,7 +189,8 @@ impl Build {
 
 impl Input {
     fn new(source: InputSource, view: &HistoryView) -> Result<Self, StorageError> {
-        let mut input = Self { source, chunk: Vec::new(), offset: 0, next_account: None };
+        let (chunk, offset, next_account, segment_offsets, row_bytes) = Default::default();
+        let mut input = Self { source, chunk, offset, next_account, segment_offsets, row_bytes };
         input.find_next_account(view).map(|()| input)
     }
 
@@ -186,14 +202,16 @@ impl Input {
         }
     }
 
-    fn take_group(&mut self) -> Group<'_> {
-        let mut rest = &self.chunk[self.offset..];
-        let group = Group::take(&mut rest).expect("`next_account` has a group");
-        self.offset = self.chunk.len() - rest.len();
-        group
+    /// `account` must be `next_account`.
+    fn get_group(&self, account: AccountId) -> Group<'_> {
+        let Range { start, end } = self.segment_offsets;
+        let rows = &self.chunk[start - self.row_bytes..start];
+        Group { account, rows, older_segments: &self.chunk[start..end] }
     }
 
+    /// Advances to the next group.
     fn find_next_account(&mut self, view: &HistoryView) -> Result<(), StorageError> {
+        self.offset = self.segment_offsets.end;
         if self.offset == self.chunk.len() {
             self.offset = 0;
             match &mut self.source {
@@ -206,7 +224,12 @@ impl Input {
                 }
             }
         }
-        self.next_account = Group::take(&mut &self.chunk[self.offset..]).map(|group| group.account);
+        let mut rest = &self.chunk[self.offset..];
+        let group = Group::take(&mut rest);
+        let end = self.chunk.len() - rest.len();
+        self.next_account = group.map(|group| group.account);
+        self.segment_offsets = end - group.map_or(0, |group| group.older_segments.len())..end;
+        self.row_bytes = group.map_or(0, |group| group.rows.len());
         Ok(())
     }
 }

@@ -205,9 +205,13 @@ impl RunWriter {
     }
 
     /// The accounts must ascend.
-    pub fn add_group(&mut self, group: Group) -> Result<(), StorageError> {
-        let (_, start) = *self.open_page.get_or_insert((group.account, self.unwritten.len()));
-        group.encode(&mut self.unwritten);
+    pub fn add_group(
+        &mut self,
+        account: AccountId,
+        encode_group: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), StorageError> {
+        let (_, start) = *self.open_page.get_or_insert((account, self.unwritten.len()));
+        encode_group(&mut self.unwritten);
         if self.unwritten.len() - start >= PAGE_BYTES_MIN {
             self.close_page();
             if self.unwritten.len() >= WRITE_BYTES {
