@@ -38,6 +38,8 @@ pub struct Session {
     driver: h2::client::Connection<MemoryStream, Bytes>,
     buffers: Rc<RefCell<StreamBuffers>>,
     streams: Slab<Stream>,
+    /// No stream has an earlier deadline.
+    earliest_deadline: Duration,
     /// By the keys of `streams`. Each adds its key to `woken_keys`.
     wakers: Vec<Waker>,
     woken_keys: Arc<Mutex<Vec<usize>>>,
@@ -88,6 +90,7 @@ impl Session {
             driver,
             buffers,
             streams,
+            earliest_deadline: Duration::MAX,
             wakers,
             woken_keys,
             stream_count_max,
@@ -117,6 +120,7 @@ impl Session {
             self.is_closing = true;
             return on_end(ticket, None);
         };
+        self.earliest_deadline = self.earliest_deadline.min(ticket.deadline);
         let key = self.streams.insert(Stream { ticket, stage: Stage::Head(response) });
         if key == self.wakers.len() {
             let woken_keys = Arc::clone(&self.woken_keys);
@@ -151,6 +155,9 @@ impl Session {
         output: &mut Vec<u8>,
         on_end: &mut impl OnEnd,
     ) -> anyhow::Result<()> {
+        if now < self.earliest_deadline {
+            return Ok(());
+        }
         let stream_count = self.streams.len();
         self.streams.retain(|_, stream| {
             let is_open = stream.ticket.deadline > now;
@@ -159,6 +166,8 @@ impl Session {
             }
             is_open
         });
+        let deadlines = self.streams.iter().map(|(_, stream)| stream.ticket.deadline);
+        self.earliest_deadline = deadlines.min().unwrap_or(Duration::MAX);
         if self.streams.len() == stream_count { Ok(()) } else { self.poll_driver(output) }
     }
 
