@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use axum::Json;
+use axum::body::Body;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bursa_client::ClientError;
@@ -165,8 +165,15 @@ impl From<RequestError> for Problem {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
+        self.create_response(serde_json::to_vec(&self).expect("a problem is valid JSON").into())
+    }
+}
+
+impl Problem {
+    /// `body` must be the problem as JSON.
+    pub(crate) fn create_response(&self, body: Body) -> Response {
         let status = StatusCode::from_u16(self.status).expect("status came from a StatusCode");
-        let mut response = (status, Json(self)).into_response();
+        let mut response = (status, body).into_response();
         let mut set_header = |name, value| {
             response.headers_mut().insert(name, HeaderValue::from_static(value));
         };

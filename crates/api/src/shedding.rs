@@ -1,79 +1,72 @@
-//! Feeds a thread's [`LoadShedder`] with the thread's queueing delay and the latency of its reads.
+//! Feeds a thread's [`LoadShedder`] with the delays of its requests and the latency of its reads.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bursa_budget::ConnectionMemory;
-use bursa_gateway::{LoadShedder, RequestClass, SAMPLE_INTERVAL};
+use bursa_gateway::{Backlog, LoadShedder, RequestClass, ShedCause};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-use crate::Problem;
+/// The connection of each `memory` must have just presented the request's token.
+pub(crate) struct ThreadShedder {
+    origin: Instant,
+    shedder: Mutex<LoadShedder>,
+}
 
-/// Empty while the thread is idle, so that no timer wakes it.
-#[derive(Default)]
-pub(crate) struct ThreadShedder(Mutex<Option<LoadShedder>>);
-
-/// An extension of the response to a read that the thread has refused.
+/// An extension of the response to a read that was refused in favor of other tokens.
 #[derive(Clone)]
 pub struct ShedRead;
 
 /// Records the latency of a read when it is dropped.
 pub(crate) struct ReadPermit {
-    shedder: Arc<ThreadShedder>,
-    admitted_at: Instant,
+    thread: Arc<ThreadShedder>,
+    token: u64,
+    delay: Duration,
+    admitted_at: Duration,
 }
 
 impl ThreadShedder {
     pub fn new() -> Arc<Self> {
-        Arc::default()
+        Arc::new(Self { origin: Instant::now(), shedder: Mutex::default() })
     }
 
-    /// The connection of `memory` must have just presented the request's token.
+    /// Returns the time of the admission.
     pub fn admit_request(
-        self: &Arc<Self>,
+        &self,
         class: RequestClass,
         memory: &ConnectionMemory,
-    ) -> Result<(), Problem> {
-        let mut shedder = self.0.lock();
-        let shedder = shedder.get_or_insert_with(|| {
-            tokio::spawn(Arc::clone(self).sample_delays(Instant::now()));
-            LoadShedder::default()
-        });
-        match shedder.admit_request(class, memory.get_client().unwrap_or_default()) {
-            true => Ok(()),
-            false => Err(Problem::unavailable("the node is overloaded")),
-        }
+    ) -> Result<Duration, ShedCause> {
+        let (token, now) = (get_token(memory), self.origin.elapsed());
+        let mut shedder = self.shedder.lock();
+        let backlog =
+            Backlog { delay: memory.turns.get_delay(), is_crowded: memory.turns.is_crowded() };
+        let result = shedder.admit_request(class, token, backlog, now);
+        memory.turns.set_excess(shedder.has_excess(token));
+        result.map(|()| now)
     }
 
-    pub fn admit_read(self: &Arc<Self>, memory: &ConnectionMemory) -> Result<ReadPermit, Problem> {
-        self.admit_request(RequestClass::Read, memory)?;
-        Ok(ReadPermit { shedder: Arc::clone(self), admitted_at: Instant::now() })
+    pub fn admit_read(
+        self: &Arc<Self>,
+        memory: &ConnectionMemory,
+    ) -> Result<ReadPermit, ShedCause> {
+        let admitted_at = self.admit_request(RequestClass::Read, memory)?;
+        let (token, delay) = (get_token(memory), memory.turns.get_delay());
+        Ok(ReadPermit { thread: Arc::clone(self), token, delay, admitted_at })
     }
 
-    pub fn has_standing_queue(&self) -> bool {
-        self.0.lock().as_ref().is_some_and(LoadShedder::has_standing_queue)
+    pub fn has_standing_queue(&self, memory: &ConnectionMemory) -> bool {
+        self.shedder.lock().has_standing_queue(get_token(memory))
     }
+}
 
-    /// A task that a timer wakes runs after every connection that was ready before it.
-    async fn sample_delays(self: Arc<Self>, origin: Instant) {
-        loop {
-            let due = Instant::now() + SAMPLE_INTERVAL;
-            sleep_until(due).await;
-            let is_idle = |shedder: &mut LoadShedder| {
-                shedder.record_delay(due.elapsed(), origin.elapsed());
-                shedder.is_idle()
-            };
-            if self.0.lock().take_if(is_idle).is_some() {
-                return;
-            }
-        }
-    }
+fn get_token(memory: &ConnectionMemory) -> u64 {
+    memory.get_client().unwrap_or_default()
 }
 
 impl Drop for ReadPermit {
     fn drop(&mut self) {
-        if let Some(shedder) = &mut *self.shedder.0.lock() {
-            shedder.record_read_latency(self.admitted_at.elapsed());
-        }
+        let latency = self.thread.origin.elapsed() - self.admitted_at;
+        self.thread.shedder.lock().record_read_latency(self.token, self.delay, latency);
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::{FairQueue, StallTimer};
+use crate::{FairQueue, StallTimer, TurnState};
 
 /// A connection leaves this many times its own bytes free, up to a quarter of the capacity.
 const HEADROOM_FACTOR: usize = 64;
@@ -62,6 +62,7 @@ pub struct ConnectionMemory {
     held_bytes: AtomicUsize,
     waiter_slots: Semaphore,
     client: AtomicU64,
+    pub turns: TurnState,
     pub upload: StallTimer,
     pub download: StallTimer,
 }
@@ -103,6 +104,7 @@ impl MemoryBudget {
             held_bytes: AtomicUsize::new(0),
             waiter_slots: Semaphore::new(WAITERS_PER_CONNECTION_MAX),
             client: AtomicU64::new(ANONYMOUS_CLIENT),
+            turns: TurnState::default(),
             upload: StallTimer::default(),
             download: StallTimer::default(),
         })

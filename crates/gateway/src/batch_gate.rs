@@ -16,6 +16,10 @@ const UNSATURATED_LIMIT_MIN: f64 = 16.0;
 /// Each wasted batch lowers the limit by one, so it settles where one in 17 is wasted.
 const GROWTH_PER_ANSWER: f64 = 1.0 / 16.0;
 
+/// This long after the last wasted batch, the limit doubles per round trip. At the slow growth, the
+/// limit that one failover leaves would starve a steady stream of batches for minutes.
+const RECOVERY_DELAY: Duration = Duration::from_secs(1);
+
 /// The limit is lifted this long after the last wasted batch, once no batch waits.
 const LIMIT_DURATION: Duration = Duration::from_secs(2);
 
@@ -88,8 +92,8 @@ impl<Waiter> BatchGate<Waiter> {
             let limit = self.limit.map_or(f64::INFINITY, |(limit, _)| limit);
             let limit_min = if is_saturated { 1.0 } else { UNSATURATED_LIMIT_MIN.min(limit + 1.0) };
             self.limit = Some(((limit - 1.0).min(self.open_count as f64).max(limit_min), now));
-        } else if let Some((limit, _)) = &mut self.limit {
-            *limit += GROWTH_PER_ANSWER;
+        } else if let Some((limit, wasted_at)) = &mut self.limit {
+            *limit += if now > *wasted_at + RECOVERY_DELAY { 1.0 } else { GROWTH_PER_ANSWER };
         }
     }
 }

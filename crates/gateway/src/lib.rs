@@ -5,10 +5,12 @@ mod batch_gate;
 mod load_shedder;
 mod poll_schedule;
 mod read_batcher;
+mod turn_queue;
 
 pub use batch_gate::{BATCH_WAIT_TIMEOUT, BatchEnd, BatchGate};
-pub use load_shedder::{LoadShedder, RequestClass, SAMPLE_INTERVAL};
+pub use load_shedder::{Backlog, LoadShedder, RequestClass, ShedCause};
 pub use poll_schedule::PollSchedule;
 pub use read_batcher::{
     OutgoingBatch, READ_ATTEMPT_COUNT_MAX, ReadBatcher, ReadRoute, is_batchable,
 };
+pub use turn_queue::TurnQueue;

@@ -1,48 +1,62 @@
-//! Refuses requests while a thread is overloaded (journal/edge-overload.md), in this order: the reads
-//! by which tokens exceed their usual rates, the other reads, and then the writes likewise.
+//! Decides which HTTP requests a thread refuses (journal/edge-overload.md).
+//!
+//! The [`TurnQueue`](crate::TurnQueue) makes a token that overloads the thread wait by itself, and
+//! [`DelayLimit`]s bound that wait: first by refusing its reads, and then its small writes. No turn
+//! protects the replicas or the other threads, so a token's reads beyond its usual rate also yield
+//! while the requests of the other tokens are slow.
 
-mod rate_limiter;
+mod delay_limit;
 #[cfg(test)]
 mod tests;
+mod token_rate;
 
 use std::time::Duration;
 
-use self::rate_limiter::RateLimiter;
+use foldhash::HashMap;
 
-/// The time from one call of [`LoadShedder::record_delay`] until the next is due.
-pub const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+use self::delay_limit::DelayLimit;
+use self::token_rate::{ExcessLimit, TokenRate};
 
-/// The lowest delay of an interval counts, since a burst or a stall drains by itself.
+/// Every rate is in requests per token and interval.
 const INTERVAL: Duration = Duration::from_millis(50);
 
-const READ_DELAY_MAX: Duration = Duration::from_millis(10);
-/// A refused read misses every deadline, so the usual ones are refused only to protect the writes.
-const USUAL_READ_DELAY_MAX: Duration = Duration::from_millis(40);
-const WRITE_DELAY_MAX: Duration = Duration::from_millis(60);
+/// A longer interval counts as this many, so that the usual rates outlast the time for which a load
+/// balancer ejects a node.
+const INTERVAL_COUNT_MAX: f64 = 10.0;
 
-/// The further decreases of the reads in an interval whose delay is long and growing.
-const LONG_QUEUE_STEP_COUNT: u32 = 3;
+/// A request that has waited longer for its turn is late.
+const READ_DELAY_MAX: Duration = Duration::from_millis(40);
+/// A shed write is resent, so serving it costs less, unless its client would time out.
+const WRITE_DELAY_MAX: Duration = Duration::from_millis(300);
 
-/// No limit rises while the delay or the latency grows by more per interval.
+/// The consecutive intervals of late requests before any is refused. The queue of a stall drains
+/// sooner, and the writes wait for the effect of refusing the reads.
+const READ_ONSET_INTERVAL_COUNT: u32 = 10;
+const WRITE_ONSET_INTERVAL_COUNT: u32 = 20;
+
+/// Reads are also late while nearly all of their token's took this long after their admission. The
+/// queue is then in the replicas, whereas a dead shard or node delays only a part of them.
+const READ_LATENCY_MAX: Duration = Duration::from_millis(250);
+
+/// Refusing fewer would not relieve a thread, whose delay then has another cause. The tokens that
+/// are refused share it.
+const ADMITTED_RATE_MIN: u32 = 64;
+
+/// A request is slow if it takes this much longer than usual.
+const SLOW_MARGIN: Duration = Duration::from_millis(25);
+
+/// The tail of the reads misses its deadline long before their median rises by the margin.
+const TAIL_DIVISOR: u32 = 8;
+
+/// The excess gets no higher limit while the latency grows by more per interval.
 const GROWTH_MAX: Duration = Duration::from_millis(1);
 
-/// A read is slow if it takes this much longer than usual. That reveals the queues of other threads
-/// and nodes, but also a fault, so slow reads never limit a token's usual rate.
-const SLOW_READ_MARGIN: Duration = Duration::from_millis(25);
+/// The time constants of the usual rates and latency in intervals, without and with a limit in force.
+const AVERAGING_INTERVAL_COUNT: f64 = 80.0;
+const LIMITED_AVERAGING_INTERVAL_COUNT: f64 = 1200.0;
 
-/// Reads count as slow if more than one in this many is. Their tail misses its deadline long before
-/// their median rises by the margin.
-const SLOW_READ_DIVISOR: u32 = 8;
-
-/// The time constants of the usual rates and latency, without and with a limit in force.
-const AVERAGING_TIME: Duration = Duration::from_secs(4);
-const LIMITED_AVERAGING_TIME: Duration = Duration::from_secs(60);
-
-/// The averages are unreliable until this long after the first request.
-const WARMUP_TIME: Duration = Duration::from_secs(1);
-
-/// The usual rates must outlast the time for which a load balancer ejects an overloaded node.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The averages are unreliable until this many intervals have passed.
+const WARMUP_INTERVAL_COUNT: f64 = 20.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RequestClass {
@@ -52,143 +66,183 @@ pub enum RequestClass {
     LargeBatch,
 }
 
+/// The state of a request's connection.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    /// How long it has waited for its turn.
+    pub delay: Duration,
+    /// Most of its streams are open, so the queue is in the client, where no delay shows it.
+    pub is_crowded: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ShedCause {
+    /// The read exceeds its token's usual rate, and the requests of other tokens are slow.
+    Excess,
+    /// The token has a standing queue.
+    Delay,
+}
+
 /// Every time counts from its creation.
 #[derive(Debug, Default)]
 pub struct LoadShedder {
-    reads: RateLimiter,
-    writes: RateLimiter,
-    interval: IntervalSamples,
+    tokens: HashMap<u64, TokenState>,
+    excess_limit: ExcessLimit,
+    /// Of the tokens that are within their usual rates.
+    samples: LatencySamples,
     interval_start: Duration,
-    last_sample: Duration,
-    last_request: Duration,
-    /// The lowest delay of the last complete interval.
-    standing_delay: Duration,
-    /// Of the reads of that interval.
+    elapsed_interval_count: f64,
+    /// The tokens that had a [`DelayLimit`] in force at the end of the last interval.
+    delayed_token_count: u32,
+    /// Of the reads of the last interval, with their delays.
     mean_latency: Option<Duration>,
     usual_latency: Duration,
 }
 
 #[derive(Debug, Default)]
-struct IntervalSamples {
+struct TokenState {
+    rate: TokenRate,
+    reads: DelayLimit,
+    writes: DelayLimit,
+    /// In the current interval.
     lowest_delay: Option<Duration>,
-    has_large_batch: bool,
+    answered_count: u32,
+    timely_count: u32,
+    /// In the last interval that had requests, or answers.
+    has_standing_queue: bool,
+    has_late_answers: bool,
+    has_recent_writes: bool,
+}
+
+#[derive(Debug, Default)]
+struct LatencySamples {
+    request_count: u32,
+    slow_count: u32,
     read_count: u32,
-    slow_read_count: u32,
     /// A slow read adds only the threshold, so that a fault has little weight.
     latency_sum: Duration,
 }
 
 impl LoadShedder {
-    /// `token` identifies the request's token.
-    pub fn admit_request(&mut self, class: RequestClass, token: u64) -> bool {
-        self.last_request = self.last_sample;
-        match class {
-            RequestClass::Read => self.reads.admit_request(token),
-            RequestClass::Write => self.writes.admit_request(token),
-            RequestClass::LargeBatch => {
-                self.interval.has_large_batch = true;
-                true
-            }
-        }
-    }
-
-    /// Whether it can be dropped.
-    pub fn is_idle(&self) -> bool {
-        self.last_sample > self.last_request + IDLE_TIMEOUT
-    }
-
-    pub fn has_standing_queue(&self) -> bool {
-        self.standing_delay > READ_DELAY_MAX
-    }
-
-    /// Records the time from a read's admission until it was answered or abandoned.
-    pub fn record_read_latency(&mut self, latency: Duration) {
-        let threshold = self.usual_latency + SLOW_READ_MARGIN;
-        self.interval.read_count += 1;
-        self.interval.slow_read_count += u32::from(latency > threshold);
-        self.interval.latency_sum += latency.min(threshold);
-    }
-
-    /// Takes a sample of how long a task that became runnable has waited for the thread.
-    pub fn record_delay(&mut self, delay: Duration, now: Duration) {
-        let elapsed = now - std::mem::replace(&mut self.last_sample, now);
-        for limiter in [&mut self.reads, &mut self.writes] {
-            limiter.add_credit(elapsed.div_duration_f64(INTERVAL));
-        }
-        let lowest_delay = self.interval.lowest_delay.map_or(delay, |lowest| lowest.min(delay));
-        self.interval.lowest_delay = Some(lowest_delay);
+    pub fn admit_request(
+        &mut self,
+        class: RequestClass,
+        token: u64,
+        Backlog { delay, is_crowded }: Backlog,
+        now: Duration,
+    ) -> Result<(), ShedCause> {
         if now >= self.interval_start + INTERVAL {
-            self.finish_interval(lowest_delay, now);
+            self.finish_interval(now);
+        }
+        let state = self.tokens.entry(token).or_default();
+        state.lowest_delay = Some(state.lowest_delay.map_or(delay, |lowest| lowest.min(delay)));
+        state.rate.count_request();
+        if class != RequestClass::Read && !state.rate.has_excess() {
+            self.samples.request_count += 1;
+            self.samples.slow_count += u32::from(delay > SLOW_MARGIN);
+        }
+        let count_min = ADMITTED_RATE_MIN.div_ceil(self.delayed_token_count.max(1));
+        let is_admitted = match class {
+            RequestClass::Read if !state.rate.admit_read(&self.excess_limit, now) => {
+                return Err(ShedCause::Excess);
+            }
+            RequestClass::Read => {
+                // A client that only reads fills its streams in order to read as fast as it can.
+                let blocks_writes = is_crowded && state.has_recent_writes;
+                let is_late = delay > READ_DELAY_MAX || state.has_late_answers || blocks_writes;
+                state.reads.admit_request(is_late, count_min)
+            }
+            RequestClass::Write => state.writes.admit_request(delay > WRITE_DELAY_MAX, count_min),
+            RequestClass::LargeBatch => true,
+        };
+        if is_admitted { Ok(()) } else { Err(ShedCause::Delay) }
+    }
+
+    /// Whether `token` is far above its usual rate.
+    pub fn has_excess(&self, token: u64) -> bool {
+        self.tokens.get(&token).is_some_and(|state| state.rate.has_excess())
+    }
+
+    /// Whether every recent request of `token` has waited for as long as a late read.
+    pub fn has_standing_queue(&self, token: u64) -> bool {
+        self.tokens.get(&token).is_some_and(|state| state.has_standing_queue)
+    }
+
+    /// `latency` is the time from the read's admission until it was answered or abandoned, and `delay`
+    /// is that of its admission.
+    pub fn record_read_latency(&mut self, token: u64, delay: Duration, latency: Duration) {
+        let Some(state) = self.tokens.get_mut(&token) else { return };
+        state.answered_count += 1;
+        state.timely_count += u32::from(latency <= READ_LATENCY_MAX);
+        if !state.rate.has_excess() {
+            let threshold = self.usual_latency + SLOW_MARGIN;
+            self.samples.request_count += 1;
+            self.samples.slow_count += u32::from(delay + latency > threshold);
+            self.samples.read_count += 1;
+            self.samples.latency_sum += threshold.min(delay + latency);
         }
     }
 
-    fn finish_interval(&mut self, delay: Duration, now: Duration) {
-        let samples = std::mem::take(&mut self.interval);
+    fn finish_interval(&mut self, now: Duration) {
         let duration = now - std::mem::replace(&mut self.interval_start, now);
+        let interval_count = duration.div_duration_f64(INTERVAL).min(INTERVAL_COUNT_MAX);
+        self.elapsed_interval_count += interval_count;
+        let is_warmup = self.elapsed_interval_count < WARMUP_INTERVAL_COUNT;
+        let averaging_count = match self.excess_limit.is_in_force() {
+            true => LIMITED_AVERAGING_INTERVAL_COUNT,
+            false => AVERAGING_INTERVAL_COUNT,
+        };
+        let weight = interval_count / averaging_count.min(self.elapsed_interval_count);
+
+        // Refusing the excess of a sole token would favor no other.
+        let allows_any_rate = is_warmup || self.tokens.len() == 1;
+        self.tokens.retain(|_, state| {
+            let has_request = state.finish_interval();
+            state.rate.finish_interval(interval_count, allows_any_rate);
+            if !state.is_delayed() {
+                state.rate.update_usual_rate(&self.excess_limit, weight);
+            }
+            has_request || state.rate.has_usual_rate()
+        });
+        self.delayed_token_count = self.tokens.values().filter(|it| it.is_delayed()).count() as u32;
+
+        let samples = std::mem::take(&mut self.samples);
         let latency = samples.latency_sum.checked_div(samples.read_count);
-        let previous_delay = std::mem::replace(&mut self.standing_delay, delay);
         let previous_latency = std::mem::replace(&mut self.mean_latency, latency);
-        // A queue that has lost a quarter within one interval needs no further refusals.
-        let is_draining = delay < previous_delay * 3 / 4;
-        // A limit that rose until the threshold would by then be far above the capacity.
-        let is_delay_growing = delay > previous_delay + GROWTH_MAX;
-        let is_latency_growing = latency > previous_latency.map(|it| it + GROWTH_MAX);
-        let flow_count = self.reads.count_active_tokens()
-            + self.writes.count_active_tokens()
-            + usize::from(samples.has_large_batch);
-        // The replicas serve writes first, so a sole reader delays only itself.
-        let are_reads_slow = now >= WARMUP_TIME
-            && self.reads.count_active_tokens() > 1
-            && samples.slow_read_count > samples.read_count / SLOW_READ_DIVISOR;
+        let are_slow = samples.slow_count > samples.request_count / TAIL_DIVISOR;
+        let rates = self.tokens.values().map(|state| &state.rate);
+        let has_relief = are_slow && self.excess_limit.lower_limit(rates.clone());
+        // A limit that rose until requests are slow would by then be far above the capacity.
+        let may_rise = !are_slow && latency <= previous_latency.map(|it| it + GROWTH_MAX);
+        self.excess_limit.relax_limit(rates, may_rise);
 
-        let Self { reads, writes, .. } = self;
-        let interval_count = duration.div_duration_f64(INTERVAL);
-        reads.measure_rates(interval_count);
-        writes.measure_rates(interval_count);
-        let has_relief;
-        if delay > READ_DELAY_MAX {
-            // The usual reads yield only to a queue that is long or does not shrink. One
-            // interval does not show that, since a stall of the thread can fill it.
-            let is_short =
-                delay.min(previous_delay) <= USUAL_READ_DELAY_MAX && !writes.is_limited();
-            let is_tolerable = is_short || delay < previous_delay.min(WRITE_DELAY_MAX);
-            has_relief =
-                is_draining || reads.lower_excess() || is_tolerable || reads.lower_usual_share();
-            // An interval lasts at least as long as the delay, so single steps would fall behind.
-            if !is_short && delay > previous_delay.max(WRITE_DELAY_MAX) {
-                for _ in 0..LONG_QUEUE_STEP_COUNT {
-                    if !reads.lower_excess() {
-                        reads.lower_usual_share();
-                    }
-                }
-            }
-            if is_short && !is_delay_growing {
-                reads.raise_limits(false);
-            }
-        } else {
-            has_relief = are_reads_slow && reads.lower_excess();
-            if !writes.is_limited() && !is_delay_growing {
-                reads.raise_limits(!are_reads_slow && !is_latency_growing);
-            }
-        }
-        if delay <= WRITE_DELAY_MAX && !is_delay_growing {
-            writes.raise_limits(true);
-        } else if delay > WRITE_DELAY_MAX && !has_relief && !writes.lower_excess() {
-            writes.lower_usual_share();
-        }
-
-        let is_limited = reads.is_limited() || writes.is_limited();
-        let averaging_time = if is_limited { LIMITED_AVERAGING_TIME } else { AVERAGING_TIME };
-        let weight = duration.div_duration_f64(averaging_time.min(now)).min(1.0);
-        if flow_count > 0 {
-            reads.update_usual_rates(weight, now < WARMUP_TIME);
-            writes.update_usual_rates(weight, now < WARMUP_TIME);
-        }
         // Under a limit, a longer latency is usual only if no further refusal can shorten it.
         if let Some(latency) = latency
-            && (!is_limited || latency < self.usual_latency || are_reads_slow && !has_relief)
+            && (!self.excess_limit.is_in_force()
+                || latency < self.usual_latency
+                || are_slow && !has_relief)
         {
             self.usual_latency = self.usual_latency.mul_f64(1.0 - weight) + latency.mul_f64(weight);
         }
+    }
+}
+
+impl TokenState {
+    fn is_delayed(&self) -> bool {
+        self.reads.is_in_force() || self.writes.is_in_force()
+    }
+
+    /// Returns whether the interval had a request.
+    fn finish_interval(&mut self) -> bool {
+        self.has_recent_writes = self.writes.has_requests();
+        self.reads.finish_interval(READ_ONSET_INTERVAL_COUNT);
+        self.writes.finish_interval(WRITE_ONSET_INTERVAL_COUNT);
+        let timely_count = std::mem::take(&mut self.timely_count);
+        if let answered_count @ 1.. = std::mem::take(&mut self.answered_count) {
+            self.has_late_answers = timely_count * TAIL_DIVISOR < answered_count;
+        }
+        let Some(delay) = self.lowest_delay.take() else { return false };
+        self.has_standing_queue = delay > READ_DELAY_MAX;
+        true
     }
 }

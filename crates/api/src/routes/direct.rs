@@ -2,13 +2,13 @@
 //! extractors cost as much as the handlers (journal/interactive-gateway.md). A request that is in any
 //! way invalid takes the router, which describes the fault.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::Method;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use bursa_budget::ConnectionMemory;
+use bursa_gateway::ShedCause;
 use bursa_protocol::parse_account;
 use http_body::Body as _;
 use serde::de::DeserializeOwned;
@@ -19,7 +19,7 @@ use super::transfers::{self, TRANSFERS_PATH, TransferPath, WaitQuery};
 use crate::account_input::AccountParameter;
 use crate::auth::Access;
 use crate::extract::{Path, Query, parse_query};
-use crate::{Gateway, ResponseFuture, ShedRead, finish_response};
+use crate::{Gateway, Problem, ResponseFuture, ShedRead, finish_response};
 
 pub(crate) struct DirectRoute(Route);
 
@@ -98,11 +98,24 @@ fn start_read<Handler: Future<Output: IntoResponse> + Send + 'static>(
 ) -> ResponseFuture {
     match gateway.shedder.admit_read(memory) {
         Ok(permit) => finish_response(create_handler(), Method::GET, memory, permit),
-        Err(problem) => {
-            let refusal = std::future::ready((Extension(ShedRead), problem));
-            finish_response(refusal, Method::GET, memory, ())
+        Err(cause) => {
+            memory.turns.record_refusal();
+            let mut response = create_read_refusal();
+            if cause == ShedCause::Excess {
+                response.extensions_mut().insert(ShedRead);
+            }
+            finish_response(std::future::ready(response), Method::GET, memory, ())
         }
     }
+}
+
+/// An overloaded thread sends more of these than of any other response, so the body is encoded once.
+fn create_read_refusal() -> Response {
+    static REFUSAL: LazyLock<Problem> =
+        LazyLock::new(|| Problem::unavailable("the node is overloaded"));
+    static BODY: LazyLock<Vec<u8>> =
+        LazyLock::new(|| serde_json::to_vec(&*REFUSAL).expect("a problem is valid JSON"));
+    REFUSAL.create_response(BODY.as_slice().into())
 }
 
 fn decode_query<T: DeserializeOwned>(query: &str) -> Option<T> {

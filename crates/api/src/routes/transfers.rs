@@ -24,7 +24,7 @@ use crate::account_input::AccountParameter;
 use crate::auth::{CancelAccess, LookupAccess, ReadAccess, TransferAccess};
 use crate::batch_gate::GATED_BODY_BYTES_MIN;
 use crate::details_view::DetailsView;
-use crate::extract::{Json, Path, Query};
+use crate::extract::{BODY_BYTES_MAX, Json, Path, Query};
 use crate::json::Decimal;
 use crate::merger::submit_alone;
 use crate::schemas::{AnyAccount, HoldState, TransferStatus, WaitStage};
@@ -42,6 +42,11 @@ const OPEN_TRANSFER_BYTES: usize = 256;
 /// How long the gateway resends shed transfers before it answers `overloaded`. It covers a brief
 /// peak, and leaves a caller with a timeout of one second the time to get the answer.
 const OVERLOAD_TIMEOUT: Duration = Duration::from_millis(150);
+
+const SHED_RESULT: TransferResult = TransferResult::Unknown { reason: UnknownReason::Overloaded };
+
+/// For a batch that the gateway has shed. It equals the `Retry-After` of a 503.
+const SHED_RETRY_AFTER_MS: u32 = 1000;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -184,23 +189,47 @@ pub(super) async fn submit_batch<
     request: Request,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
-    let is_saturated = || gateway.shedder.has_standing_queue();
+    let is_saturated = || gateway.shedder.has_standing_queue(&access.memory);
+    let body_bytes =
+        request.body().size_hint().upper().unwrap_or(u64::MAX).min(BODY_BYTES_MAX as u64);
+    let is_small = body_bytes < GATED_BODY_BYTES_MIN;
+    let class = if is_small { RequestClass::Write } else { RequestClass::LargeBatch };
+    if gateway.shedder.admit_request(class, &access.memory).is_err() {
+        return Box::pin(shed_batch(access, action, request, validate)).await;
+    }
     let mut permit = None;
-    if request.body().size_hint().upper().is_some_and(|bytes| bytes < GATED_BODY_BYTES_MIN) {
-        gateway.shedder.admit_request(RequestClass::Write, &access.memory)?;
-    } else {
-        gateway.shedder.admit_request(RequestClass::LargeBatch, &access.memory)?;
+    if !is_small {
         let token = access.get_token().digest;
         let acquired = gateway.batch_gate.acquire_permit(token, &is_saturated).await;
         permit = Some(acquired.ok_or_else(|| {
             Problem::unavailable("the node is overloaded by batches that their clients resend")
         })?);
+        access.memory.turns.reserve_batch_turns(body_bytes);
     }
     let result = settle_batch(access, gateway, action, wait, request, validate).await;
     if let Some(permit) = &mut permit {
         permit.end = result.as_ref().map_or(BatchEnd::Answered, |(_, end)| *end);
+        // The results are about as long as the rows.
+        access.memory.turns.reserve_batch_turns(body_bytes);
     }
     Ok(result?.0)
+}
+
+/// Answers each row with `overloaded`. Unlike a 503, that tells the client that this attempt has saved
+/// nothing, so it may give the rows up.
+async fn shed_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidBatch>>(
+    access: &TransferAccess,
+    action: Option<HoldAction>,
+    request: Request,
+    validate: impl FnOnce(Body) -> Result<Rows, Problem>,
+) -> Result<Response, Problem> {
+    let Json(batch, _reservation) = Json::<Body>::read(request.into_body(), &access.memory).await?;
+    let ids = validate(batch)?.into().get_ids();
+    let outcomes = TransferOutcomes {
+        results: vec![SHED_RESULT; ids.len()],
+        retry_after_ms: SHED_RETRY_AFTER_MS,
+    };
+    Ok(create_response(&ids, action, &outcomes))
 }
 
 async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidBatch>>(
@@ -260,14 +289,18 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
         error => error.into(),
     })?;
 
-    let body = encode_results(&ids, action, &outcomes);
-    let shed = TransferResult::Unknown { reason: UnknownReason::Overloaded };
-    let shed_count = outcomes.results.iter().filter(|&&result| result == shed).count();
+    let shed_count = outcomes.results.iter().filter(|&&result| result == SHED_RESULT).count();
     let end = BatchEnd::from_shed_count(shed_count, outcomes.results.len());
-    Ok((
-        ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response(),
-        end,
-    ))
+    Ok((create_response(&ids, action, &outcomes), end))
+}
+
+fn create_response(
+    ids: &[Uuid],
+    action: Option<HoldAction>,
+    outcomes: &TransferOutcomes,
+) -> Response {
+    let body = encode_results(ids, action, outcomes);
+    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
 }
 
 pub(super) fn encode_results(

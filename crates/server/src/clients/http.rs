@@ -1,5 +1,6 @@
 //! The client port: the HTTP API, and the upgrade to the binary protocol.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use tokio_rustls::LazyConfigAcceptor;
 use super::handshake_queue::HandshakeQueue;
 use super::http_connection::serve_http;
 use super::socket::ClientSocket;
+use super::turns::run_in_turns;
 use super::{ClientThreads, Principal, Sessions};
 use crate::connection_table::{Connection, ConnectionTable};
 use crate::socket::{accept_connection, adopt_stream, configure_client_stream};
@@ -125,11 +127,12 @@ async fn accept_connections(
         let connection = Arc::clone(&slot.connection);
         let (tls, api, shutdown) = (tls.clone(), api.clone(), shutdown.clone());
         runtime.spawn(async move {
-            let serve = async {
+            let memory = connection.get_memory();
+            let serve = pin!(async {
                 let socket = ClientSocket::new(adopt_stream(stream)?, slot);
                 serve_socket(socket, &connection, tls, api, shutdown).await
-            };
-            match connection.run_until_evicted(serve).await {
+            });
+            match connection.run_until_evicted(run_in_turns(serve, &memory)).await {
                 None => tracing::debug!(%address, "client connection evicted"),
                 Some(Err(error)) => tracing::debug!(%address, %error, "client connection failed"),
                 Some(Ok(())) => {}
@@ -184,7 +187,9 @@ async fn upgrade_connection(
     let serve = async move {
         if let Ok(stream) = hyper::upgrade::on(request).await {
             let (principal, stream) = (Principal::Token(digest), TokioIo::new(stream));
-            state.sessions.serve_stream(principal, client_version, memory, stream).await;
+            let session =
+                state.sessions.serve_stream(principal, client_version, Arc::clone(&memory), stream);
+            run_in_turns(pin!(session), &memory).await;
         }
     };
     tokio::spawn(async move { connection.run_until_evicted(serve).await });

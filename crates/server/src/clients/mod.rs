@@ -13,6 +13,7 @@ mod session;
 mod socket;
 mod stream_budget;
 mod threads;
+mod turns;
 
 pub use gateway::start_gateway;
 pub use http::{ClientLimits, HttpServer};

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bursa_client::Pacer;
 use tokio::runtime::{Builder, Handle};
 
+use super::turns::start_round;
 use crate::process::spawn_thread;
 
 /// The runtime's default of 61 costs a system call per few requests, and splits their batches.
@@ -25,10 +26,12 @@ impl ClientThreads {
         let pacers = Vec::from_iter((0..thread_count).map(|_| Arc::<Pacer>::default()));
         let start_thread = |pacer: Arc<Pacer>| {
             let mut builder = Builder::new_current_thread();
-            builder
-                .thread_name("client")
-                .event_interval(TASKS_PER_SOCKET_POLL)
-                .on_thread_park(move || _ = pacer.delay_poll(pacer.get_open_count()));
+            builder.thread_name("client").event_interval(TASKS_PER_SOCKET_POLL).on_thread_park(
+                move || {
+                    start_round();
+                    pacer.delay_poll(pacer.get_open_count());
+                },
+            );
             let runtime = builder.enable_all().build()?;
             let handle = runtime.handle().clone();
             spawn_thread("client", move || runtime.block_on(std::future::pending()))?;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bursa_gateway::{BatchEnd, BatchGate, LoadShedder, SAMPLE_INTERVAL};
+use bursa_gateway::{Backlog, BatchEnd, BatchGate, LoadShedder, RequestClass};
 use bursa_ledger::RequestId;
 use bursa_protocol::{LedgerConfig, Request, Response, Transfer, TransferId, TransferResult, Wait};
 use bursa_simulator::{Cluster, ClusterOptions, Step, create_transfer_operation};
@@ -17,6 +17,10 @@ const BATCH_LENGTH: u64 = 1000;
 /// The gateway resends a shed batch for this long before it answers.
 const GATEWAY_DELAY: Duration = Duration::from_millis(150);
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The shedder gets the delay of the leader's CPU this often.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+const TOKEN: u64 = 1;
 
 fn create_request(batch: u64) -> Request {
     let create_transfer = |index| {
@@ -111,10 +115,14 @@ fn count_unsettled_batches(delay_max: Duration, has_gate: bool) -> usize {
                         }
                     }
                     let end = if has_gate { end } else { BatchEnd::Answered };
-                    gate.close_batch(end, shedder.has_standing_queue(), now);
+                    gate.close_batch(end, shedder.has_standing_queue(TOKEN), now);
                 }
                 Timer::Sample => {
-                    shedder.record_delay(cluster.get_cpu_delay(leader), now - start);
+                    let backlog =
+                        Backlog { delay: cluster.get_cpu_delay(leader), is_crowded: false };
+                    shedder
+                        .admit_request(RequestClass::LargeBatch, TOKEN, backlog, now - start)
+                        .unwrap();
                     timers.insert((now + SAMPLE_INTERVAL, Timer::Sample));
                 }
             },
