@@ -36,8 +36,10 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
-    let (context, overview) =
-        poll_overview(&arguments.client, arguments.wait.unwrap_or_default()).await?;
+    let (context, overview) = match arguments.wait {
+        Some(timeout) => poll_overview(&arguments.client, timeout).await?,
+        None => fetch_after_elections(&arguments.client).await?,
+    };
     let json = json!({
         "cluster_id": overview.map.cluster_id,
         "map_version": overview.map.version,
@@ -92,6 +94,30 @@ async fn poll_overview(
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// A transfer waits for an election or a handover until the client's timeout, so the verdict does too.
+async fn fetch_after_elections(options: &ClientOptions) -> anyhow::Result<(Context, Overview)> {
+    let context = options.connect().await?;
+    let started_at = Instant::now();
+    loop {
+        let is_last_poll = started_at.elapsed() >= options.timeout;
+        let overview = Overview::fetch(&context.client).await?;
+        if is_last_poll || !is_changing_leader(&overview) {
+            return Ok((context, overview));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Whether no node has claimed to lead a shard that is about to have a leader. The statuses are not
+/// of one instant, so they can also miss both leaders of a handover.
+fn is_changing_leader(overview: &Overview) -> bool {
+    use ShardCondition::{Electing, Open};
+    (0..).zip(&overview.health.shards).any(|(shard, &health)| {
+        health == ShardHealth::Leaderless
+            && matches!(overview.survey_shard(shard).get_condition(), Open { .. } | Electing)
+    })
 }
 
 fn create_node_json(node: &NodeOverview) -> Value {

@@ -73,6 +73,16 @@ fn nodes_stay_ready_but_the_cluster_is_degraded_while_another_node_is_down() {
 }
 
 #[test]
+fn status_reports_the_result_of_an_election_that_is_under_way() {
+    let mut cluster = TestCluster::start(SMALL_FLAGS);
+    wait_until_healthy(&cluster);
+    // The command connects through node 0, before the followers miss their leader.
+    let leader = (0..4).map(|shard| cluster.get_leader(shard)).max().unwrap();
+    cluster.nodes.pause_node(leader).unwrap();
+    assert_eq!(cluster.run_json("status --timeout 60s", 0)["health"], "degraded");
+}
+
+#[test]
 fn a_node_that_is_cut_off_names_its_fault_and_is_not_ready_until_it_is_back() {
     let mut cluster = TestCluster::start(SMALL_FLAGS);
     wait_until_healthy(&cluster);
