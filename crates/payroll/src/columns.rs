@@ -9,6 +9,9 @@ pub const ACCOUNT: &str = "account";
 pub const EXTERNAL_ID: &str = "external_id";
 pub const AMOUNT: &str = "amount";
 
+pub const AMOUNT_WORDS: [&str; 7] =
+    ["net", "amount", "payout", "payment", "pay", "salary", "total"];
+
 const COLUMNS: [Column; 4] = [
     Column::new(REFERENCE, ColumnKind::Reference).with_hints(&[
         "reference",
@@ -23,8 +26,7 @@ const COLUMNS: [Column; 4] = [
     Column::new(ACCOUNT, ColumnKind::Account).with_hints(&["account", "acct"]),
     Column::new(EXTERNAL_ID, ColumnKind::Account)
         .with_hints(&["payee", "wallet", "employee", "emp", "staff", "email", "id"]),
-    Column::new(AMOUNT, ColumnKind::Amount)
-        .with_hints(&["net", "amount", "payout", "payment", "pay", "salary", "total"]),
+    Column::new(AMOUNT, ColumnKind::Amount).with_hints(&AMOUNT_WORDS),
 ];
 
 /// The header under which a file has one of the columns, written as `amount=Net Pay`. With an empty

@@ -2,6 +2,7 @@
 
 use bursa_protocol::{Asset, DEFAULT_ASSET_CODE};
 
+use crate::columns::AMOUNT_WORDS;
 use crate::currency_label::{CURRENCY_SYMBOLS, CurrencyLabel, split_label};
 use crate::normalize::normalize_appearance;
 use crate::sheet::{Sheet, SheetRow, is_currency_column, is_payee_name_column, is_text_column};
@@ -25,6 +26,7 @@ struct PayerAsset<'a> {
     code: &'a str,
     /// All assets of the ledger.
     assets: &'a [Asset],
+    decimals: u8,
 }
 
 struct CurrencyColumn {
@@ -65,7 +67,11 @@ impl<'a> CurrencyCheck<'a> {
         let columns = columns.filter(|column| column.index != amount_column).collect();
         let mut labels = split_words(&names[amount_column]).filter_map(CurrencyLabel::parse);
         Self {
-            payer_asset: PayerAsset { code: options.asset_code, assets: options.assets },
+            payer_asset: PayerAsset {
+                code: options.asset_code,
+                assets: options.assets,
+                decimals: options.currency.decimals,
+            },
             amount_column,
             header_label: labels.next_back(),
             first_label: None,
@@ -80,7 +86,8 @@ impl<'a> CurrencyCheck<'a> {
 
     pub fn check_header(&self, sheet: &Sheet) -> Option<Problem> {
         let name = &sheet.get_column_names()[self.amount_column];
-        let cause = self.payer_asset.check_words(split_words(name))?;
+        let mut words = split_words(name).flat_map(|word| [word, strip_amount_words(word)]);
+        let cause = words.find_map(|word| self.payer_asset.check_unit(word))?;
         Some(Problem::for_cell(sheet.get_header_line(), "the header", name, cause))
     }
 
@@ -106,8 +113,11 @@ impl<'a> CurrencyCheck<'a> {
     }
 
     fn check_row_words(&self, row: &SheetRow, is_checked: fn(&&str) -> bool) -> Option<Problem> {
-        let words = row.get_values().flat_map(|(_, value)| self.payer_asset.split_text(value));
-        let cause = self.payer_asset.check_words(words.filter(is_checked))?;
+        let asset = self.payer_asset;
+        let words = row.get_values().flat_map(|(_, value)| asset.split_text(value));
+        let words = Vec::from_iter(words.filter(|word| !word.is_empty()));
+        let cause = (asset.check_words(words.iter().copied().filter(is_checked)))
+            .or_else(|| list_announced_units(&words).find_map(|word| asset.check_unit(word)))?;
         let advice = format!("if the amounts are in that asset, pass --skip-line {}", row.line);
         Some(Problem::for_line(row.line, format!("the row {cause}; {advice}")))
     }
@@ -189,6 +199,19 @@ impl PayerAsset<'_> {
         }
     }
 
+    /// Checks a word that stands where the unit of the amounts is expected.
+    fn check_unit(self, word: &str) -> Option<String> {
+        if word.eq_ignore_ascii_case(self.code) {
+            return None;
+        }
+        // Without decimals, the asset's major unit can be the cent.
+        let is_minor_unit = self.decimals > 0 && is_one_of(word, &["cents", "pence", "minor"]);
+        if is_minor_unit || is_one_of(word, &["thousands", "millions"]) {
+            return Some(format!("names the unit {word:?}, but amounts are read in major units"));
+        }
+        self.check_text(word).or_else(|| self.check_label(CurrencyLabel::parse_name(word)?))
+    }
+
     /// Splits `text` at spaces and punctuation, except within an asset's code such as `EUR-B`.
     fn split_text(self, text: &str) -> impl Iterator<Item = &str> {
         const JOINERS: [char; 3] = ['_', '-', '.'];
@@ -262,9 +285,32 @@ fn split_words(text: &str) -> impl DoubleEndedIterator<Item = &str> {
     text.split(['_', ' ', '(', ')', '[', ']', ',', ':', '/']).filter(|word| !is_common_word(word))
 }
 
+/// Returns the rest of a header's word such as `netpayjpy`, or else the word itself.
+fn strip_amount_words(word: &str) -> &str {
+    let mut rests = AMOUNT_WORDS.iter().filter_map(|amount_word| {
+        word.strip_prefix(amount_word).or_else(|| word.strip_suffix(amount_word))
+    });
+    // A shorter label would match the end of many ordinary words.
+    rests.find(|rest| rest.len() >= 3 && !is_common_word(rest)).map_or(word, strip_amount_words)
+}
+
+/// Returns the words that a note gives as the unit, as in `in Japanese yen` or `Currency: jpy`.
+fn list_announced_units<'w>(words: &[&'w str]) -> impl Iterator<Item = &'w str> {
+    let starts = (0..words.len()).filter(|&index| is_one_of(words[index], &["in", "currency"]));
+    let units = starts.flat_map(|index| words[index + 1..].iter().take(2));
+    // `in Ron's team` names no currency.
+    let is_name =
+        |word: &str| word.starts_with(char::is_uppercase) && CurrencyLabel::parse(word).is_some();
+    units.copied().filter(move |word| !is_common_word(word) && !is_name(word))
+}
+
+fn is_one_of(text: &str, words: &[&str]) -> bool {
+    words.iter().any(|word| word.eq_ignore_ascii_case(text))
+}
+
 /// Whether a label is more likely a name, a country or a grade where no currency is expected.
 fn is_common_word(text: &str) -> bool {
     const WORDS: [&str; 14] =
         ["all", "bob", "cup", "fr", "ft", "lei", "mad", "pen", "r", "rm", "rs", "sos", "tl", "top"];
-    WORDS.iter().any(|word| word.eq_ignore_ascii_case(text))
+    is_one_of(text, &WORDS)
 }

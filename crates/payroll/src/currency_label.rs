@@ -82,6 +82,26 @@ const SIGNS: [(&str, &str); 59] = [
     ("원", "KRW"),
 ];
 
+/// The English names of common currencies, in the singular.
+const NAMES: [(&str, &str); 16] = [
+    ("dinar", "BHD DZD IQD JOD KWD LYD RSD TND"),
+    ("dirham", "AED MAD"),
+    ("dollar", SIGNS[0].1),
+    ("euro", "EUR"),
+    ("forint", "HUF"),
+    ("franc", "CHF BIF CDF DJF GNF KMF RWF XAF XOF XPF"),
+    ("lira", "TRY"),
+    ("peso", "ARS CLP COP CUP DOP MXN PHP UYU"),
+    ("pound", "GBP EGP FKP GIP LBP SDG SHP SSP SYP"),
+    ("rand", "ZAR"),
+    ("rupee", "INR LKR MUR NPR PKR SCR"),
+    ("sterling", "GBP"),
+    ("won", "KRW KPW"),
+    ("yen", "JPY"),
+    ("yuan", "CNY"),
+    ("zloty", "PLN"),
+];
+
 /// The labels that are usually written with a point, also directly before the number.
 const ABBREVIATIONS: [&str; 11] =
     ["kr", "Fr", "Rp", "Rs", "Ksh", "S/", "лв", "руб", "грн", "дин", "ден"];
@@ -101,6 +121,14 @@ impl CurrencyLabel {
         let matches =
             |label: &str| label == text || (text.len() > 1 && label.eq_ignore_ascii_case(text));
         let (text, codes) = SIGNS.into_iter().chain(codes).find(|(label, _)| matches(label))?;
+        Some(Self { text, codes })
+    }
+
+    /// Reads a word such as `yen` or `Euros`, which is a currency only where the context expects one.
+    pub fn parse_name(word: &str) -> Option<Self> {
+        let singular = word.strip_suffix(['s', 'S']).unwrap_or(word);
+        let (text, codes) =
+            NAMES.into_iter().find(|(name, _)| name.eq_ignore_ascii_case(singular))?;
         Some(Self { text, codes })
     }
 

@@ -30,6 +30,8 @@ pub struct PayrollFile {
     pub skipped_payees: Vec<(u64, Payee)>,
     /// The line and the cell of each external id that is padded or escaped, in ascending order.
     pub exact_cells: Vec<(u64, CompactString)>,
+    /// Present if the payee of the last row ends the file without a line break.
+    pub unterminated_payee: Option<Problem>,
 }
 
 /// A payment. Short identifiers are stored inline, since a file may have ten million rows.
@@ -68,6 +70,8 @@ pub struct FileOptions<'a> {
     pub expected_total: Option<Amount>,
     /// Whether the file needs `expected_total`, a total row or a confirmation.
     pub requires_total: bool,
+    /// Whether the batch may pay a payee twice, so that only its reference identifies a row.
+    pub allows_repeated_payee: bool,
     /// The lines of rows to skip. A valid payment among them needs `expected_total`.
     pub skipped_lines: &'a [u64],
 }
@@ -86,6 +90,7 @@ impl FileOptions<'_> {
             expected_row_count: None,
             expected_total: None,
             requires_total: false,
+            allows_repeated_payee: false,
             skipped_lines: &[],
         }
     }
@@ -137,13 +142,16 @@ impl Payee {
 /// plain needs [`FileOptions::expected_total`].
 pub fn read_rows(bytes: &[u8], options: &FileOptions) -> Result<PayrollFile, Vec<Problem>> {
     match read_unconfirmed_rows(bytes, options)? {
+        (PayrollFile { unterminated_payee: Some(problem), .. }, _) | (_, Some(problem)) => {
+            Err(vec![problem])
+        }
         (file, None) => Ok(file),
-        (_, Some(problem)) => Err(vec![problem]),
     }
 }
 
 /// As [`read_rows`], but returns a file that lacks only its expected total together with that
 /// problem. The caller must not pay it until a person has confirmed its row count and its total.
+/// The caller must also pass the file to [`crate::check_last_payee`].
 pub fn read_unconfirmed_rows(
     bytes: &[u8],
     options: &FileOptions,

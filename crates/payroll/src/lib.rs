@@ -16,6 +16,7 @@ mod draft;
 mod file;
 mod guards;
 mod joined_rows;
+mod last_payee;
 mod lookalikes;
 mod lost_rows;
 mod normalize;
@@ -46,6 +47,7 @@ pub use draft::{
 };
 pub use file::{FileOptions, Payee, PayrollFile, Row, read_rows, read_unconfirmed_rows};
 pub use guards::Overrides;
+pub use last_payee::check_last_payee;
 pub use lookalikes::check_new_accounts;
 pub use lost_rows::{LostRowState, RowId, prepare_lost_rows};
 pub use normalize::are_similar_names;

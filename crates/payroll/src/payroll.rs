@@ -120,7 +120,7 @@ impl Payroll {
         client: Client,
         payer: Account,
         batch_name: &str,
-        PayrollFile { currency, mut rows, skipped_rows, skipped_payees, exact_cells }: PayrollFile,
+        PayrollFile { currency, mut rows, skipped_rows, skipped_payees, exact_cells, .. }: PayrollFile,
         now: SystemTime,
     ) -> Result<Self, ClientError> {
         let mut batch_client = client.create_payroll_client(payer.id, batch_name);

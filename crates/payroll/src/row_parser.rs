@@ -20,7 +20,7 @@ use crate::spreadsheet::{
     check_identifier, fits_grand_total, has_digit, has_nonzero_digit, is_error_value,
     is_total_label, parse_external_id,
 };
-use crate::truncation::{TruncationDetector, check_payee_end};
+use crate::truncation::{TruncationDetector, check_id_end};
 use crate::{
     DecimalSeparator, FileOptions, Payee, PayrollFile, Problem, Row, SkipReason, SkippedRow,
 };
@@ -37,6 +37,7 @@ pub struct RowParser<'a> {
     /// The delimiter implies a decimal point, but the options give a decimal comma.
     has_separator_conflict: bool,
     has_expected_total: bool,
+    allows_repeated_payee: bool,
     /// Those of [`FileOptions::skipped_lines`] whose rows have not been seen yet.
     pub unmatched_lines: BTreeSet<u64>,
     /// The first reason why the workbook is not plain.
@@ -84,6 +85,7 @@ impl<'a> RowParser<'a> {
             is_results_file: is_results_file(sheet),
             has_separator_conflict: is_point_implied && separator == Some(DecimalSeparator::Comma),
             has_expected_total: options.expected_total.is_some(),
+            allows_repeated_payee: options.allows_repeated_payee,
             unmatched_lines: options.skipped_lines.iter().copied().collect(),
             confirmable_problem: None,
             file,
@@ -273,7 +275,10 @@ impl<'a> RowParser<'a> {
         match (self.parse_reference(row), self.parse_row_payee(row), amount) {
             (Ok(reference), Ok((payee, cell)), Ok(amount)) => {
                 problems.extend(self.currency_check.check_row(row));
-                problems.extend(self.check_payee_truncation(row, &payee));
+                self.file.unterminated_payee = self.check_payee_truncation(row, &payee);
+                if self.allows_repeated_payee {
+                    problems.extend(self.check_reference_truncation(row));
+                }
                 self.detect_damage(row);
                 self.control_totals.add_payment(amount);
                 if payee.get_external_id().is_some_and(|id| id != cell) {
@@ -288,15 +293,24 @@ impl<'a> RowParser<'a> {
     }
 
     fn check_payee_truncation(&self, row: &SheetRow, payee: &Payee) -> Option<Problem> {
-        let check_account = || check_payee_end(row, ACCOUNT, self.account_column?);
+        let check_account = || check_id_end(row, ACCOUNT, self.account_column?);
         match payee {
             Payee::Account(_) => check_account(),
             // A lost account could have been of another group than the default.
-            Payee::ExternalId(_) => check_account()
-                .or_else(|| check_payee_end(row, EXTERNAL_ID, self.external_id_column?)),
+            Payee::ExternalId(_) => {
+                check_account().or_else(|| check_id_end(row, EXTERNAL_ID, self.external_id_column?))
+            }
             // The ledger refuses a row whose two ids disagree.
             Payee::Both(..) => None,
         }
+    }
+
+    /// A cut reference gives the row another id than in the whole file. Only the guard against a
+    /// repeated payee keeps both files from paying it.
+    fn check_reference_truncation(&self, row: &SheetRow) -> Option<Problem> {
+        // The check of the payee covers a column that is both.
+        let is_payee = self.file.unterminated_payee.is_some();
+        check_id_end(row, REFERENCE, self.reference_column).filter(|_| !is_payee)
     }
 
     /// Also returns the cell of the external id.

@@ -70,8 +70,8 @@ impl TruncationDetector {
     }
 }
 
-/// Reports the cell in the payee column `name` if it ends the file.
-pub fn check_payee_end(row: &SheetRow, name: &str, column: usize) -> Option<Problem> {
+/// Reports the cell in the column `name` if it ends the file.
+pub fn check_id_end(row: &SheetRow, name: &str, column: usize) -> Option<Problem> {
     let cause = "ends the file without a line break, so it may be cut off, which no total would \
                  show; if it is complete, add a line break at the end of the file";
     row.ends_file_inside(column)

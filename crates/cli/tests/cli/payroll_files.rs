@@ -37,6 +37,56 @@ fn a_run_pays_only_against_a_control_total() {
 }
 
 #[test]
+fn a_payee_that_ends_the_file_is_paid_unless_another_id_starts_with_it() {
+    let cluster = TestCluster::start("--shards 2 --accounts 20000 --block-interval-ms 100");
+    cluster.run_json("mint --to 0 --amount 1000", 0);
+    let ids = ["ann", "annabelle", "bo", " bob", "cy"].map(String::from);
+    cluster.block_on(cluster.client.create_accounts(ids.into())).unwrap();
+    let run_file = |index: usize, column: &str, payee: &str| {
+        let text = format!("reference,amount,{column}\r\nE1,1.00,{payee}");
+        let flags = "--expected-total 1 --allow-same-content";
+        run_payroll(&cluster, &text, &format!("run {flags} --batch {index}"))
+    };
+    // Account 19990 is on the third page of its shard.
+    for (column, payee, longer_id) in [
+        ("account", "1999", "account 19990"),
+        ("account", "00", "account "),
+        ("external_id", "ann", "\"annabelle\""),
+        ("external_id", "bo", "\" bob\""),
+        ("external_id,account", "ann,", "\"annabelle\""),
+    ] {
+        let output = run_file(0, column, payee).assert_code(2);
+        output.assert_contains("add a line break").assert_contains(longer_id);
+    }
+    assert_eq!(cluster.get_balance(0), FUNDS);
+
+    let complete_payees = [
+        ("account", "2001"),
+        ("account", "1999\r\n"),
+        ("external_id", "annabelle"),
+        ("external_id", "cy"),
+        ("external_id,account", "cy,"),
+    ];
+    for (index, (column, payee)) in complete_payees.into_iter().enumerate() {
+        run_file(index, column, payee).assert_code(0);
+    }
+    assert_eq!(cluster.get_balance(0), FUNDS - 500);
+}
+
+#[test]
+fn a_row_is_not_paid_under_both_its_cut_and_its_whole_reference() {
+    let cluster = start_cluster();
+    let text = "account,amount,reference\n1,25.00,E-1\n2,9.50,E-20\n";
+    let (cut_text, run) = (&text[..text.len() - 2], "run --batch a --expected-total 34.50");
+    let output = run_payroll(&cluster, cut_text, &format!("{run} --allow-repeated-payee"));
+    output.assert_code(2).assert_contains("add a line break");
+
+    run_payroll(&cluster, cut_text, run).assert_code(0);
+    run_payroll(&cluster, text, run).assert_code(1).assert_contains("--allow-repeated-payee");
+    assert_eq!(cluster.get_balance(0), FUNDS - 3450);
+}
+
+#[test]
 fn the_right_total_does_not_excuse_a_wrong_asset_payee_or_name() {
     let cluster = start_cluster();
     // A spreadsheet truncates the first id to the second, and rounds the third to the fourth.

@@ -87,6 +87,49 @@ fn a_total_or_a_note_in_another_currency_is_refused() {
 }
 
 #[test]
+fn a_header_or_a_note_that_names_another_unit_is_refused() {
+    let options = FileOptions { asset_code: "EUR", ..OPTIONS };
+    let read_header = |header: &str, options: &FileOptions| {
+        let column_headers = &[format!("amount={header}").parse().unwrap()];
+        let text = format!("reference,account,{header}\nE1,8,25\n");
+        read_amounts(text, &FileOptions { column_headers, ..*options })
+    };
+    for header in [
+        "AmountJPY",
+        "JPYAmount",
+        "NetPayUSD",
+        "Net Pay (yen)",
+        "Amount (cents)",
+        "AmountCents",
+        "amount_in_minor_units",
+    ] {
+        let message = read_header(header, &options).expect_err(header);
+        assert!(message.starts_with("line 1: the header"), "{message}");
+    }
+    for header in ["AmountEUR", "Amount in euros", "Payment", "Payable", "Netto", "Payout"] {
+        assert_eq!(read_header(header, &options), Ok(vec![2500]), "{header}");
+    }
+    let without_decimals = FileOptions::new(Currency { decimals: 0 });
+    assert_eq!(read_header("Amount (cents)", &without_decimals), Ok(vec![25]));
+
+    let read_note =
+        |note| read_amounts(format!("{note}\nreference,account,amount\nE1,8,25\n"), &options);
+    for note in [
+        "Currency=JPY",
+        "Currency: jpy",
+        "Amounts in yen",
+        "All figures in Swiss Francs",
+        "Amounts in cents",
+        "EUR in thousands",
+    ] {
+        assert!(read_note(note).expect_err(note).contains("--skip-line 1"), "{note}");
+    }
+    for note in ["Amounts in euros", "Prepared by Yen Tran", "Staff in Ron's team", "Paid in May"] {
+        assert_eq!(read_note(note), Ok(vec![2500]), "{note}");
+    }
+}
+
+#[test]
 fn a_comma_before_three_digits_is_ambiguous_in_every_asset() {
     let create_file = |amount| format!("reference,account,amount\nE1,1,\"{amount}\"\n");
     for decimals in [0, 2, 3, 8] {

@@ -183,7 +183,7 @@ impl Arguments {
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let client = &arguments.client;
-    let (source, confirmation, requires_total) = match &arguments.action {
+    let (source, confirmation, checks) = match &arguments.action {
         Action::List { from } => {
             return batches::list_batches(&mut client.connect().await?, from).await;
         }
@@ -198,12 +198,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         Action::Run { source, checks, options } => {
             return run_payroll(client, source, checks, options).await;
         }
-        Action::Check { source, checks } => (source, Confirmation::Refused, !checks.without_total),
-        Action::Status { source } => (source, Confirmation::NotRequired, false),
+        Action::Check { source, checks } => (source, Confirmation::Refused, Some(checks)),
+        Action::Status { source } => (source, Confirmation::NotRequired, None),
     };
     let bytes = read_input_file(&source.file)?;
-    let (context, payroll) =
-        source.load_payroll(client, bytes, confirmation, requires_total).await?;
+    let (context, payroll) = source.load_payroll(client, bytes, confirmation, checks).await?;
     match (payroll, &arguments.action) {
         (Err(problems), Action::Check { .. }) => refuse_run(&context, problems),
         (Err(problems), _) => Ok(print_problems(&context, &problems).map(|()| Exit::BadInput)?),
@@ -223,7 +222,7 @@ impl Source {
         client: &ClientOptions,
         bytes: Vec<u8>,
         confirmation: Confirmation,
-        requires_total: bool,
+        checks: Option<&CheckOptions>,
     ) -> anyhow::Result<(Context, Result<Payroll, Vec<Problem>>)> {
         let mut context = client.connect().await?;
         let from = context.select_account(&self.batch.from).await?;
@@ -234,7 +233,8 @@ impl Source {
             currency: context.currency,
             asset_code: &assets[usize::from(get_asset(from))].code,
             assets: &assets,
-            requires_total,
+            requires_total: checks.is_some_and(|checks| !checks.without_total),
+            allows_repeated_payee: checks.is_some_and(|checks| checks.allow_repeated_payee),
             sheet_name: self.sheet.as_deref(),
             column_headers: &self.column_headers,
             trusts_columns: self.trust_columns,
@@ -253,6 +253,9 @@ impl Source {
             Err(problems) => return Ok((context, Err(problems))),
         };
         drop(bytes);
+        if let Some(problem) = confirmation.confirm_last_payee(&context, from, &file).await? {
+            return Ok((context, Err(vec![problem])));
+        }
         let payer =
             context.client.get_account(from).await?.ok_or_else(|| create_not_found(from))?;
         let (client, name) = (context.client.clone(), &self.batch.name);
@@ -316,8 +319,7 @@ async fn run_payroll(
     let mut interrupts = Interrupts::install_handlers()?;
     let announce_stop =
         || print_notice("Stopping once the rows are looked up. Interrupt again to stop at once.");
-    let loading =
-        source.load_payroll(client, bytes, Confirmation::Interactive, !checks.without_total);
+    let loading = source.load_payroll(client, bytes, Confirmation::Interactive, Some(checks));
     let (context, mut payroll) =
         match interrupts.run_until_second_signal(loading, announce_stop).await {
             Some(Ok((context, Ok(payroll)))) => (context, payroll),
