@@ -11,13 +11,15 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, executor};
 use object_store::path::Path;
-use object_store::{DynObjectStore, GetResultPayload, ObjectStoreExt, PutMode};
+use object_store::{
+    DynObjectStore, GetOptions, GetResult, GetResultPayload, ObjectStoreExt, PutMode,
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::directory::write_object;
-use crate::error::{convert_bucket_error, convert_directory_error, get_status};
+use crate::error::{convert_bucket_error, convert_directory_error, get_status, is_interruption};
 
 /// A client waits for these reads.
 const RANGE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -30,6 +32,9 @@ const BYTES_PER_SECOND_MIN: u64 = 16 << 10;
 
 /// Bounds the sockets, or the threads and files, of ranged reads.
 const CONCURRENT_RANGES_MAX: usize = 64;
+
+/// The pool can hold several connections that the server has closed.
+const INTERRUPTED_RETRY_COUNT: usize = 4;
 
 const RANGE_NOT_SATISFIABLE: u16 = 416;
 
@@ -87,7 +92,7 @@ impl ObjectStore for BlockingStore {
                     let _permit = permits.acquire().await;
                     backend.get_range(&path, range).await
                 };
-                backend.run_request(RANGE_TIMEOUT, read).await
+                limit_time(RANGE_TIMEOUT, read).await?
             }
         });
         self.run_task(join_all(reads))
@@ -121,12 +126,30 @@ impl Backend {
             let write = move || write_object(&root, path.as_ref(), &contents, &mode);
             return limit_time(timeout, spawn_blocking(write)).await??;
         }
-        let request = self.store.put_opts(&path, contents.into(), mode.into());
+        let request = async {
+            // `object_store` repeats no conditional write that may have arrived, but MinIO resets a
+            // connection after each 412. Every caller takes `AlreadyExists` for its own object too.
+            let send = || self.store.put_opts(&path, contents.clone().into(), mode.clone().into());
+            for _ in 0..INTERRUPTED_RETRY_COUNT {
+                match send().await {
+                    Err(error) if mode == PutMode::Create && is_interruption(&error) => {}
+                    result => return result,
+                }
+            }
+            send().await
+        };
         self.run_request(timeout, request).await.map(drop)
     }
 
     async fn get_object(self, path: Path) -> io::Result<Bytes> {
-        let response = self.run_request(IDLE_TIMEOUT, self.store.get(&path)).await?;
+        read_twice(|| async {
+            let response = self.run_request(IDLE_TIMEOUT, self.store.get(&path)).await?;
+            Ok(self.read_body(response).await)
+        })
+        .await
+    }
+
+    async fn read_body(&self, response: GetResult) -> io::Result<Bytes> {
         let GetResultPayload::Stream(mut chunks) = response.payload else {
             return self
                 .run_request(get_transfer_timeout(response.meta.size), response.bytes())
@@ -142,16 +165,26 @@ impl Backend {
     }
 
     /// Returns nothing for a range that starts past the end, since a truncated object is no outage.
-    async fn get_range(&self, path: &Path, range: Range<u64>) -> object_store::Result<Bytes> {
-        let error = match self.store.get_range(path, range.clone()).await {
-            Err(error @ object_store::Error::Generic { .. }) => error,
-            result => return result,
-        };
-        let is_past_end = match self.directory {
-            Some(_) => self.store.head(path).await.is_ok_and(|it| it.size <= range.start),
-            None => get_status(&error) == Some(RANGE_NOT_SATISFIABLE),
-        };
-        if is_past_end { Ok(Bytes::new()) } else { Err(error) }
+    async fn get_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        read_twice(|| async {
+            let options = GetOptions::new().with_range(Some(range.clone()));
+            match self.store.get_opts(path, options).await {
+                Ok(response) => Ok(response.bytes().await.map_err(|it| self.convert_error(it))),
+                Err(error) if self.is_past_end(path, range.start, &error).await => {
+                    Ok(Ok(Bytes::new()))
+                }
+                Err(error) => Err(self.convert_error(error)),
+            }
+        })
+        .await
+    }
+
+    async fn is_past_end(&self, path: &Path, offset: u64, error: &object_store::Error) -> bool {
+        matches!(error, object_store::Error::Generic { .. })
+            && match self.directory {
+                Some(_) => self.store.head(path).await.is_ok_and(|it| it.size <= offset),
+                None => get_status(error) == Some(RANGE_NOT_SATISFIABLE),
+            }
     }
 
     async fn list_objects(self, directory: Path) -> io::Result<Vec<String>> {
@@ -170,10 +203,33 @@ impl Backend {
         timeout: Duration,
         request: impl Future<Output = object_store::Result<T>>,
     ) -> io::Result<T> {
-        limit_time(timeout, request).await?.map_err(match self.directory {
-            Some(_) => convert_directory_error,
-            None => convert_bucket_error,
-        })
+        limit_time(timeout, request).await?.map_err(|error| self.convert_error(error))
+    }
+
+    fn convert_error(&self, error: object_store::Error) -> io::Error {
+        match self.directory {
+            Some(_) => convert_directory_error(error),
+            None => convert_bucket_error(error),
+        }
+    }
+}
+
+/// `read` returns the result of the body once the store has found the object. If the body fails
+/// twice, the store is up and the object is unreadable, as on a bad sector. That is `InvalidData`.
+async fn read_twice<F>(read: impl Fn() -> F) -> io::Result<Bytes>
+where
+    F: Future<Output = io::Result<io::Result<Bytes>>>,
+{
+    // A timeout has its own kind, and says nothing about the object.
+    let is_failure = |error: &io::Error| error.kind() == io::ErrorKind::Other;
+    match read().await? {
+        Err(error) if is_failure(&error) => match read().await? {
+            Err(error) if is_failure(&error) => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, error))
+            }
+            result => result,
+        },
+        result => result,
     }
 }
 

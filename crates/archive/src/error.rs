@@ -7,7 +7,7 @@ use std::error::Error;
 use std::{io, iter};
 
 use object_store::RetryError;
-use object_store::client::HttpError;
+use object_store::client::{HttpError, HttpErrorKind};
 
 /// The S3 error codes that tell an operator more than their HTTP status.
 const KNOWN_CODES: [&str; 18] = [
@@ -57,6 +57,11 @@ pub fn convert_bucket_error(error: object_store::Error) -> io::Error {
 
 pub fn get_status(error: &object_store::Error) -> Option<u16> {
     Some(find_source::<RetryError>(error)?.status()?.as_u16())
+}
+
+/// Whether the connection broke after the request may have been sent.
+pub fn is_interruption(error: &object_store::Error) -> bool {
+    find_source::<HttpError>(error).is_some_and(|it| it.kind() == HttpErrorKind::Interrupted)
 }
 
 fn get_error_kind(error: &object_store::Error) -> io::ErrorKind {

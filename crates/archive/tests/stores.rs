@@ -96,6 +96,9 @@ fn an_s3_server_keeps_the_contract() {
 
 /// In place of a status, makes [`serve_statuses`] reset the connection.
 const CONNECTION_RESET: u16 = 0;
+/// These make it send a part or all of an object of 4 bytes.
+const BROKEN_BODY: u16 = 1;
+const WHOLE_BODY: u16 = 2;
 
 /// Answers one request per status, and returns the URL of its bucket.
 fn serve_statuses(statuses: &'static [u16]) -> String {
@@ -116,6 +119,14 @@ fn serve_statuses(statuses: &'static [u16]) -> String {
             }) {
                 request.push(0);
                 stream.read_exact(std::slice::from_mut(request.last_mut().unwrap())).unwrap();
+            }
+            if let BROKEN_BODY | WHOLE_BODY = *status {
+                // Without an ETag, `object_store` does not resume the download by itself.
+                let headers =
+                    "content-length: 4\r\ncontent-range: bytes 0-3/4\r\nconnection: close";
+                let body = if *status == WHOLE_BODY { "body" } else { "bo" };
+                write!(stream, "HTTP/1.1 206 Status\r\n{headers}\r\n\r\n{body}").unwrap();
+                continue;
             }
             let headers = "etag: \"1\"\r\ncontent-length: 0\r\nconnection: close";
             write!(stream, "HTTP/1.1 {status} Status\r\n{headers}\r\n\r\n").unwrap();
@@ -139,12 +150,22 @@ fn the_errors_that_s3_says_to_retry_are_retried_and_no_others() {
 
 /// MinIO closes its connection after a 412, when the next request may already be using it.
 #[test]
-#[should_panic(expected = "the write is not retried: the connection to the server failed")]
-fn known_issue_a_conditional_write_is_not_retried_after_a_connection_reset() {
+fn a_conditional_write_is_retried_after_a_connection_reset() {
     let store = open_bucket(&serve_statuses(&[412, CONNECTION_RESET, 200]));
     assert_eq!(store.create("a", "body".into()).unwrap_err().kind(), ErrorKind::AlreadyExists);
-    if let Err(error) = store.create("b", "body".into()) {
-        panic!("the write is not retried: {error}");
+    store.create("b", "body".into()).unwrap();
+}
+
+#[test]
+fn an_object_is_unreadable_only_if_the_server_breaks_off_two_downloads() {
+    let whole: fn(&dyn ObjectStore) -> _ = |store| store.get("a");
+    let range: fn(&dyn ObjectStore) -> _ = |store| store.get_ranges(&[("a", 0..4)]).remove(0);
+    for read in [whole, range] {
+        let read =
+            |statuses| read(&*open_bucket(&serve_statuses(statuses))).map_err(|it| it.kind());
+        assert_eq!(read(&[BROKEN_BODY, BROKEN_BODY]), Err(ErrorKind::InvalidData));
+        assert_eq!(read(&[BROKEN_BODY, WHOLE_BODY]), Ok("body".into()));
+        assert_eq!(read(&[BROKEN_BODY, 403]), Err(ErrorKind::Other));
     }
 }
 

@@ -52,6 +52,9 @@ impl StorageError {
     pub(crate) fn from_object_error(object: &str, error: io::Error) -> Self {
         match error.kind() {
             io::ErrorKind::NotFound => Self::damaged_object(object, "the object is missing"),
+            io::ErrorKind::InvalidData => {
+                Self::damaged_object(object, format_args!("the store cannot read it: {error}"))
+            }
             _ => Self::StoreUnavailable(error),
         }
     }

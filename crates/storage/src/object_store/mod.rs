@@ -13,7 +13,8 @@ pub use self::union::StoreUnion;
 use crate::StorageError;
 
 /// A store of whole objects, whose names are paths such as `a/b/c`. Every call blocks, ends within
-/// a bounded time, and reports a missing object as `NotFound`. A write is atomic and durable.
+/// a bounded time, and reports a missing object as `NotFound`, and one that it has but cannot read as
+/// `InvalidData`. A write is atomic and durable.
 pub trait ObjectStore: Send + Sync + Debug {
     /// Fails with `AlreadyExists` instead of overwriting.
     fn create(&self, name: &str, contents: Bytes) -> io::Result<()>;
@@ -61,10 +62,15 @@ pub fn put_object(
 ) -> Result<ObjectDigest, StorageError> {
     let digest = ObjectDigest::compute(&contents);
     let name = digest.get_object_name(directory);
-    let to_error = |error| StorageError::from_object_error(&name, error);
     match store.create(&name, contents.clone()) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-            if store.get(&name).map_err(to_error)? != contents {
+            let is_intact = match store.get(&name) {
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => false,
+                result => {
+                    result.map_err(|it| StorageError::from_object_error(&name, it))? == contents
+                }
+            };
+            if !is_intact {
                 store.replace(&name, contents).map_err(StorageError::StoreUnavailable)?;
             }
         }

@@ -128,7 +128,9 @@ impl Archive {
     /// serves a replica whose log has lost the record of the upload.
     pub fn find_copies(&self, segment: &Segment) -> io::Result<Vec<Bytes>> {
         let names = self.store.list(&segment.info.get_directory())?;
-        names.iter().map(|name| self.store.get(name)).collect()
+        let copies = names.iter().map(|name| self.store.get(name));
+        let is_unreadable = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
+        copies.filter(|copy| !copy.as_ref().is_err_and(is_unreadable)).collect()
     }
 }
 
