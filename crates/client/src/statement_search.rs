@@ -32,6 +32,18 @@ pub struct FoundLines {
     pub has_more: bool,
 }
 
+impl FoundLines {
+    /// Extends the part by `earlier`, which was read just before it in `order`.
+    pub fn prepend(&mut self, earlier: Self, order: StatementOrder) {
+        match order {
+            StatementOrder::OldestFirst => self.opening_balance = earlier.opening_balance,
+            StatementOrder::NewestFirst => self.closing_balance = earlier.closing_balance,
+        }
+        let later_lines = std::mem::replace(&mut self.lines, earlier.lines);
+        self.lines.extend(later_lines);
+    }
+}
+
 impl StatementSearch {
     /// Returns the matching lines of `page`.
     pub fn select_lines(&self, page: &Page<StatementPage>) -> FoundLines {
@@ -55,7 +67,8 @@ impl StatementSearch {
 }
 
 impl Client {
-    /// Returns up to `limit` matches from `cursor` on, or `None` for an unknown account.
+    /// Returns up to `limit` matches from `cursor` on, or `None` for an unknown account. The search
+    /// covers at least the lines from before the call, unless it sets [`FoundLines::has_more`].
     pub async fn search_statement(
         &self,
         search: &StatementSearch,
@@ -66,6 +79,7 @@ impl Client {
         let mut found: Option<Page<FoundLines>> = None;
         let (mut length, mut page_count) =
             (if memo.is_empty() { limit } else { SEARCH_PAGE_LENGTH }, 0);
+        let mut end_index = None;
         loop {
             let cursor = found.as_ref().map_or(cursor, |found| &found.next_cursor);
             let room = limit as usize - found.as_ref().map_or(0, |found| found.content.lines.len());
@@ -77,22 +91,21 @@ impl Client {
                 continue;
             }
             let mut content = search.select_lines(&page);
-            if let Some(Page { content: earlier, .. }) = found {
-                match order {
-                    StatementOrder::OldestFirst => {
-                        content.opening_balance = earlier.opening_balance
-                    }
-                    StatementOrder::NewestFirst => {
-                        content.closing_balance = earlier.closing_balance
-                    }
-                }
-                let later_lines = std::mem::replace(&mut content.lines, earlier.lines);
-                content.lines.extend(later_lines);
+            if let Some(earlier) = found {
+                content.prepend(earlier.content, order);
             }
             page_count += 1;
-            let is_done = memo.is_empty()
+            let mut is_done = memo.is_empty()
                 || page.content.events.is_empty()
                 || content.lines.len() >= limit as usize;
+            // An account that is paid during each read never has an empty page.
+            if !is_done && !page.is_final && order == StatementOrder::OldestFirst {
+                if end_index.is_none() {
+                    end_index =
+                        Some(self.get_shard_status(self.get_shard(account)).await?.event_count);
+                }
+                is_done = Some(page.content.next_cursor.event_index) >= end_index;
+            }
             content.has_more = !is_done && page_count == SCANNED_PAGE_COUNT_MAX;
             let page = Page { content, next_cursor: page.next_cursor, is_final: page.is_final };
             if is_done || page.content.has_more {

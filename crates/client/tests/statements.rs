@@ -125,9 +125,9 @@ async fn a_cursor_of_another_cluster_with_the_same_stamp_must_match_the_lines_an
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "has_more is set after only 256 lines")]
-async fn known_issue_a_search_follows_the_new_lines_of_a_busy_account() {
+async fn a_search_of_a_busy_account_ends_after_the_lines_from_before_the_call() {
     let (cluster, client) = MockCluster::start();
+    cluster.lock_state().event_count = 3;
     // The account gets one credit of 1 before each read, so no page is empty.
     cluster.lock_state().history_handler = Some(|query| {
         let HistoryQuery::GetAnchoredStatement { cursor, .. } = query else {
@@ -147,4 +147,5 @@ async fn known_issue_a_search_follows_the_new_lines_of_a_busy_account() {
     let search = StatementSearch { account: 0, period: Period::ALL, order, memo };
     let found = client.search_statement(&search, "", 100).await.unwrap().unwrap().content;
     assert!(!found.has_more, "has_more is set after only {} lines", found.closing_balance);
+    assert_eq!([found.opening_balance, found.closing_balance], [0, 3]);
 }

@@ -92,13 +92,17 @@ async fn print_page(
 ) -> anyhow::Result<()> {
     let (StatementSearch { account, period, order, memo }, mut cursor) =
         (*search, cursor.to_owned());
+    let mut earlier = None;
     let Page { content: page, next_cursor, is_final } = loop {
         let page = context.client.search_statement(search, &cursor, limit).await?;
-        let page = page.ok_or_else(|| create_not_found(account))?;
+        let mut page = page.ok_or_else(|| create_not_found(account))?;
+        if let Some(earlier) = earlier {
+            page.content.prepend(earlier, order);
+        }
         if !page.content.has_more || !page.content.lines.is_empty() {
             break page;
         }
-        cursor = page.next_cursor;
+        (cursor, earlier) = (page.next_cursor, Some(page.content));
     };
     let lines = &page.lines;
     warn_if_open(period, is_final);

@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from functools import partial
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from bursa._calls.base import DEFAULT_PAGE_LENGTH, BaseCalls, create_memo, get_account_path
 from bursa._errors import UnavailableError
@@ -62,7 +63,11 @@ class StatementCalls(BaseCalls):
             page = await self._transport.send(request, Statement)
             while page.has_more and not page.lines:
                 query["cursor"] = page.next_cursor
-                page = await self._transport.send(Request("GET", path, query=query), Statement)
+                later = await self._transport.send(Request("GET", path, query=query), Statement)
+                if order == "asc":
+                    page = replace(later, opening_balance=page.opening_balance)
+                else:
+                    page = replace(later, closing_balance=page.closing_balance)
             if page.lines or page.is_final:
                 break
         # A node whose clock is behind takes the period for an open one. The later pages of "desc"
