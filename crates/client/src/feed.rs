@@ -226,9 +226,10 @@ impl Client {
 
     /// Resolves [`LATEST_FEED_CURSOR`] without a deadline, and calls `report_timeout` before each
     /// retry. A shard's position is that of its first answer, so the outage of one shard skips no
-    /// event of another.
+    /// event of another. The cursor is at the start of the feed outside of `shards`.
     pub async fn wait_for_latest_feed_cursor(
         &self,
+        shards: impl IntoIterator<Item = ShardId>,
         report_timeout: impl Fn(ShardId),
     ) -> Result<String, ClientError> {
         let wait_for_head = async |shard| loop {
@@ -238,12 +239,16 @@ impl Client {
             }
             tokio::time::sleep(RETRY_DELAY).await;
         };
-        let heads = try_join_all((0..self.get_shard_count()).map(&wait_for_head)).await?;
-        Ok(encode_heads(heads))
+        self.encode_heads(shards, wait_for_head).await
     }
 
-    /// Returns the cursor before the first event at or after `unix_ms`, which must have passed.
-    pub async fn find_feed_cursor_at(&self, unix_ms: u64) -> Result<String, ClientError> {
+    /// Returns the cursor before the first event at or after `unix_ms`, which must have passed. It
+    /// is at the start of the feed outside of `shards`.
+    pub async fn find_feed_cursor_at(
+        &self,
+        shards: impl IntoIterator<Item = ShardId>,
+        unix_ms: u64,
+    ) -> Result<String, ClientError> {
         let find_head = async |shard| {
             let count = self.count_events_before(shard, unix_ms).await?;
             let Some(index) = require_final(shard, unix_ms, count)?.checked_sub(1) else {
@@ -252,8 +257,19 @@ impl Client {
             let events = self.get_events(shard, index, 1).await?;
             events.first().map(FeedHead::after_event).ok_or_else(|| create_mismatch_error(shard))
         };
-        let heads = try_join_all((0..self.get_shard_count()).map(&find_head)).await?;
-        Ok(encode_heads(heads))
+        self.encode_heads(shards, find_head).await
+    }
+
+    async fn encode_heads(
+        &self,
+        shards: impl IntoIterator<Item = ShardId>,
+        find_head: impl AsyncFn(ShardId) -> Result<FeedHead, ClientError>,
+    ) -> Result<String, ClientError> {
+        let shards = Vec::from_iter(shards);
+        let heads = try_join_all(shards.iter().map(|&shard| find_head(shard))).await?;
+        let mut cursor = FeedCursor::at_start(self.get_shard_count());
+        shards.into_iter().zip(heads).for_each(|(shard, head)| cursor.move_to(shard, head));
+        Ok(cursor.encode())
     }
 
     async fn get_latest_cursor(&self, shards: &ShardSelection) -> Result<FeedCursor, ClientError> {
@@ -269,12 +285,6 @@ impl Client {
         }
         Ok(cursor)
     }
-}
-
-fn encode_heads(heads: Vec<FeedHead>) -> String {
-    let mut cursor = FeedCursor::at_start(heads.len() as u32);
-    (0..).zip(heads).for_each(|(shard, head)| cursor.move_to(shard, head));
-    cursor.encode()
 }
 
 fn create_unavailable_error(shard: ShardId) -> ClientError {

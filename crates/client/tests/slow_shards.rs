@@ -828,7 +828,7 @@ async fn feed_waits_for_a_hung_archive_only_once_and_resumes_when_it_answers() {
 #[tokio::test(start_paused = true)]
 async fn feed_from_latest_keeps_the_positions_of_available_shards() {
     let (shards, client) = Shards::with_latency(2).start_cluster();
-    let resolution = client.wait_for_latest_feed_cursor(|shard| {
+    let resolution = client.wait_for_latest_feed_cursor(0..client.get_shard_count(), |shard| {
         assert_eq!(shard, 2);
         shards.lock().events = create_events(1, 1);
     });

@@ -42,7 +42,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
                  until it answers; retrying"
             );
         };
-        cursor = context.client.wait_for_latest_feed_cursor(print_warning).await?;
+        let shards = 0..context.client.get_shard_count();
+        cursor = context.client.wait_for_latest_feed_cursor(shards, print_warning).await?;
     }
     let wait = if arguments.follow { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
     loop {

@@ -11,7 +11,7 @@ mod webhook;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context as _, anyhow};
 use bursa_api::{EventKind, create_feed_events};
@@ -25,7 +25,7 @@ use strum::VariantNames;
 use tokio::task::block_in_place;
 
 use self::signer::Signer;
-use self::state::{Progress, StateDirectory};
+use self::state::{OmittedShards, Progress, StateDirectory};
 use self::webhook::{Gone, Webhook};
 use crate::context::{ClientOptions, parse_duration};
 use crate::exit::Exit;
@@ -94,10 +94,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let webhook = Webhook::new(url, Signer::load(&secret_file)?, arguments.request_timeout)?;
     let progress = match (state.load_cursor()?, state.load_progress()?) {
         (Some(accepted), previous) => {
-            Progress { accepted, sent: previous.map(|it| it.sent).unwrap_or_default() }
+            let sent = previous.map(|it| it.sent).unwrap_or_default();
+            start_added_shards(&client, &shards, &state, Progress { accepted, sent }).await?
         }
         (None, previous) => {
-            let accepted = find_start_cursor(&client, &arguments, previous).await?;
+            let accepted = find_start_cursor(&client, &arguments, &state, previous).await?;
             let progress = Progress { sent: accepted.clone(), accepted };
             state.store_progress(&progress)?;
             progress
@@ -115,26 +116,63 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     Ok(Exit::Failed)
 }
 
+/// Also records the shards in which the cursor has no position yet.
 async fn find_start_cursor(
     client: &Client,
     arguments: &Arguments,
+    state: &StateDirectory,
     previous: Option<Progress>,
 ) -> anyhow::Result<String> {
     let print_warning = |shard| eprintln!("warning: shard {shard} is unavailable; retrying");
-    Ok(match arguments.since {
-        None => String::new(),
-        Some(Start::Latest) => client.wait_for_latest_feed_cursor(print_warning).await?,
-        Some(Start::Time(time)) => {
+    let all_shards = 0..client.get_shard_count();
+    let is_selected = |&shard: &_| arguments.shards.as_ref().is_none_or(|it| it.contains(shard));
+    let (selected, shards): (Vec<_>, Vec<_>) = all_shards.clone().partition(is_selected);
+    let (cursor, omitted) = match (arguments.since, previous) {
+        (None, _) => (String::new(), OmittedShards::default()),
+        (Some(Start::Latest), _) => {
+            let since_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
+            let cursor = client.wait_for_latest_feed_cursor(selected, print_warning).await?;
+            (cursor, OmittedShards { since_unix_ms, shards })
+        }
+        (Some(Start::Time(time)), None) => {
+            let since_unix_ms = time.ceil_to_unix_ms();
+            let cursor = client.find_feed_cursor_at(selected, since_unix_ms).await;
+            (cursor.context("--since")?, OmittedShards { since_unix_ms, shards })
+        }
+        // The earlier run may have been behind that time in the shards that lost nothing.
+        (Some(Start::Time(time)), Some(previous)) => {
+            let cursor = client.find_feed_cursor_at(all_shards, time.ceil_to_unix_ms()).await;
             let cursor =
-                client.find_feed_cursor_at(time.ceil_to_unix_ms()).await.context("--since")?;
-            let Some(previous) = previous else { return Ok(cursor) };
-            // The earlier run may have been behind that time in the shards that lost nothing.
-            client.get_min_feed_cursor(&cursor, &previous.accepted).with_context(|| {
+                client.get_min_feed_cursor(&cursor.context("--since")?, &previous.accepted);
+            return cursor.with_context(|| {
                 let path = arguments.state_dir.join(state::PROGRESS_FILE);
                 format!("cannot use {}; delete it to start every shard at --since", path.display())
-            })?
+            });
         }
-    })
+    };
+    state.store_omitted_shards(&omitted)?;
+    Ok(cursor)
+}
+
+/// Moves `progress` to the time of `--since` in the shards that are selected for the first time.
+async fn start_added_shards(
+    client: &Client,
+    selection: &ShardSelection,
+    state: &StateDirectory,
+    Progress { accepted, sent }: Progress,
+) -> anyhow::Result<Progress> {
+    let mut omitted = state.load_omitted_shards()?;
+    let added = Vec::from_iter(omitted.shards.extract_if(.., |shard| selection.contains(*shard)));
+    if added.is_empty() {
+        return Ok(Progress { accepted, sent });
+    }
+    let start = client.find_feed_cursor_at(added, omitted.since_unix_ms).await?;
+    let accepted = client.get_max_feed_cursor(&accepted, &start)?;
+    let progress = Progress { accepted, sent: client.get_max_feed_cursor(&sent, &start)? };
+    state.store_progress(&progress)?;
+    state.store_cursor(&progress.accepted)?;
+    state.store_omitted_shards(&omitted)?;
+    Ok(progress)
 }
 
 struct Relay {

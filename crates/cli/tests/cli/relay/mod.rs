@@ -124,8 +124,7 @@ fn a_relay_selects_its_start_its_shards_and_its_kinds() {
 }
 
 #[test]
-#[should_panic(expected = "the relay waits for a shard that --shards omits")]
-fn known_issue_a_new_relay_of_a_live_shard_waits_for_a_dead_one() {
+fn a_new_relay_of_a_live_shard_does_not_wait_for_a_dead_one() {
     let (cluster, _, [_, alive, dead]) = start_cluster_with_dead_shard(|_, _| {});
     let (receiver, flags) = (Receiver::start(), format!("--since latest --shards {alive}"));
     let _relay = Relay::start(&cluster, &receiver.get_url(), &flags);
@@ -133,6 +132,20 @@ fn known_issue_a_new_relay_of_a_live_shard_waits_for_a_dead_one() {
     let warning = format!("shard {dead} is unavailable");
     wait_until("the relay starts or warns", || is_logged("relaying") || is_logged(&warning));
     assert!(is_logged("relaying"), "the relay waits for a shard that --shards omits");
+}
+
+#[test]
+fn a_shard_that_is_added_to_the_selection_starts_at_the_time_of_since() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    pay_account(&cluster, 2, 1);
+    let flags = "--since latest --kinds credit --shards";
+    let relay = Relay::start(&cluster, &receiver.get_url(), &format!("{flags} 1"));
+    wait_until("the relay starts", || cluster.directory.read_file(LOG_FILE).contains("relaying"));
+    drop(relay);
+    pay_account(&cluster, 2, 2);
+    let _relay = Relay::start(&cluster, &receiver.get_url(), &format!("{flags} 1-2"));
+    receiver.wait_for_events(1);
+    assert_eq!(get_amounts(&receiver), json!(["2"]));
 }
 
 #[test]
