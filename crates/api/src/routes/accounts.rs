@@ -191,7 +191,7 @@ pub(super) async fn get_account(
             AccountView::load(&access.client, account).await?,
         )));
     };
-    require_statement(id)?;
+    require_statement(&access.client, id).await?;
     let balance = Box::pin(access.client.get_balance_as_of(id, unix_ms)).await;
     let balance = balance.map_err(|error| Problem::from_client_error("as_of", error))?;
     Ok(axum::Json(AccountState::Past(PastBalance {

@@ -11,12 +11,12 @@ use axum::http::Version;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_TYPE, HeaderName};
 use axum::response::{IntoResponse, Response};
 use bursa_client::{
-    FoundLines, LineKind, Page, SEARCH_PAGE_LENGTH, StatementLine, StatementSearch, Timestamp,
-    create_period, format_csv_cell,
+    Client, FoundLines, LineKind, Page, SEARCH_PAGE_LENGTH, StatementLine, StatementSearch,
+    Timestamp, create_period, format_csv_cell,
 };
 use bursa_protocol::{
     AccountId, Event, Memo, Scope, ShardId, StatementOrder, StatementPage, get_account_name,
-    is_recovery_account,
+    get_asset, is_recovery_account, is_system_account,
 };
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
@@ -203,7 +203,7 @@ pub(super) async fn get_statement(
     Query(query): Query<StatementQuery>,
 ) -> Result<Response, Problem> {
     let limit = validate_limit(query.limit)?;
-    require_statement(id)?;
+    require_statement(&access.client, id).await?;
     let period =
         create_period(query.from, query.to).map_err(|error| Problem::invalid("to", error))?;
     let (client, order, cursor) = (&access.client, query.order, &query.cursor);
@@ -295,7 +295,7 @@ pub(super) async fn export_statement(
     Query(ExportQuery { order, from, to, code, reference }): Query<ExportQuery>,
 ) -> Result<Response, Problem> {
     // Once the stream has begun, an error can only close the connection.
-    require_statement(id)?;
+    require_statement(&access.client, id).await?;
     let period = create_period(from, to).map_err(|error| Problem::invalid("to", error))?;
     let memo = validate_filter(reference.as_deref(), code)?;
     let first_page = access.client.get_ordered_statement_page(id, period, order, "", 1).await?;
@@ -371,9 +371,17 @@ impl Export {
     }
 }
 
-pub(super) fn require_statement(account: AccountId) -> Result<(), Problem> {
+/// A shard also answers for the system accounts of assets that do not exist.
+pub(super) async fn require_statement(client: &Client, account: AccountId) -> Result<(), Problem> {
     let detail = "the recovery account has no statement; its payments are the `shortfall` events";
-    if is_recovery_account(account) { Err(Problem::not_found("id", detail)) } else { Ok(()) }
+    if is_recovery_account(account) {
+        return Err(Problem::not_found("id", detail));
+    }
+    if is_system_account(account) {
+        let assets = client.load_assets([account]).await?;
+        require_account(account, assets.get(usize::from(get_asset(account))))?;
+    }
+    Ok(())
 }
 
 fn encode_rows(search: &StatementSearch, page: &Page<StatementPage>, output: &mut Vec<u8>) {

@@ -71,7 +71,11 @@ fn each_asset_has_its_own_accounts_supply_and_audit() {
         json!([["EUR", "16000", "16000", true], ["JPY", "900", "900", true]])
     );
     assert_eq!(api.get_json("/v1/accounts/issuer@1")["asset"], "JPY");
-    api.assert_problem("GET /v1/accounts/issuer@2", Value::Null, 404, Some("id"));
+    for suffix in ["", "/statement", "/statement.csv", "?as_of=2020-01-01T00:00:00Z"] {
+        let route = format!("GET /v1/accounts/issuer@2{suffix}");
+        api.assert_problem(&route, Value::Null, 404, Some("id"));
+    }
+    assert_eq!(api.get_json("/v1/accounts/issuer@1/statement")["account_name"], "issuer@1");
     let events = api.read_pages("/v1/events", "events", 100);
     let payment = events.iter().find(|it| it["kind"] == "credit" && it["amount"] == "7").unwrap();
     assert_eq!(payment["asset_id"], 1);
