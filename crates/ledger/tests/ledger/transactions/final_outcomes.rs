@@ -143,6 +143,24 @@ fn a_conflict_under_a_later_payer_binds_the_new_first_payer_to_the_first_use() {
 }
 
 #[test]
+fn a_transaction_that_waits_across_the_version_barriers_is_paid_once() {
+    for (first_shard, block_count) in (0..3).flat_map(|shard| [(shard, 0), (shard, 1)]) {
+        let mut cluster = create_version_8_cluster();
+        let row = create_transaction(1, &[(&[(0, Some(60)), CASH], 1, 100), (&[CASH], 2, 5)]);
+        let request = submit_rows(&mut cluster, None, std::slice::from_ref(&row));
+        let leader = cluster.shards[first_shard].leader.as_mut().unwrap();
+        leader.set_cluster_version(ClusterVersion::LATEST);
+        cluster.run_blocks(block_count);
+        activate_version(&mut cluster, ClusterVersion::LATEST);
+        assert_eq!(get_outcomes(&cluster.wait_for_results(request))[0], "credited");
+        assert_eq!(execute_row(&mut cluster, None, &row), "credited");
+        let changed = create_transaction(1, &[(&[CASH], 1, 100), (&[CASH], 2, 5)]);
+        assert_eq!(execute_row(&mut cluster, None, &changed), "id_conflict");
+        assert_eq!(get_changes(&cluster, [0, 3, 1, 2]), [-60, -45, 100, 5]);
+    }
+}
+
+#[test]
 fn the_cancel_of_a_source_that_has_paid_names_the_first_payer_in_every_version() {
     let mut cluster = create_version_8_cluster();
     let row = create_transaction(1, &[(&[(0, Some(0)), CASH], 1, 5)]);

@@ -28,6 +28,44 @@ fn a_row_that_a_run_rejects_for_its_payee_is_not_paid_by_a_later_run() {
     assert_eq!(cluster.get_balance(2), BALANCE + 10);
 }
 
+fn create_version_8_cluster() -> Cluster {
+    let mut cluster = Cluster::new(1, 1000);
+    cluster.shards[0].leader.as_mut().unwrap().set_cluster_version(ClusterVersion(8));
+    cluster.run_blocks(2);
+    cluster
+}
+
+#[test]
+#[should_panic(expected = "the rejected row is paid")]
+fn known_issue_a_later_run_pays_a_row_that_version_8_has_rejected_for_its_payee() {
+    let mut cluster = create_version_8_cluster();
+    for (id, previous_id, allows_repeated_payee) in [(1, None, false), (2, Some(1), true)] {
+        cluster.store_run("jan", id, &[2, 2], 10);
+        let start = RunStart { previous_id, allows_repeated_payee, ..create_start(id) };
+        cluster.start_run("jan", start).unwrap();
+        cluster.run_blocks(4);
+        assert!(id == 2 || cluster.get_run("jan").rejected.row_count == 1);
+        cluster = activate_runs(cluster);
+    }
+    assert_eq!(cluster.get_balance(2), BALANCE + 10, "the rejected row is paid");
+}
+
+#[test]
+#[should_panic(expected = "no revocation finds the run")]
+fn known_issue_a_run_that_was_scheduled_at_version_8_has_no_token() {
+    let mut cluster = create_version_8_cluster();
+    cluster.store_run("jan", 1, &[1], 10);
+    let execute_at_ms = Some(cluster.get_time().unix_ms + DAY_MS);
+    let start = RunStart { execute_at_ms, ..create_start(1) }.into();
+    cluster.send_action("jan", RunAction::StartForToken { start, token_digest: [7; 32] }).unwrap();
+    let mut cluster = activate_runs(cluster);
+    assert_eq!(cluster.get_run("jan").state, RunState::Scheduled);
+    assert!(
+        cluster.get_ledger(0).has_payroll_run_of_token(&[7; 32]),
+        "no revocation finds the run"
+    );
+}
+
 #[test]
 fn a_refused_commit_fails_the_start_of_its_concurrent_copy_but_no_correction() {
     let mut cluster = activate_runs(Cluster::new(1, 1000));
