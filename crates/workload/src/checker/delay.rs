@@ -9,9 +9,6 @@ use super::pairs::Run;
 use crate::histogram::Histogram;
 use crate::violation::{Promise, Violations};
 
-/// The most that a source's own stall adds to the latest arrival.
-const STALL_MS_MAX: u64 = 5000;
-
 /// The published bound counts from a receipt's arrival, which leaves no event. This is the latest
 /// arrival that the checker accepts. It needs synchronized clocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -20,8 +17,8 @@ pub struct HandoverLimit {
     pub duration_ms: u64,
     /// Ascending intervals of `unix_ms` in which a fault may hold receipts back.
     pub outages: Vec<Range<u64>>,
-    /// If present, a source that misses a block after a debit within an outage is allowed that much
-    /// longer, up to `STALL_MS_MAX`. A debit's stamp precedes its commit, which its later seals bound.
+    /// If present, a source that misses a block after a debit is allowed that much longer. The bound
+    /// counts from a debit's commit, which follows its stamp, and precedes the source's later seals.
     pub block_interval_ms: Option<u64>,
 }
 
@@ -29,7 +26,7 @@ pub struct HandoverLimit {
 #[derive(Default)]
 pub(crate) struct Delays {
     pub blocks: Histogram,
-    /// Receipts that are within the bound only because of a fault's allowance.
+    /// Receipts that are within the bound only because of the allowance for a fault or a stall.
     pub excused_count: u64,
 }
 
@@ -41,10 +38,8 @@ impl HandoverLimit {
         let arrival_ms = debit_ms.saturating_add(self.duration_ms);
         let stall_ms = self
             .block_interval_ms
-            .filter(|_| self.outages.iter().any(|outage| outage.contains(&debit_ms)))
             .and_then(|interval_ms| find_stall_ms(source, debit_ms, interval_ms));
-        let stalled_arrival_ms = arrival_ms.saturating_add(stall_ms.unwrap_or(0).min(STALL_MS_MAX));
-        self.outages.iter().fold(arrival_ms, extend).max(stalled_arrival_ms)
+        self.outages.iter().fold(arrival_ms.saturating_add(stall_ms.unwrap_or(0)), extend)
     }
 }
 

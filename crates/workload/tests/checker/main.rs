@@ -237,16 +237,19 @@ fn delay_within_the_bound_or_an_outage_passes() {
 }
 
 #[test]
-fn a_stalled_source_excuses_a_delay_only_during_a_fault_and_up_to_5_s() {
+fn a_stalled_source_excuses_a_delay_only_for_the_length_of_its_stall() {
     // A block takes 100 ms.
     for (block_interval_ms, has_fault, delay_blocks, stall_ms, is_accepted) in [
         (Some(100), true, 20, 2000, true),
-        (Some(100), false, 20, 2000, false),
+        (Some(100), false, 20, 2000, true),
+        (Some(100), false, 20, 1000, false),
+        (Some(100), false, 20, 0, false),
         (Some(100), true, 20, 1000, false),
         (Some(100), true, 20, 0, false),
         (None, true, 20, 2000, false),
         (Some(100), true, 50, 5000, true),
-        (Some(100), true, 60, 6000, false),
+        (Some(100), true, 60, 6000, true),
+        (Some(100), true, 60, 5000, false),
     ] {
         let mut model = run_model();
         delay_credit(&mut model, delay_blocks);
