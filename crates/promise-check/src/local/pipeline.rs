@@ -3,11 +3,11 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rand::seq::SliceRandom;
 
 use super::injector::{FAULT_DURATION, Injector};
-use crate::record::Call;
+use crate::record::{Call, ShardIndex};
 use crate::session::RECOVERY_TIMEOUT;
 
 /// By default, only 16,384 pending transfers make an entry follow one in flight.
@@ -18,6 +18,9 @@ const MIN_PIPELINED_ENTRY_COUNT: u64 = 2000;
 const FAULT_REPEAT_COUNT: usize = 3;
 /// Shorter than the time after which a leader without a majority steps down.
 const FOLLOWER_PAUSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A pause fails if it meets a seal or another barrier in flight, which no entry follows. A slower
+/// machine has more of those and takes longer to recover from each pause, so the bound is no time.
+const PAUSE_COUNT_MAX: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Each begins while the followers are paused, with the entries in their sockets' buffers.
@@ -102,17 +105,9 @@ impl Injector<'_, '_> {
     /// Returns the nodes of a shard, its leader first, once that has at least two entries in flight.
     /// None can commit while the followers stay paused.
     fn pause_followers_behind_entries(&mut self) -> Result<Vec<usize>> {
-        let deadline = Instant::now() + RECOVERY_TIMEOUT;
-        loop {
-            ensure!(Instant::now() < deadline, "no leader had several entries in flight");
-            let shard = self.draw_shard();
-            let leader = self.read_leader(shard)?;
-            let mut nodes = self.draw_replicas(shard)?;
-            nodes.sort_by_key(|&node| node != leader);
-            // The metrics of shard 0's leader wait for the paused nodes.
-            if nodes[0] != leader || leader == self.read_leader(0)? {
-                continue;
-            }
+        for _ in 0..PAUSE_COUNT_MAX {
+            let (shard, nodes) = self.draw_observable_shard()?;
+            let leader = nodes[0];
             nodes[1..].iter().try_for_each(|&node| self.cluster.pause_node(node))?;
             let name = format!("bursa_replica_entries_in_flight{{shard=\"{shard}\"}}");
             let pause_end = Instant::now() + FOLLOWER_PAUSE_TIMEOUT;
@@ -122,9 +117,25 @@ impl Injector<'_, '_> {
                 }
                 thread::sleep(POLL_INTERVAL);
             }
-            // No entry follows one with a hold, a closure or the like.
             self.resume_nodes(&nodes[1..])?;
             self.wait_until_recovered()?;
+        }
+        bail!("no leader had several entries in flight in {PAUSE_COUNT_MAX} pauses")
+    }
+
+    /// Returns a shard and its nodes, the leader first. That node does not lead shard 0, since its
+    /// metrics would wait for the paused nodes.
+    fn draw_observable_shard(&mut self) -> Result<(ShardIndex, Vec<usize>)> {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            ensure!(Instant::now() < deadline, "one node leads every shard");
+            let shard = self.draw_shard();
+            let leader = self.read_leader(shard)?;
+            let mut nodes = self.draw_replicas(shard)?;
+            nodes.sort_by_key(|&node| node != leader);
+            if nodes[0] == leader && leader != self.read_leader(0)? {
+                return Ok((shard, nodes));
+            }
         }
     }
 
