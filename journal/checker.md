@@ -71,6 +71,7 @@ With the client, TLS and sockets, the generator used 37 CPU-seconds for 46.8 mil
   due at exactly 0 µs was sent early, into another part's baseline. Regenerating both plans confirmed
   it: each has a transfer at 0 µs with exactly the missing amount (3,471 from shard 10 to 48, and 8).
   The sender now waits for the start. It takes about a million transfers per second to draw one.
+- **A late commit passed for a late receipt.** See [the demo's false violations](bugs/demo-reports-false-delay-violations.md).
 
 ## Showing that it can fail
 

@@ -15,8 +15,20 @@ A test cuts three files at every byte. It found that `2500,`, the start of a pay
 such a total must reach past the reference column. The first version also took a payee named `Total Energies` above the header for a total, without looking it up; an older test caught that.
 
 A total covers only the amounts. The first version let it stand for the last payee ([VP4](bugs/VP4-file-cut-inside-last-payee.md)) and the currency
-([VP5](bugs/VP5-total-or-note-in-another-currency.md)) too. No comparison of lengths can show that an id is complete: after 998 and 999, a cut 1000 reads 100. So a payee that ends
-the file needs a line break. A cut reference in the last column still passes. It pays the right account and amount, but under another id than the whole file would.
+([VP5](bugs/VP5-total-or-note-in-another-currency.md)) too. No comparison of lengths can show that an id is complete: after 998 and 999, a cut 1000 reads 100. The bytes of a cut
+file and of a complete one without its last line break are the same, so only the ledger or a person can tell them apart.
+
+| Option for a payee that ends the file | Verdict |
+|---|---|
+| Require the line break | Exact, and the first fix. It refused what some spreadsheet programs save. |
+| Look up the id with one or two more characters | Misses `ann` cut from `annabelle`. |
+| A search by prefix on the shards | No index has that order, and a limited token could list the ledger's ids with it. |
+| Read the asset's accounts, and accept if at most one id starts with the cell | Chosen, for up to about 2 million accounts. With consecutive account ids, 9 in 10 pass. The rest need the terminal or the line break. |
+
+It assumes that the whole file names an account that exists in the payer's asset. A file with a mistyped last payee that is also cut inside it can still pay another account.
+
+A cut reference in the last column pays the right account and amount under another id. The guard against a repeated payee then stops the whole file from paying it again, so
+the line break is required only with `--allow-repeated-payee`.
 
 Two gaps remain without `--expected-total`, because the same bytes are also a correct file:
 

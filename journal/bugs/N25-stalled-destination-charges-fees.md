@@ -10,3 +10,4 @@
 - **Options:** Carrying the unused quota forward would not protect a light source beside a flood. Counting only a source's last two heights would miss many sources that each report once.
 - **Cost:** After a stall of n blocks, a flood of under n Q may be free for two blocks. Its window still holds.
 - **Test:** `a_stall_of_the_destination_causes_no_fee` and `a_stall_of_the_destination_charges_no_source_within_its_share` in the ledger's `fees.rs`.
+- **The client's stall is no bug.** The ledger receives the same requests as from a client that floods for one block. `docs/backpressure.md` says that such a burst is demand, and no fee exceeds `max_fee`. Forgiving it needs the banked quota that is rejected above.

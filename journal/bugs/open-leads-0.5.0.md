@@ -4,25 +4,11 @@ None of these has been confirmed, and none has a test.
 
 ## Payments and the API
 
-- A cancel voids a confirmed open hold, although `docs/concepts.md` says "nothing is reversed".
-- `refund_of: null` pays a plain transfer.
-- A hold's payee sees `captured_amount`, which includes legs paid to others.
-- Reusing a token's name may clear its pending revocation.
-- Statements answer 200 for system accounts of assets that do not exist.
-- A trace of a payroll id scans its whole run, but is charged as one page.
-- A changed resend that gets `id_conflict` does not bind the new sources that it names, so a third variant may be paid.
-- A transaction that waits across `finalize-upgrade` is untested.
-
-## Payroll files
-
-- A title `Currency=JPY`, a note `in yen`, and a `--column` named `AmountJPY` or `Amount (cents)` pass the currency check.
-- A reference that is cut off in the last column pays under another id, so the whole file may then pay that row again.
-- An account file that is cut inside its last external id is accepted.
+- A trace of a payroll id scans its whole run, but is charged as one page. The code confirms that, but its cost was not measured.
 
 ## The archive and operation
 
 - `set-replica-count --no-wait` prints the new count before any replica has moved.
-- An unreadable archived object may block eviction although the local copy is intact.
 - `BursaReplicaMismatch` misses a diverged shard 0.
 - `repair-archive` without `--all` exits with 0 after at most 64 objects per replica.
 - An old `removed_nodes` line excludes a restored cluster's node.
@@ -33,7 +19,6 @@ None of these has been confirmed, and none has a test.
 
 - In auctions of over 2,048 bids, underfunded high bids may evict real ones.
 - Demand counts one balance once per destination.
-- A client's stall of over 0.4 s is a real burst, and is charged.
 
 ## Recovery
 
@@ -43,3 +28,18 @@ None of these has been confirmed, and none has a test.
 - A second recovery before a resend may hide the first one's restored debits from its loans. With the original `accounts.csv`, it may pay twice.
 - If assets are created in another order after a restore, a resend may pay in the wrong asset.
 - With one follower at 2 s per sync, the loss of the leader stopped a shard for 38 to 66 s, and for 38 s in 0.4.0.
+
+## Leads that are no bugs
+
+These verdicts come from the code and the tests that they name.
+
+| Lead | Verdict |
+|---|---|
+| A cancel voids an open hold | Intended, since a cancelled id must never be paid. The manual now says so. |
+| `refund_of: null` pays a plain transfer | Null means absent in this field, as the schema says. |
+| A hold's payee sees legs to others in `captured_amount` | It is the hold's total, and names no other account. The manual now says so. |
+| Reusing a token's name clears its pending revocation | Only the name is cleared. The digest stays revoked in the map, which every shard commits. |
+| A changed resend does not bind its later new sources | Ids are scoped to the payer. A variant that shares no payer with the first use is paid with or without a conflict before it. |
+| A transaction waits across `finalize-upgrade` | It is paid once: `a_transaction_that_waits_across_the_version_barriers_is_paid_once`. |
+| A title `Currency=JPY` passes | It is refused: `a_header_or_a_note_that_names_another_unit_is_refused`. |
+| An account file is cut inside its last external id | It creates one unused account, moves no money, and the whole file then creates the right one. Refusing it would refuse every list without a last line break. |
