@@ -1,5 +1,6 @@
 //! HTTP/1 or HTTP/2 on one client connection, whichever its first bytes are.
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,13 +14,14 @@ use bursa_budget::{ConnectionMemory, MemoryClass, Reservation};
 use bursa_protocol::wire::UPGRADE_PATH;
 use futures::{FutureExt, future};
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
 
 use super::request_body::{BodyHeaders, RequestBody};
 use super::stream_budget::{StreamBudget, charge_response};
+use super::stream_executor::StreamExecutor;
 use crate::connection_table::Connection;
 use crate::gated_future::GatedFuture;
 
@@ -39,6 +41,9 @@ const CLOSING_PROGRESS_BYTES_MIN: u64 = 8 << 10;
 
 const STREAM_COUNT_MAX: u32 = 256;
 
+/// With this many open, the client probably holds further requests back. The others are on their way.
+const CROWDED_STREAM_COUNT_MIN: usize = STREAM_COUNT_MAX as usize * 3 / 4;
+
 /// A longer head of a stream is charged, since a connection can have `STREAM_COUNT_MAX` of them.
 const UNCHARGED_HEAD_BYTES_MAX: usize = 2 << 10;
 
@@ -54,7 +59,8 @@ pub async fn serve_http(
 ) -> anyhow::Result<()> {
     let has_long_cursors = api.get_shard_count() > SHORT_CURSOR_SHARD_COUNT_MAX;
     let head_bytes_max = HTTP_BUFFER_BYTES << u32::from(has_long_cursors);
-    let builder = create_builder(head_bytes_max);
+    let executor = &StreamExecutor::default();
+    let builder = create_builder(executor.clone(), head_bytes_max);
     let [has_request, has_recent_request] = &<[AtomicBool; 2]>::default();
     let memory = connection.get_memory();
     let stream_budget = StreamBudget::new(Arc::clone(&memory));
@@ -77,6 +83,9 @@ pub async fn serve_http(
             }
             Err(problem) => future::ready(problem.into_response()).boxed(),
         };
+        if memory.turns.take_refusal() {
+            executor.finish_next_inline();
+        }
         let connection = Arc::clone(connection);
         response.map(move |response| {
             if response.extensions().get::<ShedRead>().is_some() {
@@ -92,9 +101,17 @@ pub async fn serve_http(
         }
     });
     let mut serve = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+    let memory = connection.get_memory();
+    let serve_and_count = poll_fn(|context| {
+        let result = serve.as_mut().poll(context);
+        if let Some(count) = executor.finish_poll() {
+            memory.turns.set_crowded(count >= CROWDED_STREAM_COUNT_MIN);
+        }
+        result
+    });
     tokio::select! {
         biased;
-        result = serve.as_mut() => return result.map_err(anyhow::Error::from_boxed),
+        result = serve_and_count => return result.map_err(anyhow::Error::from_boxed),
         () = wait_for_close => {}
     }
     serve.as_mut().graceful_shutdown();
@@ -149,8 +166,8 @@ fn admit_head<B>(
     })
 }
 
-fn create_builder(head_bytes_max: usize) -> Builder<TokioExecutor> {
-    let mut builder = Builder::new(TokioExecutor::new());
+fn create_builder(executor: StreamExecutor, head_bytes_max: usize) -> Builder<StreamExecutor> {
+    let mut builder = Builder::new(executor);
     builder
         .http1()
         .header_read_timeout(None)

@@ -12,6 +12,7 @@ mod request_reader;
 mod session;
 mod socket;
 mod stream_budget;
+mod stream_executor;
 mod threads;
 mod turns;
 
