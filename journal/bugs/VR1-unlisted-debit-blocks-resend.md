@@ -12,6 +12,7 @@ lacks to that bound (`backup/src/resend/unlisted_debits.rs`). The other bound st
 later than every row, and if the last intact event is unknown, the whole statement counts. A row whose funding is missing from the list may therefore borrow.
 The debt remains only if the listed repayment is unpayable too.
 
-**Not covered.** If the shard is recovered again before the resend, the unlisted debits that the first recovery restored may precede the last intact event.
+**A second recovery** before the resend hid the debits that the first had restored, since they precede the last intact event. On a shard with several recoveries, the whole statement now counts.
 
-**Test.** `resend::unlisted_debits::a_lost_row_borrows_only_what_an_unlisted_debit_since_the_loss_took_and_the_list_repays`.
+**Test.** `resend::unlisted_debits::a_lost_row_borrows_only_what_an_unlisted_debit_since_the_loss_took_and_the_list_repays`. `resend::second_losses` covers the second recovery, a debit below
+the shortfall, which lends nothing, and a repayment that cannot be paid, which leaves the debt until a later command pays it.

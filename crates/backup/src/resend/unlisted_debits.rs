@@ -49,10 +49,12 @@ async fn fetch_total(
     loan_max: Amount,
 ) -> Result<Amount, ClientError> {
     let recovery = client.get_shard_status(client.get_shard(payer)).await?.summary.recovery;
-    let period =
-        Period { from_unix_ms: recovery.last_intact_entry.map(|it| it.unix_ms), ..Period::ALL };
+    // The list may also be of an earlier loss, whose start the shard no longer reports.
+    let last_intact_entry = recovery.last_intact_entry.filter(|_| recovery.recovery_count == 1);
+    let first_index = last_intact_entry.map_or(0, |_| recovery.intact_event_count);
+    let period = Period { from_unix_ms: last_intact_entry.map(|it| it.unix_ms), ..Period::ALL };
     let is_unlisted_debit = |Event { index, record, .. }: &&Event| {
-        *index >= recovery.intact_event_count
+        *index >= first_index
             && matches!(record.kind, RecordKind::Local | RecordKind::Debit)
             && record.from == payer
             && !listed_debits.contains(&(payer, record.id))

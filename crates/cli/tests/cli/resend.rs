@@ -2,6 +2,7 @@
 
 mod histories;
 mod paused_closures;
+mod second_losses;
 mod unlisted_debits;
 mod wallet;
 

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    AccountId, AccountKey, DetailedTransfer, NewAccount, Transfer, get_asset, list_payments,
+    AccountId, AccountKey, DetailedTransfer, NewAccount, Transfer, list_payments,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
+use super::assets::AssetIds;
+use super::earlier_ids::find_earlier_ids;
 use super::{CALL_ACCOUNT_COUNT, CONCURRENT_LOOKUPS_MAX};
 
 #[derive(Serialize)]
@@ -20,13 +22,14 @@ pub struct RenumberedAccount {
 }
 
 /// By former id.
-type NewIds = BTreeMap<AccountId, AccountId>;
+pub type NewIds = BTreeMap<AccountId, AccountId>;
 
 /// Creates the accounts whose former ids the ledger lacks. A repetition gets the same new ids, also
 /// if a former id has returned since.
 pub async fn recreate_accounts(
     client: &Client,
     keys: &BTreeMap<AccountId, AccountKey>,
+    asset_ids: &AssetIds,
     transfers: &[DetailedTransfer],
 ) -> anyhow::Result<Vec<RenumberedAccount>> {
     let (rows, mut lost_ids, mut unnamed_ids) = (Vec::from_iter(keys), Vec::new(), Vec::new());
@@ -49,15 +52,26 @@ pub async fn recreate_accounts(
             }
         }
     }
-    let mut new_ids = NewIds::new();
+    let former_ids = BTreeSet::from_iter(lost_ids.iter().chain(&unnamed_ids).copied());
+    let mut new_ids = find_earlier_ids(client, keys, &former_ids, asset_ids, transfers).await?;
+    lost_ids.retain(|id| !new_ids.contains_key(id));
+    unnamed_ids.extend(new_ids.keys());
     for ids in lost_ids.chunks(CALL_ACCOUNT_COUNT) {
-        let accounts =
-            ids.iter().map(|&id| NewAccount { key: keys[&id].clone(), asset: get_asset(id) });
+        let accounts = ids
+            .iter()
+            .map(|&id| NewAccount { key: keys[&id].clone(), asset: asset_ids.get_new_asset(id) });
         let created = client.open_accounts(accounts.collect()).await?;
         new_ids.extend(ids.iter().copied().zip(created.iter().map(|account| account.id)));
     }
     let successors = find_successors(client, keys, &unnamed_ids).await?;
-    new_ids.extend(find_used_successors(client, transfers, &new_ids, &successors).await?);
+    for (former_id, id) in find_used_successors(client, transfers, &new_ids, &successors).await? {
+        let earlier_id = *new_ids.entry(former_id).or_insert(id);
+        ensure!(
+            earlier_id == id,
+            "rows of account {former_id} are paid as account {earlier_id} and as account {id}; give \
+             each row the id that has it; nothing was sent"
+        );
+    }
     let create_row = |(former_id, id)| RenumberedAccount {
         external_id: keys[&former_id].external_id.clone(),
         former_id,

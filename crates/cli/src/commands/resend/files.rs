@@ -7,13 +7,15 @@ use anyhow::{Context as _, ensure};
 use bursa_client::{Currency, unescape_cell};
 use bursa_payroll::RowId;
 use bursa_protocol::{
-    AccountGroup, AccountId, AccountKey, Amount, Asset, DetailedTransfer, Details, FeeScale,
-    LEG_COUNT_MAX, LegPosition, PostingSource, RecordKind, ShardId, TransactionPosting, Transfer,
-    TransferId, get_asset, have_same_asset, is_payroll_id, is_system_account, parse_account,
+    AccountGroup, AccountId, AccountKey, Amount, Asset, AssetId, DetailedTransfer, Details,
+    FeeScale, LEG_COUNT_MAX, LegPosition, PostingSource, RecordKind, ShardId, TransactionPosting,
+    Transfer, TransferId, get_asset, have_same_asset, is_payroll_id, is_system_account,
+    parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::assets::AssetIds;
 use super::payroll_rows::{Declaration, Declarations};
 use crate::commands::restore::get_kind_name;
 use crate::context::Context;
@@ -61,6 +63,15 @@ struct AccountRow {
     account: String,
     group: Option<String>,
     house_shard: Option<ShardId>,
+    asset: Option<String>,
+}
+
+#[derive(Default)]
+pub struct ListedAccounts {
+    /// By former id.
+    pub keys: BTreeMap<AccountId, AccountKey>,
+    /// By the asset's former id.
+    pub asset_codes: BTreeMap<AssetId, String>,
 }
 
 const OPTIONAL_COLUMNS: [&str; 13] = [
@@ -87,6 +98,7 @@ const STATEMENT_COLUMNS: [&str; 4] = ["kind", "height", "unix_ms", "balance"];
 pub fn read_transfers(
     context: &Context,
     paths: &[PathBuf],
+    asset_ids: &AssetIds,
     max_fee: Amount,
 ) -> anyhow::Result<ListedTransfers> {
     let (mut transfers, mut credits) = (Vec::new(), Vec::new());
@@ -108,7 +120,8 @@ pub fn read_transfers(
                 let id = TransferId::parse_str(&row.id)
                     .with_context(|| format!("id is {:?}", row.id))?;
                 let (from, to) = (parse_cell("from", &row.from)?, parse_cell("to", &row.to)?);
-                let (amount, max_fee) = parse_amounts(&assets, from, &row.amount, max_fee)?;
+                let (amount, max_fee) =
+                    parse_amounts(&assets, asset_ids.get_new_asset(from), &row.amount, max_fee)?;
                 ensure!(have_same_asset(from, to), "from and to are of different assets");
                 ensure!(amount > 0, "amount must be greater than zero");
                 ensure!(from != to, "from and to are the same account");
@@ -156,19 +169,16 @@ pub fn read_transfers(
     Ok(listed)
 }
 
-/// Returns `amount` and `max_fee` in the asset of `payer`. `max_fee` is of the first asset, and
+/// Returns `amount` and `max_fee` in the asset `id`. `max_fee` is of the first asset, and
 /// stands for the same fraction of another's ceiling.
 fn parse_amounts(
     assets: &[Asset],
-    payer: AccountId,
+    id: AssetId,
     amount: &str,
     max_fee: Amount,
 ) -> anyhow::Result<(Amount, Amount)> {
-    let id = get_asset(payer);
     let &Asset { decimals, fee_ceiling, .. } = assets.get(usize::from(id)).with_context(|| {
-        format!(
-            "from is of asset {id}, which is lost; create the lost assets in their former order"
-        )
+        format!("from is of asset {id}, which is lost; create the lost assets again first")
     })?;
     let parsed = Currency { decimals }.parse_account_amount(amount);
     let scale = FeeScale { fee_ceiling, price_ceiling: assets[0].fee_ceiling };
@@ -336,11 +346,20 @@ fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
     Some(DetailedTransfer::from_postings(id, &postings, max_fee)?.with_memo(details.get_memo()))
 }
 
-/// Returns the key of each former account id.
-pub fn read_accounts(path: &Path) -> anyhow::Result<BTreeMap<AccountId, AccountKey>> {
+pub fn read_accounts(path: &Path) -> anyhow::Result<ListedAccounts> {
     let (mut keys, mut accounts) = (BTreeMap::new(), HashMap::new());
-    visit_rows(path, &["external_id", "account"], &["group", "house_shard"], |row: AccountRow| {
+    let (mut asset_codes, mut asset_ids) = (BTreeMap::new(), HashMap::new());
+    let optional_columns = ["group", "house_shard", "asset"];
+    visit_rows(path, &["external_id", "account"], &optional_columns, |row: AccountRow| {
         let account = parse_cell("account", &row.account)?;
+        if let Some(code) = row.asset.map(|code| code.to_ascii_uppercase()) {
+            let id = get_asset(account);
+            ensure!(
+                *asset_ids.entry(code.clone()).or_insert(id) == id
+                    && *asset_codes.entry(id).or_insert(code.clone()) == code,
+                "account {account} is of asset {id}, and an earlier row pairs that or {code:?} with another"
+            );
+        }
         ensure!(row.group.is_none() || row.house_shard.is_none(), "it has group and house_shard");
         let group = row.group.map(|name| AccountGroup::Named(unescape_cell(&name).into_owned()));
         let group = group.or(row.house_shard.map(AccountGroup::House));
@@ -354,7 +373,7 @@ pub fn read_accounts(path: &Path) -> anyhow::Result<BTreeMap<AccountId, AccountK
         );
         Ok(())
     })?;
-    Ok(keys)
+    Ok(ListedAccounts { keys, asset_codes })
 }
 
 fn parse_cell(column: &str, text: &str) -> anyhow::Result<AccountId> {

@@ -1,5 +1,7 @@
 mod accounts;
+mod assets;
 mod closed_payees;
+mod earlier_ids;
 mod files;
 mod payroll_rows;
 
@@ -16,6 +18,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
 use self::accounts::{RenumberedAccount, recreate_accounts};
+use self::assets::AssetIds;
 use self::closed_payees::{RedirectedLeg, redirect_lost_legs};
 use self::payroll_rows::RowPlanner;
 use crate::context::{ClientOptions, Context};
@@ -86,7 +89,7 @@ pub struct Arguments {
     /// needs is_payroll=false, or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// A CSV file with the columns external_id and account, and optionally group or house_shard.
+    /// A CSV file with the columns external_id and account, and optionally asset, and group or house_shard.
     /// Each lost account is created again, and its new id replaces the former one in the transfers
     #[arg(long, value_name = "FILE")]
     accounts: Option<PathBuf>,
@@ -125,17 +128,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     FIRST_VERSION.require_active(cluster_version).map_err(ClientError::Request)?;
     let max_fee = context.parse_amount("--max-fee", &arguments.max_fee)?;
     context.client.fetch_assets().await?;
+    let accounts = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
+    let accounts = accounts.unwrap_or_default();
+    let asset_ids = AssetIds::resolve(&context.client, &accounts).await?;
     let files::ListedTransfers {
         complete: mut transfers,
         incomplete_splits,
         captures,
         declarations,
-    } = files::read_transfers(&context, &arguments.files, max_fee)?;
-    let external_ids = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
-    let external_ids = external_ids.unwrap_or_default();
-    let renumbered_accounts = recreate_accounts(&context.client, &external_ids, &transfers).await?;
+    } = files::read_transfers(&context, &arguments.files, &asset_ids, max_fee)?;
+    let renumbered_accounts =
+        recreate_accounts(&context.client, &accounts.keys, &asset_ids, &transfers).await?;
     let new_ids = BTreeMap::from_iter(renumbered_accounts.iter().map(|it| (it.former_id, it.id)));
-    let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
+    let get_new_id = |account| {
+        new_ids.get(&account).copied().unwrap_or_else(|| asset_ids.convert_system_account(account))
+    };
     for DetailedTransfer { transfer, details } in &mut transfers {
         // As in the ledger, only a capture with other details is marked.
         details.is_capture =
