@@ -21,8 +21,8 @@ impl Ledger {
                 records.push(Record::new(RecordKind::AccountClosing, account, sweep_to));
             }
             ClosureStep::Sweep { account, amount, receipt } => {
-                let is_closing = self.closures.add_sweep(account, amount, receipt).is_some();
-                ensure!(is_closing, "{step:?} is for an account that is not closing");
+                let has_closure = self.closures.add_sweep(account, amount, receipt).is_some();
+                ensure!(has_closure, "{step:?} is for an open account");
             }
             ClosureStep::Confirm { count } => {
                 let range = self.closures.confirmed_count..=self.closures.get_log_end().count;
@@ -101,7 +101,7 @@ impl Ledger {
         closed.map(|account| (account, self.get_total_balance(account)))
     }
 
-    /// `account` must be closing.
+    /// `account` must be closing or closed.
     pub(crate) fn find_sweep_blocker(&self, account: AccountId) -> Option<SweepBlocker> {
         let is_by_admin = self.closures.may_sweep_frozen(account);
         let limits = self.spending_limits.get(account).map(|it| it.limits).unwrap_or_default();

@@ -10,7 +10,7 @@ use bursa_protocol::*;
 use super::announcer::Announcer;
 use super::copier::Copier;
 use crate::builder::EntryBuilder;
-use crate::closures::ClosureStep;
+use crate::closures::{ClosureStep, Closures};
 use crate::entry::{AccountUpdate, Header};
 use crate::leader::Output;
 use crate::leader::sender::Sender;
@@ -56,7 +56,8 @@ impl ClosureCoordinator {
 
     /// Returns the most records that [`Self::plan_sweeps`] adds.
     pub fn get_sweep_count_max(ledger: &Ledger) -> usize {
-        ledger.closures.unfinished.len().min(BLOCK_STEPS_MAX)
+        let Closures { unfinished, late_credits, .. } = &ledger.closures;
+        (unfinished.len() + 2 * late_credits.len()).min(BLOCK_STEPS_MAX)
     }
 
     /// Moves the available balance of each closing account. It must precede the transfers of a seal,
@@ -72,31 +73,48 @@ impl ClosureCoordinator {
         if ledger.get_recovery_phase() != RecoveryPhase::Open {
             return;
         }
-        let mut sweep_counts = BTreeMap::new();
-        let steps = ledger.closures.unfinished.keys().filter_map(|&account| {
-            let amount = find_funds_to_sweep(builder, account)?;
-            let to = ledger.get_closed_account(account).sweep_to;
-            if ledger.find_sweep_blocker(account).is_some() {
-                return None;
+        let (mut sweep_counts, mut record_count) = (BTreeMap::new(), 0);
+        let late_credits = &ledger.closures.late_credits;
+        let closing = ledger.closures.unfinished.keys().filter(|it| !late_credits.contains_key(it));
+        for &account in late_credits.keys().chain(closing) {
+            let late_amount = late_credits.get(&account).copied();
+            if record_count + usize::from(late_amount.is_some()) >= BLOCK_STEPS_MAX {
+                break;
             }
+            let Some(amount) = late_amount.or_else(|| find_funds_to_sweep(builder, account)) else {
+                continue;
+            };
+            let to = ledger.get_closed_account(account).sweep_to;
             let (destination, mut receipt) = (builder.get_shard(to), None);
-            if destination != ledger.shard {
+            let is_blocked = ledger.find_sweep_blocker(account).is_some();
+            if !is_blocked && destination != ledger.shard {
                 let count = sweep_counts.entry(destination).or_default();
                 let Some(sequence) = sender.admit_sweep(ledger, destination, *count) else {
                     self.announcer.request_sweep_window(destination);
-                    return None;
+                    continue;
                 };
                 receipt = Some((destination, sequence));
                 *count += 1;
             }
             let id = self.create_sweep_id(ledger, account, header.unix_ms);
-            let (kind, sequence) = receipt
-                .map_or((RecordKind::Local, 0), |(_, sequence)| (RecordKind::Debit, sequence));
-            let record = Record { kind, id, from: account, to, amount, fee: 0, sequence };
-            builder.post_record(record, &builder.create_key(account, id));
-            Some(AccountUpdate::Closure(ClosureStep::Sweep { account, amount, receipt }))
-        });
-        header.account_updates.extend(steps.take(BLOCK_STEPS_MAX));
+            // If the sweep is blocked, the account is closing again, and asks for the operator.
+            if late_amount.is_some() {
+                let from = get_recovery_account(get_asset(account));
+                let record =
+                    Record { id, amount, ..Record::new(RecordKind::Shortfall, from, account) };
+                builder.post_record(record, &builder.create_key(from, id));
+                record_count += 1;
+            }
+            if !is_blocked {
+                let (kind, sequence) = receipt
+                    .map_or((RecordKind::Local, 0), |(_, sequence)| (RecordKind::Debit, sequence));
+                let record = Record { kind, id, from: account, to, amount, fee: 0, sequence };
+                builder.post_record(record, &builder.create_key(account, id));
+                let step = ClosureStep::Sweep { account, amount, receipt };
+                header.account_updates.push(AccountUpdate::Closure(step));
+                record_count += 1;
+            }
+        }
     }
 
     /// Returns a version 7 id with 62 bits that no client knows, so that it needs no lookup.

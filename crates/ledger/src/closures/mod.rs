@@ -5,6 +5,7 @@ mod apply;
 mod closed_set;
 mod copier;
 pub mod decide;
+mod late_credits;
 pub mod requests;
 mod state;
 

@@ -33,9 +33,14 @@ pub struct Closures {
     /// seizure of their funds. A snapshot has them in a section of their own.
     #[serde(skip)]
     pub paused: BTreeSet<AccountId>,
+    /// By closed account, the revived payments that the recovery account holds until their sweep. A
+    /// snapshot has them in a section of their own.
+    #[serde(skip)]
+    pub late_credits: AmountsByAccount,
 }
 
 type AccountsByPeer = BTreeMap<ShardId, PayeeSet>;
+type AmountsByAccount = BTreeMap<AccountId, Amount>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct OwnClosures {
@@ -116,6 +121,9 @@ impl Closures {
     /// From this version on, a recovery pauses the shard's unfinished closures.
     pub const PAUSE_VERSION: ClusterVersion = ClusterVersion(9);
 
+    /// From this version on, a replayed credit leaves a closed account empty.
+    pub const LATE_CREDIT_VERSION: ClusterVersion = ClusterVersion(9);
+
     /// Whether this shard has committed the closure of `account`, which may be another shard's.
     pub fn is_closed(&self, account: AccountId) -> bool {
         self.closed.contains(account)
@@ -184,15 +192,16 @@ impl Closures {
         self.unfinished.entry(account).and_modify(|state| state.may_sweep_frozen = false);
     }
 
-    /// Returns `None` unless `account` is closing.
+    /// Returns `None` unless `account` is closing or closed.
     pub fn add_sweep(
         &mut self,
         account: AccountId,
         amount: Amount,
         receipt: Option<(ShardId, u64)>,
     ) -> Option<()> {
-        let state = self.unfinished.get_mut(&account)?;
-        state.last_receipt = receipt.or(state.last_receipt);
+        if let Some(state) = self.unfinished.get_mut(&account) {
+            state.last_receipt = receipt.or(state.last_receipt);
+        }
         let swept = &mut Arc::make_mut(&mut self.own).accounts.get_mut(&account)?.swept;
         *swept = swept.saturating_add(amount);
         Some(())

@@ -19,19 +19,25 @@ impl Ledger {
             return;
         }
         for record in records.iter().filter(|record| record.kind == RecordKind::Shortfall) {
-            let debt = self.debts.0.entry(record.to).or_default();
-            *debt = debt.saturating_add(record.amount);
+            self.add_debt(&record);
         }
     }
 
-    /// Applies a shortfall that funds a resent row.
+    fn add_debt(&mut self, shortfall: &Record) {
+        if let amount @ 1.. = self.return_late_credits(shortfall.to, shortfall.amount) {
+            let debt = self.debts.0.entry(shortfall.to).or_default();
+            *debt = debt.saturating_add(amount);
+        }
+    }
+
+    /// Applies a shortfall that funds a resent row, or the sweep of late credits.
     #[cold]
     pub(crate) fn apply_loan(&mut self, record: &Record) -> Result {
         let version = self.get_cluster_version();
         ensure!(version >= FIRST_LOAN_VERSION, "{record:?} at cluster version {version}");
         self.apply_postings(record)?;
         self.add_recovery_adjustment(record);
-        *self.debts.0.entry(record.to).or_default() += record.amount;
+        self.add_debt(record);
         Ok(())
     }
 

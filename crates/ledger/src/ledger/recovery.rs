@@ -529,7 +529,7 @@ impl Ledger {
             self.recovery.summary.replayed_credit_count += 1;
         }
         records.push_with_details(record, details);
-        Ok(())
+        self.take_late_credit(&record, records)
     }
 
     /// The payee has the money, so the debit stands even if the payer is frozen or cannot fund it.
@@ -555,7 +555,11 @@ impl Ledger {
         let is_seizure =
             details.is_seizure && self.cluster_version >= bursa_protocol::CLOSING_RULES_VERSION;
         // A closing account pays only captures, seizures and sweeps.
-        if !is_capture && !is_seizure && details.first_payer.is_none() && sweep_to == Some(debit.to)
+        if !is_capture
+            && !is_seizure
+            && details.first_payer.is_none()
+            && sweep_to == Some(debit.to)
+            && self.closures.get_status(debit.from) == AccountStatus::Closing
         {
             self.closures.add_sweep(debit.from, debit.amount, Some((destination, sequence)));
         }

@@ -46,6 +46,7 @@ enum SnapshotSection {
     PayrollTokens,
     RejectedCaptures,
     PausedClosures,
+    LateCredits,
 }
 
 impl SnapshotSection {
@@ -69,6 +70,7 @@ impl SnapshotSection {
         Self::PayrollTokens,
         Self::RejectedCaptures,
         Self::PausedClosures,
+        Self::LateCredits,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -87,6 +89,7 @@ impl SnapshotSection {
             Self::PeerAssetAccounts => PeerAssetAccounts::FIRST_VERSION,
             Self::ReplacedClosures => Closures::REMOVAL_VERSION,
             Self::PausedClosures => Closures::PAUSE_VERSION,
+            Self::LateCredits => Closures::LATE_CREDIT_VERSION,
             Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
             Self::RejectedCaptures => RejectedCaptures::FIRST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
@@ -214,6 +217,7 @@ impl Ledger {
             SnapshotSection::PeerAssetAccounts => encode_value(&self.assets.peer_accounts, output),
             SnapshotSection::ReplacedClosures => encode_value(&self.closures.replaced, output),
             SnapshotSection::PausedClosures => encode_value(&self.closures.paused, output),
+            SnapshotSection::LateCredits => encode_value(&self.closures.late_credits, output),
             SnapshotSection::Debts => encode_value(&self.debts, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
@@ -258,6 +262,7 @@ impl Ledger {
             SnapshotSection::PeerAssetAccounts => self.assets.peer_accounts = take_value(input)?,
             SnapshotSection::ReplacedClosures => self.closures.replaced = take_value(input)?,
             SnapshotSection::PausedClosures => self.closures.paused = take_value(input)?,
+            SnapshotSection::LateCredits => self.closures.late_credits = take_value(input)?,
             SnapshotSection::Debts => self.debts = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,

@@ -686,25 +686,3 @@ fn the_peers_reopen_exactly_the_accounts_whose_closures_a_recovery_has_lost() {
         assert_eq!(pay_account(&mut cluster, 1, 1, 3), "account_closed");
     }
 }
-
-/// The source confirms the closure from a history that lacks the debit.
-#[test]
-#[should_panic(expected = "the closed account has a balance")]
-fn known_issue_a_revived_debit_pays_a_closed_account() {
-    let mut cluster = create_cluster(2);
-    let stale = cluster.shards[1].clone();
-    cluster.network.blocked.insert((1, 0));
-    assert_eq!(pay_account(&mut cluster, 1, 1, 0), "saved");
-    let current = std::mem::replace(&mut cluster.shards[1], stale);
-    cluster.recover_shard(1);
-    cluster.network.blocked.clear();
-    cluster.run_blocks(10);
-    start_closure(&mut cluster, 0, 2);
-    wait_until_closed(&mut cluster, 0);
-    cluster.shards[1] = current;
-    cluster.recover_shard(1);
-    for _ in 0..20 * TICKS_PER_BLOCK {
-        cluster.run_tick();
-        assert_eq!(cluster.get_balance(0), 0, "the closed account has a balance");
-    }
-}

@@ -66,7 +66,8 @@ impl Checker {
                             || self.is_capture(record)
                             || event.details.is_seizure
                     }
-                    AccountStatus::Closed => false,
+                    // Only a revived payment can have funded it.
+                    AccountStatus::Closed => self.is_allowed_sweep(record),
                 };
                 self.counters.add("paths/sweeps", u64::from(self.is_sweep(record)));
                 may_pay

@@ -41,6 +41,8 @@ pub struct Model {
     settled: BTreeMap<TransferKey, usize>,
     /// The index of each debit that a recovery restored although its key had another payment.
     restored_payments: BTreeMap<Payment, usize>,
+    /// By closed account, the revived payments that the recovery account holds until their sweep.
+    late_credits: BTreeMap<AccountId, Amount>,
     holds: BTreeMap<TransferKey, HoldEvents>,
     pairs: BTreeMap<(ShardId, ShardId), Pair>,
     /// Of the receipts in flight that have any, by source, destination and sequence.
@@ -123,6 +125,7 @@ impl Model {
             shards,
             settled,
             restored_payments,
+            late_credits: BTreeMap::new(),
             holds,
             pairs,
             receipt_details: BTreeMap::new(),
@@ -266,6 +269,10 @@ impl Model {
                 self.set_status(shard, &record)?
             }
             RecordKind::Repayment => self.apply_repayment(shard, &record)?,
+            RecordKind::Shortfall if self.late_credits.get(&record.to) == Some(&record.amount) => {
+                self.late_credits.remove(&record.to);
+                self.update_account(shard, record.to, |state| state.balance += record.amount)?
+            }
             RecordKind::PairResumed | RecordKind::Shortfall | RecordKind::Recovered => {
                 violate!("recovery", "shard {shard} has {event:?}, but has lost nothing")
             }
@@ -289,9 +296,21 @@ impl Model {
             match record.kind {
                 RecordKind::Debit => self.pairs.entry(pair).or_default().debits.push(record),
                 RecordKind::Credit => self.pairs.entry(pair).or_default().credited_count += 1,
-                RecordKind::Shortfall => self.update_account(shard, record.to, |state| {
-                    state.debt = state.debt.saturating_add(record.amount)
-                })?,
+                RecordKind::Shortfall => {
+                    let late_credits = self.late_credits.entry(record.to).or_default();
+                    let debt = record.amount.saturating_sub(*late_credits);
+                    *late_credits -= record.amount - debt;
+                    self.update_account(shard, record.to, |state| {
+                        state.debt = state.debt.saturating_add(debt)
+                    })?
+                }
+                RecordKind::Repayment
+                    if self
+                        .get_account(record.from)
+                        .is_some_and(|it| (it.status, it.debt) == (AccountStatus::Closed, 0)) =>
+                {
+                    *self.late_credits.entry(record.from).or_default() += record.amount
+                }
                 RecordKind::Repayment => {
                     self.update_account(shard, record.from, |state| state.debt -= record.amount)?
                 }

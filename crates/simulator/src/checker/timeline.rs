@@ -30,6 +30,8 @@ pub struct Timeline {
     holds: BTreeMap<TransferKey, Amount>,
     /// The shortfalls that are not repaid.
     debts: BTreeMap<AccountId, Amount>,
+    /// For each account that has been closed, what the recovery account holds until a sweep.
+    late_credits: BTreeMap<AccountId, Amount>,
     /// The cross-shard payments of which this shard has its half.
     pub halves: BTreeSet<Payment>,
     /// By source and destination.
@@ -49,6 +51,7 @@ impl Timeline {
             settled: BTreeSet::new(),
             holds: BTreeMap::new(),
             debts: BTreeMap::new(),
+            late_credits: BTreeMap::new(),
             halves: BTreeSet::new(),
             receipt_counts: BTreeMap::new(),
         }
@@ -82,6 +85,7 @@ impl Timeline {
         self.track_debt(&record, is_restored || continues_hold || is_captured)?;
         if let Some(Event { record: shortfall, .. }) =
             self.events.last().filter(|last| last.record.kind == RecordKind::Shortfall)
+            && !self.late_credits.contains_key(&shortfall.to)
         {
             let is_exact = (record.from, record.id) == (shortfall.to, shortfall.id)
                 && self.balances.get(&record.from) == Some(&self.get_held(record.from));
@@ -125,9 +129,18 @@ impl Timeline {
     fn track_debt(&mut self, record: &Record, is_exempt: bool) -> Verdict {
         let debt = self.debts.get(&record.from).copied().unwrap_or(0);
         match record.kind {
+            RecordKind::AccountClosed => _ = self.late_credits.entry(record.from).or_default(),
             RecordKind::Shortfall => {
+                let mut amount = record.amount;
+                if let Some(late_credits) = self.late_credits.get_mut(&record.to) {
+                    amount = amount.saturating_sub(*late_credits);
+                    *late_credits -= record.amount - amount;
+                }
                 let debt = self.debts.entry(record.to).or_default();
-                *debt = debt.saturating_add(record.amount);
+                *debt = debt.saturating_add(amount);
+            }
+            RecordKind::Repayment if debt == 0 && self.late_credits.contains_key(&record.from) => {
+                *self.late_credits.entry(record.from).or_default() += record.amount;
             }
             RecordKind::Repayment => {
                 require!(record.amount <= debt, "P3", "{record:?} exceeds the debt of {debt}");

@@ -92,3 +92,78 @@ fn known_issue_a_recovery_at_version_8_pauses_no_closure() {
     void_hold(&mut cluster);
     assert_eq!(cluster.get_balance(0), BALANCE, "the sweep has not waited for the resend");
 }
+
+/// Shard 1 loses a saved debit to account 0, confirms the closure without it, and is about to get it
+/// back in a second recovery.
+fn revive_debit(sweep_to: AccountId, prepare: impl FnOnce(&mut Cluster)) -> Cluster {
+    let mut cluster = create_cluster_at(ClusterVersion::LATEST);
+    let stale = cluster.shards[1].clone();
+    cluster.network.blocked.insert((1, 0));
+    assert_eq!(pay_account(&mut cluster, 1, 1, 0), "saved");
+    let current = std::mem::replace(&mut cluster.shards[1], stale);
+    cluster.recover_shard(1);
+    cluster.network.blocked.clear();
+    cluster.run_blocks(10);
+    start_closure(&mut cluster, 0, sweep_to);
+    wait_until_closed(&mut cluster, 0);
+    prepare(&mut cluster);
+    cluster.shards[1] = current;
+    cluster.recover_shard(1);
+    cluster
+}
+
+#[track_caller]
+fn assert_stays_closed(cluster: &mut Cluster, sweep_to: AccountId) {
+    for _ in 0..20 * TICKS_PER_BLOCK {
+        cluster.run_tick();
+        assert_eq!((get_status(cluster, 0), cluster.get_balance(0)), (AccountStatus::Closed, 0));
+    }
+    assert_eq!([1, sweep_to].map(|id| cluster.get_balance(id)), [BALANCE - 5, 2 * BALANCE + 5]);
+    let audit = cluster.run_audit(1);
+    assert_eq!((audit.is_ok(), audit.get_totals(0).recovery_adjustment), (true, 0));
+}
+
+#[test]
+fn a_revived_debit_reaches_the_sweep_target_and_leaves_the_closed_account_empty() {
+    // The target is on the payee's shard, on the payer's, and on the third.
+    for sweep_to in [3, 4, 5] {
+        let mut cluster = revive_debit(sweep_to, |_| {});
+        assert_stays_closed(&mut cluster, sweep_to);
+        assert_eq!(get_closure(&mut cluster, 0).swept, BALANCE + 5);
+    }
+}
+
+#[test]
+fn a_revived_debit_is_swept_once_if_its_sweep_is_lost_and_restored() {
+    let mut backup = None;
+    let mut cluster = revive_debit(5, |cluster| backup = Some(cluster.shards[0].clone()));
+    cluster.run_blocks(20);
+    cluster.shards[0] = backup.unwrap();
+    cluster.recover_shard(0);
+    assert_stays_closed(&mut cluster, 5);
+}
+
+fn revive_debit_with_closed_target() -> Cluster {
+    let mut cluster = revive_debit(3, |cluster| {
+        start_closure(cluster, 3, 6);
+        wait_until_closed(cluster, 3);
+    });
+    cluster.run_blocks(20);
+    cluster
+}
+
+#[test]
+fn a_revived_debit_whose_sweep_target_is_closed_waits_for_another() {
+    let mut cluster = revive_debit_with_closed_target();
+    assert_eq!(get_closure(&mut cluster, 0).blocked_by, Some(SweepBlocker::SweepTargetClosed));
+    start_closure(&mut cluster, 0, 6);
+    wait_until_closed(&mut cluster, 0);
+    assert_eq!(cluster.get_balance(6), 3 * BALANCE + 5);
+}
+
+#[test]
+#[should_panic(expected = "the closed account has a balance")]
+fn known_issue_a_revived_debit_stays_in_a_closed_account_whose_sweep_is_blocked() {
+    let cluster = revive_debit_with_closed_target();
+    assert_eq!(cluster.get_balance(0), 0, "the closed account has a balance");
+}
