@@ -7,6 +7,7 @@
 - **Fix.** In both states, a token may only revoke tokens and change the nodes' states and the placement. The recovery key may change anything but the assets and the number of nodes.
   Refusing every update would also have stopped `token revoke`, `remove-node` and `create-admin-token` during an outage.
 - **Cost.** The other changes wait with the ledger's requests: up to 5 s after a restart beside a dead shard, and for the witness or `resume-shard --lost-nodes` after a majority's reboot. No format changes.
-- **Still open.** Such a token can still revoke others, and drain or remove nodes, because the shard cannot tell it from a valid one. After `recover-shard`, it has all its rights until a node that knows the revocation
-  connects. A refusal there was not tried: a drill's shard 0 may never reconcile.
+- **Still open.** Such a token can still revoke others, and drain or remove nodes, because the shard cannot tell it from a valid one. Refusing these too would take `token revoke` and `remove-node` from the operator in an outage.
+- **After `recover-shard`,** the token had all its rights again. The same limits now hold until shard 0 has heard from every shard, whose nodes have then had some blocks to pass their maps on. That is no proof, since maps and
+  reports travel separately. A drill whose shard 0 never reconciles can create tokens only with the key.
 - **Test.** `crates/simulator/tests/simulator/rolled_back_map.rs`, which also has the expected failure.

@@ -101,9 +101,9 @@ impl ShardPipeline {
             if update.version != map.version + 1 {
                 return Err(RequestError::VersionConflict);
             }
-            // A rewound shard may have lost the revocation of `token`.
+            // Until it has heard from every peer, a rewound shard may lack the revocation of `token`.
             let phase = context.machine.ledger.get_recovery_phase();
-            if matches!(phase, RecoveryPhase::Rewound { .. })
+            if matches!(phase, RecoveryPhase::Rewound { .. } | RecoveryPhase::Copying)
                 && !is_allowed_on_old_state(update, map)
                 && let Some(message) = phase.describe_closure(self.shard)
             {

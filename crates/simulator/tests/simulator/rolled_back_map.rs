@@ -8,7 +8,9 @@ use bursa_protocol::{
 use bursa_simulator::{Loss, Stop, create_archive_config, create_node_info};
 
 use crate::membership::update_map;
-use crate::recovered_map::{create_admin_token, start_nodes};
+use crate::recovered_map::{
+    create_admin_token, recover_map_shard, start_nodes, update_map_without_survivor,
+};
 use crate::scenario::Scenario;
 use crate::verification::stop_nodes;
 
@@ -97,6 +99,16 @@ fn a_rewound_map_shard_issues_no_id_and_accepts_no_new_token() {
     let witness_nodes = scenario.cluster.get_map().get_replica_nodes(1).to_vec();
     start_nodes(&mut scenario, witness_nodes);
     assert!(scenario.needs_recovery(CLUSTER_MAP_SHARD));
+    assert_only_safe_updates(&mut scenario, |it| matches!(it, RequestError::Unavailable(_)));
+}
+
+#[test]
+fn a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_shard() {
+    let mut scenario = Scenario::new(2, 6);
+    update_map(&mut scenario, |map| map.tokens.extend([1, 2].map(create_admin_token)));
+    let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
+    update_map_without_survivor(&mut scenario, |map| map.tokens[1].is_revoked = true);
+    recover_map_shard(&mut scenario, survivor, [leader, follower]);
     assert_only_safe_updates(&mut scenario, |it| matches!(it, RequestError::Unavailable(_)));
 }
 
