@@ -96,7 +96,7 @@ impl LocalReplica {
         let StoredReplica { state, verification, snapshot, machine, entries, promise, log_repair } =
             stored;
         let mut rng = SmallRng::seed_from_u64(seed);
-        let files = Files::new(&snapshot);
+        let files = Files::new(&snapshot, machine.as_ref().map(|it| &it.ledger));
         let mut raft = RaftGroup::new(state, snapshot.last_entry, snapshot.membership, entries);
         promise.into_iter().for_each(|promise| raft.restore_promise(promise));
         let consensus = ConsensusReplica::new(

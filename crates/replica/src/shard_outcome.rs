@@ -30,9 +30,13 @@ pub enum ShardOutcome {
 
 pub enum FileOutcome {
     History(HistoryFileOutcome),
-    Checkpoint(Result<SnapshotHeader, StorageError>),
+    /// With whether the file has parity.
+    Checkpoint(Result<(SnapshotHeader, bool), StorageError>),
     Download(DownloadOutcome),
-    Export { last_entry: LogPosition, state: Rope },
+    Export {
+        last_entry: LogPosition,
+        state: Rope,
+    },
     Install(Result<(SnapshotHeader, Box<StateMachine>), StorageError>),
     Recovery(Result<SnapshotHeader, StorageError>),
     Retention(Result<RetainedId, StorageError>),

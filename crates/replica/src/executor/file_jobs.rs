@@ -42,9 +42,8 @@ impl ShardExecutor {
                     maintainer.complete_file_job(outcome, view)
                 })
             }
-            FileOutcome::Checkpoint(result) => {
-                result.map(|header| self.replica.complete_checkpoint(&header))
-            }
+            FileOutcome::Checkpoint(result) => result
+                .map(|(header, has_parity)| self.replica.complete_checkpoint(&header, has_parity)),
             FileOutcome::Download(outcome) => self.replica.complete_download(outcome, context),
             FileOutcome::Export { last_entry, state } => {
                 return self.replica.catch_up.complete_export(

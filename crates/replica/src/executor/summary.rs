@@ -30,6 +30,7 @@ pub struct ExecutorSummary {
     pub needed_wal_position: u64,
     /// What the snapshot needs, which a checkpoint advances.
     pub snapshot_wal_position: u64,
+    pub is_snapshot_outdated: bool,
     pub is_checkpoint_requested: bool,
     pub are_writes_failing: bool,
     pub history: HistorySummary,
@@ -74,6 +75,7 @@ impl ShardExecutor {
             state_size: replica.machine.iter().map(|it| it.ledger.get_state_size()).sum(),
             needed_wal_position: replica.get_needed_wal_position(),
             snapshot_wal_position: replica.files.wal_position,
+            is_snapshot_outdated: replica.is_snapshot_outdated(),
             is_checkpoint_requested: replica.is_checkpoint_requested(),
             are_writes_failing: replica.file_scheduler.is_failing(),
             history: history.unwrap_or_default(),

@@ -1,6 +1,7 @@
 //! A replica's background writes: segments, snapshots, repairs and deletion.
 
-use bursa_protocol::ShardId;
+use bursa_ledger::Ledger;
+use bursa_protocol::{RecoveryPhase, ShardId};
 use bursa_storage::{
     Disk, StorageError, WriteSize, parse_id_index_name, parse_segment_name,
     parse_statement_index_name, remove_file_if_present,
@@ -11,10 +12,10 @@ use super::consensus::UNWRITTEN_SEGMENTS_MAX;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
-use crate::raft_types::{LogPosition, Membership};
+use crate::raft_types::{GENESIS, LogPosition, Membership};
 use crate::segment_stagger::SegmentStagger;
 use crate::shard_outcome::{FileOutcome, ShardOutcome};
-use crate::snapshot::{SnapshotHeader, write_snapshot_with_size};
+use crate::snapshot::{SnapshotHeader, has_parity, write_snapshot_with_size};
 use crate::snapshot_name::get_snapshot_name;
 
 /// A replica writes no segment while another has over this many times its unwritten events. See
@@ -26,6 +27,8 @@ pub struct Files {
     pub snapshot_position: LogPosition,
     /// The replica needs no WAL record below this position.
     pub wal_position: u64,
+    /// A bad block in the snapshot file would lose its state.
+    lacks_parity: bool,
     is_checkpoint_requested: bool,
     /// A snapshot holds the unwritten segments, so after one has failed, they go first.
     pub has_checkpoint_failed: bool,
@@ -35,8 +38,14 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn new(snapshot: &SnapshotHeader) -> Self {
+    /// `ledger` is that of `snapshot`.
+    pub fn new(snapshot: &SnapshotHeader, ledger: Option<&Ledger>) -> Self {
+        // The WAL can replace the genesis state, but not a restored one.
+        let is_genesis = |ledger: &Ledger| {
+            snapshot.last_entry == GENESIS && ledger.get_recovery_phase() == RecoveryPhase::Open
+        };
         Self {
+            lacks_parity: ledger.is_some_and(|it| !has_parity(it) && !is_genesis(it)),
             snapshot_position: snapshot.last_entry,
             wal_position: snapshot.wal_position,
             is_checkpoint_requested: false,
@@ -47,9 +56,9 @@ impl Files {
         }
     }
 
-    pub fn record_snapshot(&mut self, header: &SnapshotHeader) {
+    pub fn record_snapshot(&mut self, header: &SnapshotHeader, has_parity: bool) {
         (self.snapshot_position, self.wal_position) = (header.last_entry, header.wal_position);
-        self.is_snapshot_damaged = false;
+        (self.is_snapshot_damaged, self.lacks_parity) = (false, !has_parity);
     }
 }
 
@@ -61,6 +70,11 @@ impl LocalReplica {
     /// Whether a restart would depend on a damaged part of the WAL.
     pub fn needs_damaged_wal(&self, context: &NodeContext) -> bool {
         self.get_needed_wal_position() < context.wal.damage_end
+    }
+
+    /// Whether a checkpoint would give the snapshot the parity that it lacks.
+    pub fn is_snapshot_outdated(&self) -> bool {
+        self.files.lacks_parity && self.machine.as_ref().is_some_and(|it| has_parity(&it.ledger))
     }
 
     pub fn is_checkpoint_requested(&self) -> bool {
@@ -136,10 +150,10 @@ impl LocalReplica {
         })
     }
 
-    pub fn complete_checkpoint(&mut self, header: &SnapshotHeader) {
+    pub fn complete_checkpoint(&mut self, header: &SnapshotHeader, has_parity: bool) {
         let repaired_count = self.files.is_snapshot_damaged.into();
         self.output.add_count(|counters| &mut counters.files_repaired, repaired_count);
-        self.files.record_snapshot(header);
+        self.files.record_snapshot(header, has_parity);
         self.files.is_checkpoint_requested = false;
         self.output.count(|counters| counters.snapshots_written += 1);
     }
@@ -210,7 +224,7 @@ impl LocalReplica {
         let write_size = select_write_size(context);
         self.run_file_job(move || {
             let result = write_snapshot_with_size(&*disk, shard, &header, Some(&state), write_size);
-            FileOutcome::Checkpoint(result.map(|()| header))
+            FileOutcome::Checkpoint(result.map(|()| (header, has_parity(&state.ledger))))
         });
     }
 }

@@ -10,7 +10,7 @@ use crate::context::NodeContext;
 use crate::message::{Part, ShardMessage};
 use crate::raft_types::SnapshotOffer;
 use crate::shard_outcome::{DownloadOutcome, FileOutcome, SegmentRead};
-use crate::snapshot::{ReceiverJob, SnapshotHeader, write_snapshot};
+use crate::snapshot::{ReceiverJob, SnapshotHeader, has_parity, write_snapshot};
 use crate::state_machine::StateMachine;
 use crate::wal_record::ReplicaValidity;
 
@@ -105,7 +105,7 @@ impl LocalReplica {
         let receiver = self.catch_up.receiver.take();
         let (header, machine) = result?;
         // The file holds committed state, so it stays valid even if Raft declines it.
-        self.files.record_snapshot(&header);
+        self.files.record_snapshot(&header, has_parity(&machine.ledger));
         let Some(receiver) =
             receiver.filter(|_| self.consensus.state.get_validity() != ReplicaValidity::Lost)
         else {

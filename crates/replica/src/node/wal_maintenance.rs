@@ -37,7 +37,9 @@ impl Node {
         let context = &self.services.context;
         let oldest_allowed = context.wal.get_oldest_allowed(context.get_wal_bytes_max());
         let (requested, mut overdue): (Vec<_>, Vec<_>) = (summaries.iter())
-            .filter(|summary| summary.snapshot_wal_position < oldest_allowed)
+            .filter(|summary| {
+                summary.snapshot_wal_position < oldest_allowed || summary.is_snapshot_outdated
+            })
             .partition(|summary| summary.is_checkpoint_requested);
         overdue.sort_by_key(|summary| summary.snapshot_wal_position);
         for summary in overdue.into_iter().take(CHECKPOINTS_MAX.saturating_sub(requested.len())) {

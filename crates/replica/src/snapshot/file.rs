@@ -1,5 +1,6 @@
 //! The snapshot file: a header, followed by the encoded state machine.
 
+use bursa_ledger::Ledger;
 use bursa_protocol::wire::{Rope, StreamInput, decode_stream, encode_value, take_value};
 use bursa_protocol::{ClusterVersion, ShardId};
 use bursa_storage::{Disk, StorageError, WriteSize, stream_file, write_file_with_digest};
@@ -29,6 +30,11 @@ impl SnapshotHeader {
     }
 }
 
+/// Whether a snapshot of `ledger` has parity.
+pub fn has_parity(ledger: &Ledger) -> bool {
+    ledger.get_cluster_version() >= PARITY_VERSION
+}
+
 /// `None` is the genesis state.
 pub fn write_snapshot(
     disk: &dyn Disk,
@@ -46,7 +52,7 @@ pub fn write_snapshot_with_size(
     state: Option<&StateCopy>,
     write_size: WriteSize,
 ) -> Result<(), StorageError> {
-    let has_parity = state.is_some_and(|it| it.ledger.get_cluster_version() >= PARITY_VERSION);
+    let has_parity = state.is_some_and(|it| has_parity(&it.ledger));
     let (mut encoded_header, encoded_state) = (Vec::new(), state.map(StateCopy::encode_rope));
     encode_value(header, &mut encoded_header);
     let mut parts = vec![&encoded_header[..]];

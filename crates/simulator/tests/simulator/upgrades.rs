@@ -147,6 +147,28 @@ fn each_of_the_node_file_the_map_file_and_a_snapshot_refuses_the_old_binary() {
 }
 
 #[test]
+fn every_snapshot_has_parity_soon_after_the_finalization() {
+    let mut options = create_options(1, 3);
+    (options.cluster_version, options.node.versions) = (OLD_VERSION, NEW_BINARY);
+    options.node.snapshot_interval = Duration::from_secs(60);
+    let mut scenario = Scenario::with_options(options);
+    scenario.settle_new_transfers(0, 1, 100);
+    // The WAL then no longer starts at the genesis state.
+    scenario.advance(Duration::from_secs(70));
+    finalize_upgrade(&mut scenario);
+    scenario.advance(Duration::from_secs(2));
+    let expected_balance = scenario.get_balance(1);
+    (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    for node in 0..3 {
+        let erase_block = |bytes: &mut [u8]| bytes[..bursa_storage::BLOCK_BYTES].fill(0);
+        scenario.cluster.get_disk(node).corrupt_file("snapshot-0", erase_block).unwrap();
+        scenario.cluster.start_node(node);
+    }
+    assert_version(&mut scenario, NEW_VERSION);
+    assert_eq!(scenario.get_balance(1), expected_balance);
+}
+
+#[test]
 fn wiped_old_and_added_disks_reach_the_cluster_version() {
     let mut scenario = start_unfinalized(2, 3);
     let old_image = scenario.cluster.get_disk(2).get_image();
