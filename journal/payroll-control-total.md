@@ -38,3 +38,4 @@ Two gaps remain without `--expected-total`, because the same bytes are also a co
 The tests of the command line set `BURSA_WITHOUT_TOTAL`, so that no total hides a defect of the reader. `payroll_files` and the tutorial test the default, and the promise check's files have a total row.
 
 14 samples in assets of 0, 2, 3 and 8 decimals were rewritten as 802 variants, as spreadsheets and people save them. 620 gave the expected result, 182 were refused, and none was misread.
+With the search for the last payee, 12 such samples gave 602 variants. 333 gave the expected result, 269 were refused, and none was misread.

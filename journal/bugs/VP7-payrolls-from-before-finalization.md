@@ -7,6 +7,6 @@
   - A revocation cancels every run without a token. That stops other tokens' salaries, also at a routine rotation.
   - `finalize-upgrade` waits for the scheduled runs. That only prolongs the time in which new runs store no token.
   - A commit is refused if the draft has fewer recorded rejections than the last run counted. That refuses the usual correction, which drops the rejected row, and a run does not say which version started it.
-- **Extent:** A day after the batch's last activity, a later commit needs `reopen`.
+- **Extent:** A day after the batch's last activity, a commit with new or changed rows needs `reopen`.
 - **Precaution:** The changelog has the steps. Cancel such a scheduled payroll, and commit it again with `replace=true`. Leave a row that was paid another way out of its batch, or cancel its id.
 - **Tests:** `known_issue_a_run_that_was_scheduled_at_version_8_has_no_token` and `known_issue_a_later_run_pays_a_row_that_version_8_has_rejected_for_its_payee`.

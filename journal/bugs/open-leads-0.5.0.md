@@ -1,6 +1,6 @@
 # Open leads in 0.5.0
 
-None of these has been confirmed, and none has a test.
+None of the listed leads has been reproduced, and none has a test.
 
 ## Payments and the API
 
