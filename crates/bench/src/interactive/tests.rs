@@ -364,6 +364,28 @@ async fn a_node_without_a_free_connection_gets_its_share_of_the_requests() {
 }
 
 #[tokio::test]
+async fn the_fallback_requests_of_one_flush_go_to_one_random_node() {
+    let cluster = MockCluster::start(&[Behavior::Answer; 3]).await;
+    let endpoints = Endpoint::create_all(&cluster.config, Http2).unwrap();
+    let shares =
+        [true, false, false].map(|is_preferred| NodeShare { connection_count: 1, is_preferred });
+    let check = move || {
+        let readiness = Readiness::new([false, true, true]).into();
+        let mut pool = Pool::open(endpoints, shares.into(), readiness).unwrap();
+        let mut flush_counts = [0; 3];
+        for _ in 0..10_000 {
+            let node = pool.select_node(None);
+            assert_eq!([None, Some(node)].map(|failed| pool.select_node(failed)), [node, 3 - node]);
+            flush_counts[node] += 1;
+            pool.flush_requests(&mut |_, _: Option<super::exchange::HttpResponse>| {});
+        }
+        // The standard deviation is 50.
+        assert!((4500..5500).contains(&flush_counts[1]), "{flush_counts:?}");
+    };
+    spawn_blocking(check).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_return_is_missed_unless_the_node_is_ready_before_the_load_ends() {
     let workload = Workload::parse(WORKLOAD).unwrap();
     let count_missed_returns = |readiness: &Readiness, action, duration_blocks| {
