@@ -1,5 +1,7 @@
 //! Runs a gateway thread's [`ReadBatcher`] over the thread's connections.
 
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,7 +9,7 @@ use bursa_gateway::{OutgoingBatch, READ_ATTEMPT_COUNT_MAX, ReadBatcher, ReadRout
 use bursa_protocol::{Caller, NodeId, Operation, Request, RequestError, Response, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Pacer;
 use crate::attempts::is_known_to_all_nodes;
@@ -30,7 +32,14 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(120);
 /// With more open requests, a read that a node has shed is not resent.
 const RESEND_OPEN_COUNT_MAX: u32 = 256;
 
-type Waiter = oneshot::Sender<Response>;
+type Waiter = oneshot::Sender<Reply>;
+
+#[expect(clippy::large_enum_variant, reason = "nearly every reply is a response")]
+enum Reply {
+    Response(Response),
+    /// The read is overdue, and its response goes to this receiver instead.
+    Overdue(oneshot::Receiver<Reply>),
+}
 
 pub struct ReplicaReader {
     local_node: NodeId,
@@ -59,19 +68,31 @@ impl ReplicaReader {
         let mut route = ReadRoute::default();
         for _ in 0..READ_ATTEMPT_COUNT_MAX {
             let queued_at = self.pacer.get_time();
-            let (node, response) = self.queue_read(route, (*caller, shard, operation.clone()));
-            let leader = match response.await {
-                Ok(Response::Failed(RequestError::NotLeader { leader })) => leader,
-                Ok(Response::Failed(RequestError::Unavailable(_))) | Err(_) => None,
-                Ok(Response::Failed(RequestError::Overloaded))
+            let select_node = |batcher: &mut ReadBatcher<_>| {
+                let (map, leader) = (self.router.pool.get_map(), self.router.get_leader(shard));
+                Some(batcher.select_node(shard, map.get_replica_nodes(shard), leader, route))
+            };
+            let (node, reply) = self.queue_read(caller, shard, operation, select_node)?;
+            let response = match reply.await {
+                Ok(Reply::Response(response)) => Some(response),
+                // The future is boxed, since few reads need it.
+                Ok(Reply::Overdue(reply)) => {
+                    Box::pin(self.hedge_read(caller, (node, shard), operation, reply)).await
+                }
+                Err(_) => None,
+            };
+            let leader = match response {
+                Some(Response::Failed(RequestError::NotLeader { leader })) => leader,
+                Some(Response::Failed(RequestError::Unavailable(_))) | None => None,
+                Some(Response::Failed(RequestError::Overloaded))
                     if self.pacer.get_open_count() <= RESEND_OPEN_COUNT_MAX
                         || self.pacer.get_time() >= queued_at + DROPPED_READ_AGE_MIN =>
                 {
                     None
                 }
                 // Another replica may have an intact copy.
-                Ok(Response::Failed(RequestError::HistoryUnavailable(_))) => return None,
-                Ok(response) => return Some(response),
+                Some(Response::Failed(RequestError::HistoryUnavailable(_))) => return None,
+                Some(response) => return Some(response),
             };
             let now = self.pacer.get_time();
             route = self.batcher.lock().record_refusal((node, shard), leader, now - queued_at, now);
@@ -79,23 +100,53 @@ impl ReplicaReader {
         None
     }
 
+    /// Sends an overdue read to the leader too. Returns the leader's response if it is a success
+    /// and comes first, and otherwise that of `first_reply`.
+    async fn hedge_read(
+        self: &Arc<Self>,
+        caller: &Caller,
+        replica @ (_, shard): (NodeId, ShardId),
+        operation: &Operation,
+        first_reply: oneshot::Receiver<Reply>,
+    ) -> Option<Response> {
+        let select_node = |batcher: &mut ReadBatcher<_>| {
+            batcher.select_hedge_node(replica, self.router.get_leader(shard))
+        };
+        let hedge = async {
+            let (_, reply) = self.queue_read(caller, shard, operation, select_node)?;
+            receive_response(reply).await.filter(|it| !matches!(it, Response::Failed(_)))
+        };
+        tokio::select! {
+            biased;
+            response = receive_response(first_reply) => response,
+            Some(response) = hedge => {
+                self.batcher.lock().record_slow_replica(replica, self.pacer.get_time());
+                Some(response)
+            }
+        }
+    }
+
+    /// Queues nothing if `select_node` returns `None`.
     fn queue_read(
         self: &Arc<Self>,
-        route: ReadRoute,
-        read @ (_, shard, _): (Caller, ShardId, Operation),
-    ) -> (NodeId, oneshot::Receiver<Response>) {
-        let (waiter, response) = oneshot::channel();
+        caller: &Caller,
+        shard: ShardId,
+        operation: &Operation,
+        select_node: impl FnOnce(&mut ReadBatcher<Waiter>) -> Option<NodeId>,
+    ) -> Option<(NodeId, oneshot::Receiver<Reply>)> {
         let mut batcher = self.batcher.lock();
         if batcher.is_empty() {
-            tokio::spawn(Arc::clone(self).flush_batches());
             for node in self.router.pool.list_unhealthy_nodes() {
                 batcher.record_node_failure(node, self.pacer.get_time());
             }
         }
-        let map = self.router.pool.get_map();
-        let node = batcher.select_node(shard, map.get_replica_nodes(shard), route);
-        batcher.push_read(node, read, waiter);
-        (node, response)
+        let node = select_node(&mut batcher)?;
+        if batcher.is_empty() {
+            tokio::spawn(Arc::clone(self).flush_batches());
+        }
+        let (waiter, reply) = oneshot::channel();
+        batcher.push_read(node, (*caller, shard, operation.clone()), waiter);
+        Some((node, reply))
     }
 
     async fn flush_batches(self: Arc<Self>) {
@@ -109,33 +160,54 @@ impl ReplicaReader {
     /// The reads whose waiters it drops are resent.
     async fn run_batch(self: Arc<Self>, outgoing: OutgoingBatch<Waiter>) {
         let OutgoingBatch { node, batch, waiters, .. } = outgoing;
-        let mut waiters = Vec::from_iter(waiters.into_iter().map(Some));
-        let deadline = Instant::now() + BATCH_TIMEOUT;
+        let mut unrecorded_count = Some(waiters.len());
+        let waiters = Mutex::new(Vec::from_iter(waiters.into_iter().map(Some)));
+        let (start, hedge_delay) = (Instant::now(), self.batcher.lock().hedge_policy.get_delay());
+        let deadline = start + BATCH_TIMEOUT;
         let exchange = async {
             let request = Request::Reads(batch);
             let mut responses =
                 self.router.pool.send_request(node, request, Some(deadline)).await.ok()?;
             loop {
-                let reads = match responses.receive_response().await? {
+                let response = responses.receive_response().await?;
+                let mut waiters = waiters.lock();
+                let reads = match response {
                     Response::Reads(reads) => reads,
                     failure @ Response::Failed(RequestError::Overloaded) => {
                         let open_waiters = waiters.iter_mut().filter_map(Option::take);
-                        open_waiters.for_each(|waiter| drop(waiter.send(failure.clone())));
+                        open_waiters.for_each(|it| drop(it.send(Reply::Response(failure.clone()))));
                         return Some(());
                     }
                     // Any other failure is not about the single reads.
                     _ => return None,
                 };
+                if let Some(read_count) = unrecorded_count.take() {
+                    self.batcher.lock().hedge_policy.record_batch(start.elapsed(), read_count);
+                }
                 for (index, response) in reads.results {
                     // The client may have disconnected.
-                    drop(waiters.get_mut(index as usize)?.take()?.send(response));
+                    drop(waiters.get_mut(index as usize)?.take()?.send(Reply::Response(response)));
                 }
                 if reads.is_last {
                     return Some(());
                 }
             }
         };
-        let mut exchange = std::pin::pin!(exchange);
+        let report_overdue_reads = async {
+            sleep(hedge_delay).await;
+            for waiter in waiters.lock().iter_mut().flatten() {
+                let (next_waiter, reply) = oneshot::channel();
+                drop(std::mem::replace(waiter, next_waiter).send(Reply::Overdue(reply)));
+            }
+            pending().await
+        };
+        let mut exchange = pin!(async {
+            tokio::select! {
+                biased;
+                result = exchange => result,
+                never = report_overdue_reads => never,
+            }
+        });
         let has_failed = loop {
             match timeout(SILENCE_TIMEOUT, &mut exchange).await {
                 Ok(result) => break result.is_none(),
@@ -152,5 +224,15 @@ impl ReplicaReader {
     fn is_silent(&self, node: NodeId) -> bool {
         let last_response = self.router.pool.get_last_response_time(node);
         node != self.local_node && last_response.is_none_or(|it| it.elapsed() >= SILENCE_TIMEOUT)
+    }
+}
+
+/// Returns `None` if the read's batch has failed.
+async fn receive_response(mut reply: oneshot::Receiver<Reply>) -> Option<Response> {
+    loop {
+        match reply.await.ok()? {
+            Reply::Response(response) => return Some(response),
+            Reply::Overdue(next_reply) => reply = next_reply,
+        }
     }
 }

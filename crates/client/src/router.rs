@@ -86,6 +86,11 @@ impl Router {
         self.routes.len() as u32
     }
 
+    /// Returns the node that is believed to lead `shard`.
+    pub fn get_leader(&self, shard: ShardId) -> Option<NodeId> {
+        *self.routes[shard as usize].leader.borrow()
+    }
+
     /// A search runs only while the shard has a subscriber.
     pub fn subscribe_to_leader(&self, shard: ShardId) -> watch::Receiver<Option<NodeId>> {
         self.routes[shard as usize].leader.subscribe()

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bursa_client::protocol::wire::{RequestFrame, ResponseFrame};
 use bursa_client::protocol::*;
 use bursa_client::{Connection, Connector};
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use mock::{MockCluster, create_transfer};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
@@ -71,27 +71,37 @@ struct HoldingConnector {
 
 impl Connector for HoldingConnector {
     fn connect(&self, node: NodeId, _: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>> {
-        let (requests, mut request_receiver) = mpsc::channel(16);
-        let (response_sender, responses) = mpsc::channel(16);
         let (hold_time, result) = match node == self.holding_node {
             true => (self.hold_time, Response::Failed(RequestError::Overloaded)),
             false => (Duration::ZERO, Response::Accounts(vec![None])),
         };
-        tokio::spawn(async move {
-            while let Some(RequestFrame { tag, request, .. }) = request_receiver.recv().await {
-                let Request::Reads(batch) = request else { panic!("expected Reads: {request:?}") };
-                let results = (0..batch.reads.len()).map(|index| (index as _, result.clone()));
-                let response =
-                    Response::Reads(ReadResults { results: results.collect(), is_last: true });
-                let response_sender = response_sender.clone();
-                tokio::spawn(async move {
-                    sleep(hold_time).await;
-                    drop(response_sender.send(ResponseFrame { tag, response }).await);
-                });
-            }
-        });
-        Box::pin(async { Ok(Connection { requests, responses }) })
+        serve_reads(hold_time, result, |_| {})
     }
+}
+
+/// Returns a connection that answers every read with `result` after `latency`.
+fn serve_reads(
+    latency: Duration,
+    result: Response,
+    count_reads: impl Fn(usize) + Send + 'static,
+) -> BoxFuture<'static, io::Result<Connection>> {
+    let (requests, mut request_receiver) = mpsc::channel(16);
+    let (response_sender, responses) = mpsc::channel(16);
+    tokio::spawn(async move {
+        while let Some(RequestFrame { tag, request, .. }) = request_receiver.recv().await {
+            let Request::Reads(batch) = request else { panic!("expected Reads: {request:?}") };
+            count_reads(batch.reads.len());
+            let results = (0..batch.reads.len()).map(|index| (index as _, result.clone()));
+            let response =
+                Response::Reads(ReadResults { results: results.collect(), is_last: true });
+            let response_sender = response_sender.clone();
+            tokio::spawn(async move {
+                sleep(latency).await;
+                drop(response_sender.send(ResponseFrame { tag, response }).await);
+            });
+        }
+    });
+    Box::pin(async { Ok(Connection { requests, responses }) })
 }
 
 /// A leader that is cut off holds its reads until their timeout of 1 s.
@@ -114,4 +124,71 @@ async fn a_busy_gateway_resends_the_reads_that_time_out_but_not_those_that_are_s
             "{failure_count} failed after {hold_time:?}"
         );
     }
+}
+
+/// Node 0 leads, and node 1 follows. Each answers after its entry of `latencies_ms`.
+struct TimedConnector {
+    latencies_ms: [u64; 2],
+    leader_error: Option<RequestError>,
+    /// By node.
+    read_counts: Arc<Mutex<[usize; 2]>>,
+}
+
+impl Connector for TimedConnector {
+    fn connect(&self, node: NodeId, _: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>> {
+        let read_counts = Arc::clone(&self.read_counts);
+        let result = match self.leader_error.clone().filter(|_| node == 0) {
+            Some(error) => Response::Failed(error),
+            None => Response::Accounts(vec![None]),
+        };
+        let latency = Duration::from_millis(self.latencies_ms[node as usize]);
+        serve_reads(latency, result, move |count| {
+            read_counts.lock().unwrap()[node as usize] += count
+        })
+    }
+}
+
+/// Sends two waves of `read_count` reads. Returns the time of each in ms, and how many reads the leader
+/// and the follower got.
+async fn read_twice_at_follower(
+    latencies_ms: [u64; 2],
+    leader_error: Option<RequestError>,
+    read_count: usize,
+) -> ([u128; 2], [usize; 2]) {
+    let (_cluster, client) = MockCluster::start();
+    let read_counts = Arc::<Mutex<[usize; 2]>>::default();
+    let connector = TimedConnector { latencies_ms, leader_error, read_counts: read_counts.clone() };
+    let caller = Caller { token_digest: [0; 32], map_version: 1, connection_id: 0 };
+    let gateway = client.for_gateway_thread(1, Arc::new(connector), Arc::default());
+    let gateway = gateway.with_caller(caller);
+    let mut durations_ms = [0; 2];
+    for duration_ms in &mut durations_ms {
+        let start = Instant::now();
+        try_join_all((0..read_count).map(|_| gateway.get_account(0))).await.unwrap();
+        *duration_ms = start.elapsed().as_millis();
+    }
+    (durations_ms, *read_counts.lock().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_leader_answers_for_a_slow_follower_and_gets_the_next_reads() {
+    assert_eq!(read_twice_at_follower([2, 80], None, 1).await, ([12, 2], [2, 1]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prompt_follower_causes_no_hedged_read() {
+    assert_eq!(read_twice_at_follower([2, 5], None, 1).await, ([5, 5], [0, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hedged_read_that_is_slower_or_fails_changes_nothing() {
+    assert_eq!(read_twice_at_follower([500, 80], None, 1).await, ([80, 80], [2, 2]));
+    let error = Some(RequestError::Overloaded);
+    assert_eq!(read_twice_at_follower([2, 80], error, 1).await, ([80, 80], [2, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_hedged_reads_of_an_overload_are_bounded() {
+    let (_, read_counts) = read_twice_at_follower([500, 80], None, 1000).await;
+    assert_eq!(read_counts, [256 + 100, 2000]);
 }

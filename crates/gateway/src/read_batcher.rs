@@ -1,11 +1,15 @@
 //! Chooses a replica for each small read, and collects the reads for one node into one request.
 
+mod hedge_policy;
+
 use std::time::Duration;
 
 use bursa_protocol::{
     BatchedRead, Caller, NodeId, Operation, READ_BATCH_LENGTH_MAX, ReadBatch, ShardId,
 };
 use foldhash::HashMap;
+
+use self::hedge_policy::HedgePolicy;
 
 /// After this many batches without an answer, a read waits for its shard's leader by itself.
 pub const READ_ATTEMPT_COUNT_MAX: usize = 3;
@@ -26,6 +30,7 @@ pub struct ReadBatcher<Waiter> {
     batches: Vec<OutgoingBatch<Waiter>>,
     /// Until when each replica is avoided. Without a shard, it stands for the whole node.
     avoided: HashMap<(NodeId, Option<ShardId>), Duration>,
+    pub hedge_policy: HedgePolicy,
 }
 
 pub struct OutgoingBatch<Waiter> {
@@ -52,24 +57,48 @@ pub fn is_batchable(operation: &Operation) -> bool {
 
 impl<Waiter> ReadBatcher<Waiter> {
     pub fn new(local_node: NodeId) -> Self {
-        Self { local_node, batches: Vec::new(), avoided: HashMap::default() }
+        let hedge_policy = HedgePolicy::new();
+        Self { local_node, batches: Vec::new(), avoided: HashMap::default(), hedge_policy }
     }
 
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }
 
-    /// Prefers the local node, which needs no socket, and then one that gets a batch anyway.
-    pub fn select_node(&self, shard: ShardId, replicas: &[NodeId], route: ReadRoute) -> NodeId {
+    /// Prefers the local node, which needs no socket, then one that gets a batch anyway, and then
+    /// `leader`. The first of `replicas` may have lost the leadership because it is slow.
+    pub fn select_node(
+        &self,
+        shard: ShardId,
+        replicas: &[NodeId],
+        leader: Option<NodeId>,
+        route: ReadRoute,
+    ) -> NodeId {
         let get_rank = |&node: &NodeId| {
-            let is_avoided = [None, Some(shard)].iter().any(|&scope| {
-                !self.avoided.is_empty() && self.avoided.contains_key(&(node, scope))
-            });
+            let is_avoided = self.is_avoided(node, shard);
             let has_batch = self.batches.iter().any(|batch| batch.node == node);
-            (route.failed_node == Some(node), is_avoided, node != self.local_node, !has_batch)
+            let (has_failed, is_leader) = (route.failed_node == Some(node), leader == Some(node));
+            (has_failed, is_avoided, node != self.local_node, !has_batch, !is_leader)
         };
         let replica = || replicas.iter().copied().min_by_key(get_rank);
         route.leader.or_else(replica).unwrap_or(self.local_node)
+    }
+
+    /// Returns where to repeat a read that `slow_node` has not answered yet, if the budget allows it.
+    /// Only the leader is worth asking, since every other replica has to ask the leader too.
+    pub fn select_hedge_node(
+        &mut self,
+        (slow_node, shard): (NodeId, ShardId),
+        leader: Option<NodeId>,
+    ) -> Option<NodeId> {
+        leader.filter(|&node| {
+            node != slow_node && !self.is_avoided(node, shard) && self.hedge_policy.charge_hedge()
+        })
+    }
+
+    fn is_avoided(&self, node: NodeId, shard: ShardId) -> bool {
+        !self.avoided.is_empty()
+            && [None, Some(shard)].iter().any(|&scope| self.avoided.contains_key(&(node, scope)))
     }
 
     pub fn push_read(
@@ -110,6 +139,11 @@ impl<Waiter> ReadBatcher<Waiter> {
         self.avoided.insert((node, None), now + AVOIDANCE_DURATION);
     }
 
+    /// Records that the replica of `shard` on `node` was slower than another.
+    pub fn record_slow_replica(&mut self, (node, shard): (NodeId, ShardId), now: Duration) {
+        self.avoided.insert((node, Some(shard)), now + AVOIDANCE_DURATION);
+    }
+
     /// Returns the route for the next attempt of a read that `node` did not answer. It had waited
     /// for `wait_time`, and `leader` is the node's hint.
     pub fn record_refusal(
@@ -120,7 +154,7 @@ impl<Waiter> ReadBatcher<Waiter> {
         now: Duration,
     ) -> ReadRoute {
         if wait_time >= SLOW_REFUSAL_TIME {
-            self.avoided.insert((node, Some(shard)), now + AVOIDANCE_DURATION);
+            self.record_slow_replica((node, shard), now);
         }
         let is_usable =
             |&leader: &NodeId| leader != node && !self.avoided.contains_key(&(leader, None));
@@ -144,24 +178,43 @@ mod tests {
     #[test]
     fn a_read_goes_to_the_local_replica_or_joins_an_open_batch() {
         let mut batcher = ReadBatcher::new(0);
-        assert_eq!(batcher.select_node(7, &[1, 2, 3], ReadRoute::default()), 1);
+        assert_eq!(batcher.select_node(7, &[1, 2, 3], None, ReadRoute::default()), 1);
         batcher.push_read(3, create_read(1, 1), ());
-        assert_eq!(batcher.select_node(7, &[1, 2, 3], ReadRoute::default()), 3);
-        assert_eq!(batcher.select_node(7, &[3, 2, 0], ReadRoute::default()), 0);
+        assert_eq!(batcher.select_node(7, &[1, 2, 3], None, ReadRoute::default()), 3);
+        assert_eq!(batcher.select_node(7, &[3, 2, 0], None, ReadRoute::default()), 0);
+    }
+
+    #[test]
+    fn a_remote_read_follows_the_leadership() {
+        let batcher = ReadBatcher::<()>::new(0);
+        assert_eq!(batcher.select_node(7, &[1, 2, 3], Some(2), ReadRoute::default()), 2);
+        assert_eq!(batcher.select_node(7, &[1, 2, 0], Some(2), ReadRoute::default()), 0);
+    }
+
+    #[test]
+    fn a_read_is_hedged_only_on_a_leader_that_is_not_slow_itself() {
+        let mut batcher = ReadBatcher::<()>::new(0);
+        batcher.record_node_failure(2, NOW);
+        let leaders = [None, Some(0), Some(1), Some(2)];
+        let nodes = leaders.map(|leader| batcher.select_hedge_node((0, 7), leader));
+        assert_eq!(nodes, [None, None, Some(1), None]);
     }
 
     #[test]
     fn a_failed_node_and_a_lagging_replica_are_avoided_for_a_while() {
         let mut batcher = ReadBatcher::<()>::new(0);
         let select_node = |batcher: &ReadBatcher<()>, shard| {
-            batcher.select_node(shard, &[0, 1, 2], ReadRoute::default())
+            batcher.select_node(shard, &[0, 1, 2], None, ReadRoute::default())
         };
         let route = batcher.record_refusal((0, 7), Some(2), Duration::ZERO, NOW);
-        assert_eq!((batcher.select_node(7, &[0, 1, 2], route), select_node(&batcher, 7)), (2, 0));
+        assert_eq!(
+            (batcher.select_node(7, &[0, 1, 2], None, route), select_node(&batcher, 7)),
+            (2, 0)
+        );
 
         batcher.record_node_failure(1, NOW);
         let route = batcher.record_refusal((0, 7), Some(1), SLOW_REFUSAL_TIME, NOW);
-        assert_eq!(batcher.select_node(7, &[0, 1, 2], route), 2);
+        assert_eq!(batcher.select_node(7, &[0, 1, 2], None, route), 2);
         assert_eq!([7, 8].map(|shard| select_node(&batcher, shard)), [2, 0]);
         batcher.take_batches(NOW + AVOIDANCE_DURATION);
         assert_eq!(select_node(&batcher, 7), 0);
