@@ -97,7 +97,8 @@ fn serve_node(
     let peer_threads = tuning.peer_threads.unwrap_or(1);
     let members = directory.initial_map.get_members();
     let host_node_count = members.filter(|(_, member)| member.host == info.host).count();
-    let default_thread_count = get_default_thread_count(core_count, host_node_count);
+    let node_count = directory.initial_map.get_members().count();
+    let default_thread_count = get_default_thread_count(core_count, node_count, host_node_count);
     let thread_count = tuning.client_threads.map_or(default_thread_count, |count| count as usize);
     let core_runtime = start_runtime("core", peer_threads as usize)?.handle();
     let dialer = Dialer::new(directory.settings.node, OPERATOR_PROCESS_ID, tls.clone());

@@ -14,6 +14,8 @@ use crate::process::spawn_thread;
 /// The runtime's default of 61 costs a system call per few requests, and splits their batches.
 const TASKS_PER_SOCKET_POLL: u32 = 1024;
 
+const LARGE_CLUSTER_NODE_COUNT_MIN: usize = 16;
+
 pub struct ClientThreads {
     runtimes: Vec<Handle>,
     pacers: Vec<Arc<Pacer>>,
@@ -56,7 +58,31 @@ impl ClientThreads {
     }
 }
 
-/// The nodes of one host leave a quarter of its cores to the threads that commit.
-pub fn get_default_thread_count(core_count: usize, host_node_count: usize) -> usize {
-    (core_count * 3 / 4 / host_node_count.max(1)).clamp(1, 16)
+/// The nodes of one host leave a quarter of its cores to the threads that commit. Each thread has
+/// connections of its own to every peer, so in a large cluster fewer threads need far fewer packets
+/// and wake-ups for the same requests (journal/connection-pacing.md).
+pub fn get_default_thread_count(
+    core_count: usize,
+    node_count: usize,
+    host_node_count: usize,
+) -> usize {
+    let host_thread_count = match node_count >= LARGE_CLUSTER_NODE_COUNT_MIN {
+        true => (core_count * 3).div_ceil(8),
+        false => core_count * 3 / 4,
+    };
+    (host_thread_count / host_node_count.max(1)).clamp(1, 16)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_of_a_large_cluster_has_fewer_threads_and_at_least_one() {
+        let layouts = [(8, 3, 1), (8, 32, 1), (4, 32, 1), (1, 500, 1), (32, 6, 6), (32, 32, 32)];
+        let thread_counts = layouts.map(|(core_count, node_count, host_node_count)| {
+            get_default_thread_count(core_count, node_count, host_node_count)
+        });
+        assert_eq!(thread_counts, [6, 3, 2, 1, 4, 1]);
+    }
 }
