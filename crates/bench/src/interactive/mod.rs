@@ -153,7 +153,10 @@ impl<'a> InteractiveBenchmark<'a> {
             UsageMeter::start(self.cluster, self.binary_client.clone(), self.options.part).await;
         let mut load = self.plan_load(prefill, first_views.iter().map(|view| view.height))?;
 
-        let probes = readiness.spawn_probes(&self.client, load.clock, self.workload.get_duration());
+        // A connection that has presented a token waits in that token's queue, and a load balancer's does not.
+        let probe_client = Arc::new(HttpClient::new(&self.cluster.config, None)?);
+        let probes =
+            readiness.spawn_probes(&probe_client, load.clock, self.workload.get_duration());
         let (windows, logs) = tokio::select! {
             result = self.run_load(&mut load, generator) => result?,
             never = meter.sample_nodes() => never,
