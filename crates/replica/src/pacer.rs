@@ -12,14 +12,18 @@ use std::time::Duration;
 use crate::outbox::DeferredWork;
 use crate::wal_status::WalStatus;
 
-/// The CPU time that an entry takes on its replicas' core threads, whatever it holds.
-const ENTRY_COST: Duration = Duration::from_micros(180);
-const MESSAGE_COST: Duration = Duration::from_micros(5);
+/// The CPU time that an entry or a pair message takes on all core threads, whatever it holds.
+const ENTRY_COST: Duration = Duration::from_micros(110);
+const MESSAGE_COST: Duration = Duration::from_micros(12);
 
 /// These mostly cost the kernel and other threads, so they are divided by the node's cores.
 const APPEND_COST: Duration = Duration::from_micros(400);
 const PACKET_COST: Duration = Duration::from_micros(280);
 const CORE_COUNT_MAX: usize = 8;
+
+/// The fixed costs may always take this share of the thread. A thread that is busy with other work, or
+/// whose host is slow to wake it, would gain little from longer waits.
+const BUDGET_PERMILLE_MIN: u32 = 333;
 
 /// The resolution of the server's timers. A shorter wait would take this long, so it is omitted.
 const WAIT_MIN: Duration = Duration::from_millis(1);
@@ -116,7 +120,8 @@ impl Pacer {
 
     /// The round's append gathers nothing further, since its entries leave only after it.
     pub fn record_round(&mut self, now: Duration) {
-        let duration = std::mem::take(&mut self.cost) * 1000 / (1000 - self.busy_permille).max(1);
+        let budget_permille = (1000 - self.busy_permille).max(BUDGET_PERMILLE_MIN);
+        let duration = std::mem::take(&mut self.cost) * 1000 / budget_permille;
         let start = self.budget_time.max(now.saturating_sub(self.interval_max));
         self.budget_time = (start + duration.min(self.interval_max)).min(now + self.interval_max);
         let interval = omit_short_wait(self.budget_time.saturating_sub(now));

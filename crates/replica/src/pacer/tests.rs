@@ -10,6 +10,7 @@ struct Load {
     busy_permille: u32,
     entry_count: u32,
     packet_count: u32,
+    message_count: u32,
     append_latency: Duration,
 }
 
@@ -19,6 +20,7 @@ const LARGE_CLUSTER: Load = Load {
     busy_permille: 400,
     entry_count: 2,
     packet_count: 8,
+    message_count: 10,
     append_latency: Duration::from_millis(2),
 };
 
@@ -32,7 +34,8 @@ fn measure_period_us(load: Load) -> u128 {
             (0..load.entry_count).for_each(|_| pacer.record_entry());
             pacer.record_round(now);
             pacer.record_append(now);
-            let work = DeferredWork { packet_count: load.packet_count, message_count: 0 };
+            let work =
+                DeferredWork { packet_count: load.packet_count, message_count: load.message_count };
             pacer.record_flush(now, work);
             now = pacer.next_round.max(now + load.append_latency);
         }
@@ -53,18 +56,19 @@ fn the_period_grows_with_each_cost_and_the_load_up_to_a_fifth_of_a_block() {
         Load { packet_count: 62, ..LARGE_CLUSTER },
         Load { entry_count: 170, ..LARGE_CLUSTER },
         Load { core_count: 1, packet_count: 36, ..LARGE_CLUSTER },
-        Load { busy_permille: 900, ..LARGE_CLUSTER },
+        Load { message_count: 800, ..LARGE_CLUSTER },
         Load { busy_permille: 1000, ..LARGE_CLUSTER },
+        Load { busy_permille: 1000, entry_count: 700, ..LARGE_CLUSTER },
     ]
     .map(|load| measure_period_us(load) / 1000);
-    assert_eq!(periods_ms, [4, 51, 17, 6, 100]);
+    assert_eq!(periods_ms, [4, 31, 17, 16, 2, 100]);
 }
 
 #[test]
 fn waits_below_the_timer_resolution_add_up() {
     let load = Load { append_latency: Duration::from_micros(100), ..LARGE_CLUSTER };
     let period_us = measure_period_us(Load { busy_permille: 0, ..load });
-    assert!((688..=692).contains(&period_us), "period_us is {period_us}");
+    assert!((668..=672).contains(&period_us), "period_us is {period_us}");
 }
 
 #[test]
