@@ -62,6 +62,14 @@ pub fn configure_stream(stream: &TcpStream, silence_timeout: Duration) -> io::Re
     Ok(())
 }
 
+/// Makes Linux acknowledge every second packet, until the stream pauses. It otherwise acknowledges each
+/// one of a stream that has no replies, and a packet costs the same whatever it holds.
+pub fn delay_acknowledgements(stream: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream).set_tcp_quickack(false)?;
+    Ok(())
+}
+
 /// Also limits the unsent data in the kernel, which is megabytes for a client that stops reading.
 pub fn configure_client_stream(stream: &TcpStream, silence_timeout: Duration) -> io::Result<()> {
     #[cfg(target_os = "linux")]

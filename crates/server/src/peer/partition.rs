@@ -5,6 +5,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
@@ -14,6 +15,10 @@ use tokio::net::TcpStream;
 
 /// Beyond this, the sockets of a long partition are closed instead of held.
 const HELD_SOCKET_COUNT_MAX: usize = 512;
+
+/// After a longer gap, packets are acknowledged at once. A delay would save nothing, and would lengthen
+/// the sender's estimate of the round trip.
+const DELAYED_ACKNOWLEDGEMENT_GAP_MAX: Duration = Duration::from_millis(20);
 
 /// While active, no peer socket reads, writes or closes, so peers observe only silence.
 #[derive(Default)]
@@ -64,11 +69,13 @@ pub struct PeerSocket {
     socket: Option<TcpStream>,
     partition: Arc<Partition>,
     abort_signals: Vec<MaybeDone<BoxFuture<'static, ()>>>,
+    last_read: Option<Instant>,
 }
 
 impl PeerSocket {
     pub fn new(socket: TcpStream, partition: &Arc<Partition>) -> Self {
-        Self { socket: Some(socket), partition: Arc::clone(partition), abort_signals: Vec::new() }
+        let partition = Arc::clone(partition);
+        Self { socket: Some(socket), partition, abort_signals: Vec::new(), last_read: None }
     }
 
     /// See [`crate::socket::adopt_stream`]. After an error the socket must be dropped.
@@ -106,7 +113,15 @@ impl AsyncRead for PeerSocket {
         if self.abort_signals.iter_mut().any(|signal| signal.poll_unpin(context).is_ready()) {
             return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
         }
-        ready!(self.poll_socket(context)).poll_read(context, buffer)
+        let last_read = self.last_read;
+        let mut socket = ready!(self.as_mut().poll_socket(context));
+        ready!(socket.as_mut().poll_read(context, buffer))?;
+        let now = Instant::now();
+        if last_read.is_some_and(|time| now - time <= DELAYED_ACKNOWLEDGEMENT_GAP_MAX) {
+            crate::socket::delay_acknowledgements(&socket)?;
+        }
+        self.last_read = Some(now);
+        Poll::Ready(Ok(()))
     }
 }
 
