@@ -89,9 +89,21 @@ impl Job {
 /// The result of a [`Job`].
 pub struct Completion(pub(crate) Box<Outcome>);
 
+impl Completion {
+    /// Returns the job of the same class that the node would start on this completion. A driver that runs
+    /// it at once saves two hand-offs between threads, and must feed the completions back in order.
+    pub fn take_next_job(&mut self) -> Option<Job> {
+        match &mut *self.0 {
+            Outcome::WalSynced { second_step } => second_step.take(),
+            _ => None,
+        }
+    }
+}
+
 pub(crate) enum Outcome {
     WalSynced {
-        second_step: Job,
+        /// Absent if the driver has taken it.
+        second_step: Option<Job>,
     },
     /// On failure, `result` returns the records for a retry.
     WalWritten {

@@ -489,9 +489,15 @@ impl RoutedMessage {
 }
 
 impl Message {
-    pub fn is_acknowledgement(&self) -> bool {
-        matches!(self, Self::Shard { message: ShardMessage::Raft(message), .. }
-            if message.kind == RaftMessageKind::AppendResponse && !message.reject)
+    /// Whether this message of the control lane may join a small packet of the data lane.
+    pub fn can_share_data_packet(&self) -> bool {
+        match self {
+            Self::Shard { message: ShardMessage::Raft(message), .. } => {
+                message.kind == RaftMessageKind::AppendResponse && !message.reject
+            }
+            Self::Shard { message: ShardMessage::ReadIndex(_), .. } => true,
+            _ => false,
+        }
     }
 
     pub fn get_lane(&self) -> Lane {

@@ -308,11 +308,13 @@ impl Node {
             Outcome::WalSynced { second_step } => {
                 services.wal.record_sync();
                 services.update_wal_status();
-                services.effects.push(Effect::Run(second_step));
+                services.effects.extend(second_step.map(Effect::Run));
+                services.reads.advance_round(services.context.get_time());
                 self.replicas.values_mut().for_each(ExecutorSlot::observe_wal_progress);
             }
             Outcome::WalWritten { wal, result } => {
                 self.pacer.record_append_completion();
+                services.reads.advance_round(services.context.get_time());
                 self.replicas.values_mut().for_each(ExecutorSlot::observe_wal_progress);
                 match services.wal.complete_append(wal, result, services.context.now.monotonic) {
                     Ok(byte_count) => {

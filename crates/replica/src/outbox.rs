@@ -65,7 +65,8 @@ impl Outbox {
         DeferredWork { packet_count, message_count: self.deferred_message_count }
     }
 
-    /// Saves the control packets that hold only acknowledgements, where a data packet leaves anyway.
+    /// Saves the control packets that hold only acknowledgements and the messages of reads, where a data
+    /// packet leaves anyway.
     fn merge_acknowledgements(&mut self, is_full_flush: bool) {
         // The control lane of a peer directly precedes its data lane.
         let mut batches = self.batches.iter_mut().peekable();
@@ -75,7 +76,7 @@ impl Outbox {
                 && (is_full_flush || data.is_urgent)
                 && control.full_lists.is_empty()
                 && data.full_lists.is_empty()
-                && control.messages.iter().all(Message::is_acknowledgement)
+                && control.messages.iter().all(Message::can_share_data_packet)
                 && data.messages.iter().map(Message::get_size_hint).sum::<usize>()
                     <= SHARED_PACKET_BYTES_MAX
             {

@@ -194,7 +194,7 @@ impl WalQueue {
         Some(Job::new(class, move || match append_records(&mut wal, &records) {
             Ok(()) if is_split => {
                 let class = JobClass::Wal { sync_count: 1 };
-                Outcome::WalSynced { second_step: Job::new(class, move || end.run(wal)) }
+                Outcome::WalSynced { second_step: Some(Job::new(class, move || end.run(wal))) }
             }
             Ok(()) => end.run(wal),
             Err(error) => Outcome::WalWritten { wal, result: Err((error, records)) },

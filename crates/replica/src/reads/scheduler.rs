@@ -19,6 +19,9 @@ use super::{PendingRead, ReadAnswer, ReadRequest};
 const ROUND_DELAY_PER_READ: Duration = Duration::from_micros(250);
 const ROUND_DELAY_MAX: Duration = Duration::from_millis(4);
 
+/// A round starts up to this much earlier if its queries can share the packets of a WAL append.
+const ROUND_ADVANCE_MAX: Duration = Duration::from_millis(2);
+
 /// The delay that an idle node saves up, so that a burst does not wait either.
 const SAVED_DELAY_MAX: Duration = Duration::from_millis(8);
 
@@ -112,6 +115,13 @@ impl ReadScheduler {
     /// Returns the time before which no round starts.
     pub fn get_next_round(&self) -> Duration {
         self.next_round
+    }
+
+    /// Makes a round that is nearly due start with the next poll, which sends to the same peers anyway.
+    pub fn advance_round(&mut self, now: Duration) {
+        if self.next_round <= now + ROUND_ADVANCE_MAX {
+            self.next_round = self.next_round.min(now);
+        }
     }
 
     /// Returns the reads of the round that is due, by shard.
@@ -217,6 +227,20 @@ mod tests {
         };
         assert_eq!(count_rounds(Duration::from_micros(300)), 10_000);
         assert!(count_rounds(Duration::from_micros(20)) < 100);
+    }
+
+    #[test]
+    fn only_a_round_that_is_nearly_due_starts_with_an_append() {
+        let mut scheduler = ReadScheduler::default();
+        scheduler.submit_batch(1, create_batch(1, [0; 100]), 1, START);
+        assert!(!scheduler.take_round(START).is_empty());
+        scheduler.submit_batch(2, create_batch(1, [0]), 1, START);
+        let has_round = [1, 2].map(|delay_ms| {
+            let now = START + Duration::from_millis(delay_ms);
+            scheduler.advance_round(now);
+            !scheduler.take_round(now).is_empty()
+        });
+        assert_eq!(has_round, [false, true]);
     }
 
     #[test]

@@ -69,7 +69,12 @@ fn start_pool(name: &str, thread_count: usize, inbox: &Arc<Inbox>) -> io::Result
         let (jobs, inbox) = (jobs.clone(), Arc::clone(inbox));
         spawn_thread(name, move || {
             for job in jobs {
-                inbox.push_event(Event::Input(Input::Completion(job.run())));
+                let mut next_job = Some(job);
+                while let Some(job) = next_job {
+                    let mut completion = job.run();
+                    next_job = completion.take_next_job();
+                    inbox.push_event(Event::Input(Input::Completion(completion)));
+                }
             }
         })?;
     }
