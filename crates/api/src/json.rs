@@ -6,12 +6,26 @@ use std::marker::PhantomData;
 use axum::body::Body;
 use axum::http::HeaderValue;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bursa_protocol::{BATCH_LENGTH_MAX, parse_digits};
 use serde::de::value::MapAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
+
+/// Covers an account or a result, so that the buffer does not grow.
+const VIEW_BYTES_ESTIMATE: usize = 256;
+
+/// For the views of frequent requests. `axum::Json` writes to a slower buffer, which must grow.
+pub(crate) struct JsonResponse<View>(pub View);
+
+impl<View: Serialize> IntoResponse for JsonResponse<View> {
+    fn into_response(self) -> Response {
+        let mut body = Vec::with_capacity(VIEW_BYTES_ESTIMATE);
+        serde_json::to_writer(&mut body, &self.0).expect("writing to a Vec cannot fail");
+        create_json_response(body)
+    }
+}
 
 pub(crate) fn create_json_response(body: impl Into<Body>) -> Response {
     let mut response = Response::new(body.into());

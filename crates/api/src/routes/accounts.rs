@@ -14,7 +14,7 @@ use crate::Problem;
 use crate::account_input::AccountParameter;
 use crate::auth::{AdminAccess, ReadAccess};
 use crate::extract::{Path, Query};
-use crate::json::Decimal;
+use crate::json::{Decimal, JsonResponse};
 use crate::schemas::{AccountStatusName, AnyAccount, OrdinaryAccount};
 
 #[derive(Deserialize, IntoParams)]
@@ -184,17 +184,17 @@ pub(super) async fn get_account(
     access: ReadAccess,
     Path(AccountPath { id: AccountParameter(id) }): Path<AccountPath>,
     Query(AccountQuery { as_of }): Query<AccountQuery>,
-) -> Result<axum::Json<AccountState>, Problem> {
+) -> Result<JsonResponse<AccountState>, Problem> {
     let Some(unix_ms) = as_of.map(Timestamp::floor_to_unix_ms) else {
         let account = require_account(id, access.client.get_account(id).await?)?;
-        return Ok(axum::Json(AccountState::Current(
+        return Ok(JsonResponse(AccountState::Current(
             AccountView::load(&access.client, account).await?,
         )));
     };
     require_statement(&access.client, id).await?;
     let balance = Box::pin(access.client.get_balance_as_of(id, unix_ms)).await;
     let balance = balance.map_err(|error| Problem::from_client_error("as_of", error))?;
-    Ok(axum::Json(AccountState::Past(PastBalance {
+    Ok(JsonResponse(AccountState::Past(PastBalance {
         id,
         name: get_account_name(id),
         balance: require_account(id, balance)?.into(),

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 
 use super::accounts::{self, AccountPath, AccountQuery};
 use super::statements::{self, StatementQuery};
-use super::transfers::{self, TRANSFERS_PATH, TransferPath, WaitQuery};
+use super::transfers::{self, BatchRequest, TRANSFERS_PATH, TransferPath, WaitQuery};
 use crate::account_input::AccountParameter;
 use crate::auth::Access;
 use crate::extract::{Path, Query, parse_query};
@@ -55,7 +55,7 @@ impl DirectRoute {
         }))
     }
 
-    /// Takes the body and the headers of `request`, unless it returns `None` for a token that needs the router.
+    /// Takes the body of `request`, unless it returns `None` for a token that needs the router.
     pub fn start_request(
         self,
         gateway: &Gateway,
@@ -66,8 +66,7 @@ impl DirectRoute {
         Some(match self.0 {
             Route::Transfers(query) => {
                 let access = Access::try_authorize(gateway, headers, memory)?;
-                let mut batch = Request::new(std::mem::take(request.body_mut()));
-                *batch.headers_mut() = std::mem::take(request.headers_mut());
+                let batch = BatchRequest::take_from(request);
                 let handler = transfers::submit_transfers(access, state(), Query(query), batch);
                 finish_response(handler, Method::POST, memory, ())
             }

@@ -15,7 +15,7 @@ use uuid::Uuid;
 
 use super::accounts::AccountPath;
 use super::transfers::{
-    ResultView, TransferResults, WaitQuery, submit_batch, validate_ordinary_account,
+    BatchRequest, ResultView, TransferResults, WaitQuery, submit_batch, validate_ordinary_account,
 };
 use crate::account_input::{AccountField, AccountParameter};
 use crate::auth::{ReadAccess, TransferAccess};
@@ -223,7 +223,7 @@ pub(super) async fn create_holds(
     access: TransferAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    request: Request,
+    request: BatchRequest,
 ) -> Result<Response, Problem> {
     submit_batch(&access, &gateway, Some(HoldAction::Create), wait, request, validate_holds).await
 }
@@ -255,7 +255,7 @@ pub(super) async fn capture_holds(
     access: TransferAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    request: Request,
+    request: BatchRequest,
 ) -> Result<Response, Problem> {
     let create_row =
         |(index, Object(BatchCapture { id, from, amount, max_fee, legs, reference, code }))| {
@@ -280,7 +280,7 @@ pub(super) async fn void_holds(
     access: TransferAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    request: Request,
+    request: BatchRequest,
 ) -> Result<Response, Problem> {
     let create_row = |(index, Object(BatchVoid { id, from }))| {
         let from = validate_ordinary_account(format_args!("voids[{index}].from"), from.0)?;

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::response::Response;
 use bursa_protocol::{
     AccountId, DetailedTransfer, LEG_COUNT_MAX, PostingSource, SOURCE_COUNT_MAX, TransactionPosting,
@@ -11,7 +11,9 @@ use serde::Deserialize;
 use utoipa::ToSchema;
 use uuid::Uuid;
 
-use super::transfers::{TransferResults, WaitQuery, submit_batch, validate_ordinary_account};
+use super::transfers::{
+    BatchRequest, TransferResults, WaitQuery, submit_batch, validate_ordinary_account,
+};
 use crate::account_input::AccountField;
 use crate::auth::TransferAccess;
 use crate::extract::Query;
@@ -78,7 +80,7 @@ pub(super) async fn submit_transactions(
     access: TransferAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    request: Request,
+    request: BatchRequest,
 ) -> Result<Response, Problem> {
     submit_batch(&access, &gateway, None, wait, request, TransactionBatch::validate).await
 }

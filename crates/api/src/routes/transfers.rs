@@ -1,12 +1,12 @@
 //! Submitting, looking up, cancelling and tracing transfers.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::HttpBody;
-use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_TYPE, HeaderValue};
-use axum::response::{IntoResponse, Response};
+use axum::extract::{FromRequest, Request, State};
+use axum::response::Response;
 use bursa_client::{ClientError, Trace, TraceOutcome, TraceStage, TransferOutcomes};
 use bursa_gateway::{BatchEnd, RequestClass};
 use bursa_protocol::{
@@ -25,7 +25,7 @@ use crate::auth::{CancelAccess, LookupAccess, ReadAccess, TransferAccess};
 use crate::batch_gate::GATED_BODY_BYTES_MIN;
 use crate::details_view::DetailsView;
 use crate::extract::{BODY_BYTES_MAX, Json, Path, Query};
-use crate::json::Decimal;
+use crate::json::{Decimal, JsonResponse, create_json_response};
 use crate::merger::submit_alone;
 use crate::schemas::{AnyAccount, HoldState, TransferStatus, WaitStage};
 use crate::transfer_input::{TransferBatch, ValidBatch};
@@ -56,6 +56,27 @@ pub(crate) struct WaitQuery {
     #[serde(default)]
     #[param(value_type = WaitStage)]
     pub wait: Wait,
+}
+
+/// What a batch needs of its request. The futures of its handler would hold six copies of the whole.
+pub(crate) struct BatchRequest {
+    body: axum::body::Body,
+    accepts_early_results: bool,
+}
+
+impl BatchRequest {
+    pub(super) fn take_from(request: &mut Request) -> Self {
+        let accepts_early_results = early_results::is_requested(request.headers());
+        Self { body: std::mem::take(request.body_mut()), accepts_early_results }
+    }
+}
+
+impl<S: Sync> FromRequest<S> for BatchRequest {
+    type Rejection = Infallible;
+
+    async fn from_request(mut request: Request, _: &S) -> Result<Self, Infallible> {
+        Ok(Self::take_from(&mut request))
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -172,7 +193,7 @@ pub(crate) async fn submit_transfers(
     access: TransferAccess,
     State(gateway): State<Gateway>,
     Query(WaitQuery { wait }): Query<WaitQuery>,
-    request: Request,
+    request: BatchRequest,
 ) -> Result<Response, Problem> {
     submit_batch(&access, &gateway, None, wait, request, TransferBatch::validate).await
 }
@@ -186,12 +207,12 @@ pub(super) async fn submit_batch<
     gateway: &Gateway,
     action: Option<HoldAction>,
     wait: Wait,
-    request: Request,
+    request: BatchRequest,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
     let is_saturated = || gateway.shedder.has_standing_queue(&access.memory);
     let body_bytes =
-        request.body().size_hint().upper().unwrap_or(u64::MAX).min(BODY_BYTES_MAX as u64);
+        request.body.size_hint().upper().unwrap_or(u64::MAX).min(BODY_BYTES_MAX as u64);
     let is_small = body_bytes < GATED_BODY_BYTES_MIN;
     let class = if is_small { RequestClass::Write } else { RequestClass::LargeBatch };
     if gateway.shedder.admit_request(class, &access.memory).is_err() {
@@ -220,10 +241,10 @@ pub(super) async fn submit_batch<
 async fn shed_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidBatch>>(
     access: &TransferAccess,
     action: Option<HoldAction>,
-    request: Request,
+    request: BatchRequest,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
-    let Json(batch, _reservation) = Json::<Body>::read(request.into_body(), &access.memory).await?;
+    let Json(batch, _reservation) = Json::<Body>::read(request.body, &access.memory).await?;
     let ids = validate(batch)?.into().get_ids();
     let outcomes = TransferOutcomes {
         results: vec![SHED_RESULT; ids.len()],
@@ -237,12 +258,10 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
     gateway: &Gateway,
     action: Option<HoldAction>,
     wait: Wait,
-    request: Request,
+    request: BatchRequest,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<(Response, BatchEnd), Problem> {
-    let accepts_early_results = early_results::is_requested(request.headers());
-    let Json(batch, mut reservation) =
-        Json::<Body>::read(request.into_body(), &access.memory).await?;
+    let Json(batch, mut reservation) = Json::<Body>::read(request.body, &access.memory).await?;
     let batch = validate(batch)?.into();
     // Each shard checks this too, but only for its part of the batch.
     let token = access.get_token();
@@ -259,7 +278,7 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
     let client = access.client.with_overload_timeout(OVERLOAD_TIMEOUT);
     let key = (token.digest, action, wait);
     let outcomes = match batch {
-        batch if accepts_early_results && ids.len() > 1 => {
+        batch if request.accepts_early_results && ids.len() > 1 => {
             let (client, early_results) = client.with_early_results();
             let submission = Box::pin(async move {
                 let _reservation = reservation;
@@ -299,8 +318,7 @@ fn create_response(
     action: Option<HoldAction>,
     outcomes: &TransferOutcomes,
 ) -> Response {
-    let body = encode_results(ids, action, outcomes);
-    ([(CONTENT_TYPE, HeaderValue::from_static("application/json"))], body).into_response()
+    create_json_response(encode_results(ids, action, outcomes))
 }
 
 pub(super) fn encode_results(
@@ -352,10 +370,10 @@ impl TransferPath {
 pub(super) async fn get_transfer(
     access: LookupAccess,
     Path(path): Path<TransferPath>,
-) -> Result<axum::Json<ResultView>, Problem> {
+) -> Result<JsonResponse<ResultView>, Problem> {
     let status = access.client.look_up_transfer(path.id.0, path.uuid).await?;
     let status = status.ok_or_else(|| path.create_not_found())?;
-    Ok(axum::Json(ResultView::new(path.uuid, status.result)))
+    Ok(JsonResponse(ResultView::new(path.uuid, status.result)))
 }
 
 #[derive(Deserialize, IntoParams)]
