@@ -76,6 +76,8 @@ pub struct Stream {
     pub retry_refused: RetryPolicy,
     /// Transfers per HTTP request. Absent for the binary client.
     pub request_size: Option<u64>,
+    /// If present, the stream's transfers have these connections and their threads to themselves.
+    pub connection_count: Option<u32>,
     #[serde(default)]
     pub reads_per_transfer: ReadsPerTransfer,
     pub credit_deadline_ms: Option<u64>,
@@ -395,6 +397,10 @@ impl Workload {
         require_range("resubmit_fraction", stream.resubmit_fraction, 0.0..=1.0)?;
         let request_size = stream.request_size.unwrap_or(1);
         require_range("request_size", request_size, 1..=BATCH_LENGTH_MAX as u64)?;
+        if let Some(connection_count) = stream.connection_count {
+            require_range("connection_count", connection_count, 1..=CONNECTION_COUNT_MAX)?;
+            require(stream.request_size.is_some(), "connection_count needs request_size")?;
+        }
         for (kind, ratio) in stream.reads_per_transfer.get_ratios() {
             let field = format_args!("reads_per_transfer.{kind}");
             require_range(field, ratio, 0.0..=READS_PER_TRANSFER_MAX)?;
@@ -469,6 +475,7 @@ impl Stream {
             resubmit_fraction: 0.0,
             retry_refused: RetryPolicy::default(),
             request_size: Some(1),
+            connection_count: None,
             reads_per_transfer: ReadsPerTransfer::default(),
             credit_deadline_ms: None,
         }

@@ -101,6 +101,7 @@ fn errors_name_the_field() {
         ("seed = 7", "seed = 7\nconnection_count = 8", "need a stream with request_size"),
         ("seed = 7", "seed = 7\nwarmup_blocks = 12", "warmup_blocks is 12"),
         ("seed = 7", "seed = 7\nread_deadline_ms = 0", "read_deadline_ms is 0"),
+        (OPTIONS, "connection_count = 8", "connection_count needs request_size"),
         (OPTIONS, "request_size = 0", "request_size is 0"),
         (OPTIONS, "reads_per_transfer = { status = nan }", "reads_per_transfer.status is NaN"),
         (OPTIONS, "credit_deadline_ms = 5", "needs a credit_deadline_ms at the top"),

@@ -51,6 +51,15 @@ struct Thread {
     jobs: Vec<Job>,
 }
 
+/// The jobs that share threads and connections.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Group {
+    Shared,
+    /// The transfers of a stream with its own `connection_count`.
+    Stream(usize),
+    UnjudgedReadStream(usize),
+}
+
 #[derive(Clone, Copy)]
 enum Job {
     Transfers { shard_index: usize, stream: usize, request_size: usize },
@@ -67,16 +76,13 @@ impl Generator {
     ) -> anyhow::Result<Self> {
         let workload = plan.get_workload();
         let mut generator = Self { threads: Vec::new(), token_names: Vec::new() };
-        let unjudged = workload.read_streams.iter().enumerate().filter(|(_, it)| !it.judged);
-        for group in [None].into_iter().chain(unjudged.map(|(index, _)| Some(index))) {
+        for (group, connection_count) in list_groups(workload) {
             let mut config = options.config.clone();
-            let mut connection_count =
-                workload.connection_count.unwrap_or(DEFAULT_CONNECTION_COUNT);
-            if group.is_some() {
+            let is_judged = !matches!(group, Group::UnjudgedReadStream(_));
+            if !is_judged {
                 let name = format!("bench-{}", create_transfer_id());
                 config.token = client.create_read_token(&name).await?;
                 generator.token_names.push(name);
-                connection_count = connection_count.min(UNJUDGED_CONNECTION_COUNT_MAX);
             }
             let jobs = list_jobs(plan, reads, options.shards, group);
             let threads = divide_jobs(jobs, options.thread_count_max);
@@ -86,7 +92,7 @@ impl Generator {
                 let endpoints =
                     Endpoint::create_all(&config, workload.http_version.unwrap_or_default())?;
                 let handle = WorkerHandle::start(endpoints, shares, Arc::clone(readiness)).await?;
-                anyhow::Ok(Thread { handle, is_judged: group.is_none(), jobs })
+                anyhow::Ok(Thread { handle, is_judged, jobs })
             };
             generator
                 .threads
@@ -122,18 +128,30 @@ impl Generator {
     }
 }
 
-/// Returns the jobs of the read stream `group`, or all that are judged, each with its cost in requests
-/// per second while its stream runs.
-fn list_jobs(
-    plan: &Plan,
-    reads: &ReadPlan,
-    shards: &[ShardId],
-    group: Option<usize>,
-) -> Vec<(Job, f64)> {
+/// Returns each group with its connection count.
+fn list_groups(workload: &Workload) -> Vec<(Group, u32)> {
+    let shared_count = workload.connection_count.unwrap_or(DEFAULT_CONNECTION_COUNT);
+    let streams = (workload.streams.iter().enumerate())
+        .filter_map(|(index, it)| Some((Group::Stream(index), it.connection_count?)));
+    let unjudged_count = shared_count.min(UNJUDGED_CONNECTION_COUNT_MAX);
+    let read_streams = (workload.read_streams.iter().enumerate())
+        .filter(|(_, it)| !it.judged)
+        .map(|(index, _)| (Group::UnjudgedReadStream(index), unjudged_count));
+    [(Group::Shared, shared_count)].into_iter().chain(streams).chain(read_streams).collect()
+}
+
+/// Returns the jobs of `group`, each with its cost in requests per second while its stream runs.
+fn list_jobs(plan: &Plan, reads: &ReadPlan, shards: &[ShardId], group: Group) -> Vec<(Job, f64)> {
     let workload = plan.get_workload();
     let get_group = |feed: &ReadFeed| match feed.origin {
-        ReadOrigin::ReadStream(index) if !workload.read_streams[index].judged => Some(index),
-        _ => None,
+        ReadOrigin::ReadStream(index) if !workload.read_streams[index].judged => {
+            Group::UnjudgedReadStream(index)
+        }
+        _ => Group::Shared,
+    };
+    let get_stream_group = |index: usize| match workload.streams[index].connection_count {
+        Some(_) => Group::Stream(index),
+        None => Group::Shared,
     };
     let get_rate = |count: u64, origin| {
         let block_count = match origin {
@@ -150,10 +168,10 @@ fn list_jobs(
     let mut jobs: Vec<_> = feeds
         .map(|(feed, it)| (Job::Reads { feed }, get_rate(it.expected_count, it.origin)))
         .collect();
-    for (shard_index, &shard) in shards.iter().enumerate().filter(|_| group.is_none()) {
+    for (shard_index, &shard) in shards.iter().enumerate() {
         for (stream, size) in workload.streams.iter().map(|it| it.request_size).enumerate() {
             let count = plan.get_stream_length(shard, stream);
-            if let Some(size) = size.filter(|_| count > 0) {
+            if let Some(size) = size.filter(|_| count > 0 && get_stream_group(stream) == group) {
                 let job = Job::Transfers { shard_index, stream, request_size: size as usize };
                 let cost = count.div_ceil(size.min(TRANSFERS_PER_REQUEST_COST));
                 jobs.push((job, get_rate(cost, ReadOrigin::Stream(stream))));
