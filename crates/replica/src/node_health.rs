@@ -292,7 +292,12 @@ impl NodeHealth {
         if !self.is_avoided(now) {
             self.backoff = self.compute_backoff(now);
         }
-        self.fault = Some((fault, now + RECOVERY_DURATION));
+        // A node that is short of CPU time seems healthy once it has no clients, so after a relapse they
+        // stay away for longer too.
+        let client_backoff =
+            if fault == NodeFault::SlowCpu { self.backoff / 2 } else { Duration::ZERO };
+        let end = now + RECOVERY_DURATION.max(client_backoff);
+        self.fault = Some((fault, self.fault.map_or(end, |(_, old_end)| old_end.max(end))));
         self.avoided_until = Some(now + RECOVERY_DURATION + self.backoff);
     }
 

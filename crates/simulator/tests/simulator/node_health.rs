@@ -224,6 +224,21 @@ fn a_node_that_is_slow_only_while_it_leads_leads_ever_more_rarely() {
     assert_eq!(return_seconds.len(), 4, "node 0 led again at {return_seconds:?} s");
 }
 
+#[test]
+fn a_node_that_is_slow_only_while_it_is_ready_stays_unready_for_longer_after_a_relapse() {
+    let mut scenario = create_scenario(3, 0);
+    let (mut was_ready, mut return_seconds) = (true, Vec::new());
+    for second in 0..120 {
+        let is_ready = scenario.cluster.get_node_status(0).unwrap().ready;
+        return_seconds.extend((is_ready && !was_ready).then_some(second));
+        Slowdown::Cpu.set_active(&mut scenario, 0, is_ready);
+        was_ready = is_ready;
+        scenario.advance(Duration::from_secs(1));
+    }
+    let is_rare = return_seconds.windows(2).all(|pair| pair[1] - pair[0] > 15);
+    assert!(return_seconds.len() > 2 && is_rare, "node 0 was ready again at {return_seconds:?} s");
+}
+
 /// Gives `node` a fault and a relapse, after which it is healthy but in its backoff.
 fn start_backoff(scenario: &mut Scenario, node: NodeId) {
     for _ in 0..2 {
