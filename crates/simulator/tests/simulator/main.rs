@@ -43,6 +43,7 @@ mod routing;
 mod scenario;
 mod seeds;
 mod slow_links;
+mod stalls;
 mod state_limits;
 mod tokens;
 mod upgrades;
