@@ -89,8 +89,6 @@ pub enum Message {
     Clock(ClockReport),
     /// How much more state the sender's replicas may take. Needs [`StateSize::REPORT_VERSION`].
     FreeState(StateSize),
-    /// How late the sender's ticks are on average. Needs cluster version 9.
-    TickDelay(Duration),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

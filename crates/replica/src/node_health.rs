@@ -5,7 +5,6 @@
 
 mod delay_window;
 mod link;
-mod tick_delay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -15,9 +14,8 @@ use bursa_protocol::{NodeFault, NodeHealthStatus, NodeId};
 
 use self::delay_window::{DelayWindow, Measurement, ReferenceDelay};
 use self::link::{BACKLOG_RESOLUTION, Link};
-use self::tick_delay::{TICK_DELAY_REPORT_VERSION, TickDelay};
 use crate::context::NodeContext;
-use crate::message::{Delays, Health, LinkReport, Message};
+use crate::message::{Delays, Health, LinkReport};
 use crate::peers::Peers;
 
 /// An outlier's delay exceeds this multiple of the delays of a majority, and its entry in `DELAYS_MIN`.
@@ -63,7 +61,6 @@ pub struct NodeHealth {
     syncs: DelayWindow,
     /// How late the polls were, which the node's own work can cause too.
     poll_delays: DelayWindow,
-    tick_delay: TickDelay,
     cpu_permille: u32,
     traffic_bytes: usize,
     busy_until: Duration,
@@ -121,17 +118,6 @@ impl NodeHealth {
         if let Some(link) = self.links.get_mut(&peer) {
             link.receive_probe(process_nonce, sent_at);
         }
-    }
-
-    pub fn receive_tick_delay(&mut self, peer: NodeId, mean: Duration) {
-        if let Some(link) = self.links.get_mut(&peer) {
-            link.peer_tick_delay = Some(mean);
-        }
-    }
-
-    pub fn create_tick_delay_report(&self, context: &NodeContext) -> Option<Message> {
-        let is_active = context.map.cluster_version >= TICK_DELAY_REPORT_VERSION;
-        self.tick_delay.get_reported_mean().filter(|_| is_active).map(Message::TickDelay)
     }
 
     pub fn create_link_report(&self, peer: NodeId, context: &NodeContext) -> Option<LinkReport> {
@@ -206,7 +192,6 @@ impl NodeHealth {
         if mem::take(&mut self.traffic_bytes) >= BUSY_BYTES_PER_TICK {
             self.busy_until = now + RECOVERY_DURATION;
         }
-        self.tick_delay.record_tick(self.cpu_permille, now);
         let poll_delay = self.poll_delays.finish_tick();
         // A single pause of this process says nothing about the peers once it is over.
         let usual = Measurement { peak: Duration::ZERO, ..poll_delay };
@@ -289,18 +274,6 @@ impl NodeHealth {
                 && (fault != SlowNetwork || now >= self.busy_until)
                 && is_majority(peers.iter().filter(is_faster).count(), peers)
         };
-        // The mean outlasts the stalls by many seconds, so it counts only with a recent one.
-        let [Measurement { peak: recent_stall, .. }, ..] = measurements;
-        let stalls_less = |node: &&NodeId| {
-            let has_fault = self.get_fault() == Some(SlowCpu);
-            let peer_mean = self.links[node].peer_tick_delay;
-            peer_mean.is_some_and(|mean| self.tick_delay.exceeds_peer(mean, has_fault))
-        };
-        if recent_stall > DELAYS_MIN.scheduling
-            && is_majority(peers.iter().filter(stalls_less).count(), peers)
-        {
-            return Some(SlowCpu);
-        }
         let faults = [SlowCpu, SlowDisk, SlowNetwork, SlowNetwork];
         faults.into_iter().enumerate().find(is_outlier).map(|(_, fault)| fault)
     }
@@ -314,8 +287,7 @@ impl NodeHealth {
         };
         if self.fault.is_none() {
             let (fault, delays) = (fault.get_name(), self.sustained_delays);
-            let tick_delay = self.tick_delay.get_reported_mean();
-            tracing::warn!(fault, ?delays, ?tick_delay, "the node is much slower than its peers");
+            tracing::warn!(fault, ?delays, "the node is much slower than its peers");
         }
         if !self.is_avoided(now) {
             self.backoff = self.compute_backoff(now);

@@ -176,9 +176,6 @@ impl Node {
             if services.context.map.cluster_version >= StateSize::REPORT_VERSION {
                 services.send(peer, Message::FreeState(services.context.get_free_state([])));
             }
-            if let Some(report) = services.health.create_tick_delay_report(&services.context) {
-                services.send(peer, report);
-            }
             let link = services.health.create_link_report(peer, &services.context);
             services.send(peer, Message::Health(Box::new(Health { link, ..health.clone() })));
             if is_probe_due {

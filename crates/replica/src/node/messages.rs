@@ -70,7 +70,6 @@ impl Node {
             Message::FreeState(size) => {
                 services.context.peers.get_mut(peer).free_state = Some(size)
             }
-            Message::TickDelay(mean) => services.health.receive_tick_delay(peer, mean),
             Message::DataProbe { process_nonce, sent_at } => {
                 services.health.receive_probe(peer, process_nonce, sent_at)
             }

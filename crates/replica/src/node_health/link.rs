@@ -22,7 +22,6 @@ pub const BACKLOG_RESOLUTION: Duration = DATA_PROBE_INTERVAL.saturating_add(TICK
 #[derive(Default)]
 pub struct Link {
     pub peer_delays: Delays,
-    pub peer_tick_delay: Option<Duration>,
     /// Outlasts the peer's process.
     pub shortest_round_trip: Option<Duration>,
     /// The peer's latest report, its process, and when it arrived.

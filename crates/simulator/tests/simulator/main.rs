@@ -43,7 +43,6 @@ mod routing;
 mod scenario;
 mod seeds;
 mod slow_links;
-mod stalls;
 mod state_limits;
 mod tokens;
 mod upgrades;
