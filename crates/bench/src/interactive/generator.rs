@@ -25,8 +25,8 @@ const UNJUDGED_CONNECTION_COUNT_MAX: u32 = 2048;
 /// Such a stream's backlog is dropped this long after the last block.
 const UNJUDGED_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// At 45 µs per request, a thread is then idle enough to delay none of its polls.
-const THREAD_REQUEST_RATE: f64 = 8_000.0;
+/// At 33 µs per request, it leaves a thread half idle. More threads would need more wake-ups and writes.
+const THREAD_REQUEST_RATE: f64 = 15_000.0;
 
 /// The transfers of a batch that cost the generator as much as a request.
 const TRANSFERS_PER_REQUEST_COST: u64 = 16;
