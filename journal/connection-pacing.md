@@ -48,6 +48,8 @@ after the burst of all connections and a sleep, so the period was over 20 ms, an
 
 ## Design
 
+The first four rows and the generator's 2 ms have since been [replaced](#waiting-only-when-cpu-time-is-short).
+
 | Choice | Reason |
 |---|---|
 | Each connection has its own least interval between polls | No burst, and a quiet connection is read at once |
@@ -107,3 +109,75 @@ little slack without it. 0.3.0 was not tried above 0.1 here.
 
 **These runs do not show what the pacing gains by itself,** since none has the code before it. They show no saving of CPU time: HTTP/2 at `--scale 1` took 75 to 76 µs per request in the nodes and 32 to 33
 in the generator, against 75 and 34 in [an earlier measurement](#problem), which was not alternated with these. The prototype's 53 to 65 µs came from shortened runs with a tenth of the accounts and another pacing. The cause of the difference was not investigated.
+
+## Waiting only when CPU time is short
+
+This replaces the timed flush, the interval per connection and the generator's fixed 2 ms.
+
+### Problem
+
+On 32 half-idle machines of 8 cores, a read took 14 ms against a limit of 4. The delays followed the count of open requests, which a slow credit or the delay itself raises.
+The generator added 4.3 ms of its own. At 200,000 transfers/s a thread sends 80 requests/s to each of its 31 peers, so a flush delay of 3 ms hardly merged any.
+
+### Design
+
+| Choice | Reason |
+|---|---|
+| One mechanism: a thread that has run out of work sleeps for the rest of an interval. Writes leave once per turn of its loop | A longer turn batches wake-ups, reads, writes and HTTP/2 frames alike |
+| The load is the thread's run time and run-queue time, plus the stolen time of an average CPU | It covers a busy thread, a full machine and a slow host. A longer interval lowers it, so the feedback is negative |
+| No delay up to a load of 0.4, then quadratic up to 8 ms | A machine with spare time gets about 1 ms, and one that is out of time batches about as much as before. The curve was reasoned from the samples of the full size, and not compared with others there |
+| At most 25 µs per open request | A thread that is busy with an export, or with a few closed-loop clients, has nothing to batch |
+| The generator uses the same schedule | |
+| From 16 nodes on, client threads get 3/8 of the cores instead of 3/4 | Every thread has its own connections and wake-ups, so the same requests share fewer of them |
+
+The last costs capacity: a node of a large cluster that gets far more than its share of the HTTP requests runs out of threads before it runs out of cores. `client_threads` overrides it.
+It follows the cluster's size when the node was provisioned. The bound of 16 lies between the two sizes that were measured, 6 and 32.
+
+### At full size
+
+One run per row, with the kill. The first two rows are from other machines than the rest, whose round trip was about 1 ms longer, and have a fixed entry interval of 3 ms. The rest also have the new pacer of rounds.
+So only the thread counts are compared by themselves, and the hosts' stolen time differs between those runs too.
+
+| Schedule | Transfers/s | Client threads | Their cores | Balances: p50/p99, ms | Of the p50: generator, cluster | Node, generator µs per request | Stolen cores: median, worst |
+|---|---|---|---|---|---|---|---|
+| Old | 200,000 | 6 | 1.15 | 12/62 | 4.3, 7.3 | 125, 35 | 1.1, 3.3 |
+| Old | 500,000 | 6 | 1.47 | 25/276 | 4.7, 20.1 | 60, 21 | 1.0, 4.6 |
+| New | 200,000 | 6 | 1.47 | 10.4/146 | 1.6, 8.4 | 139, 48 | 1.0, 4.6 |
+| New | 200,000 | 2 | 0.91 | 10.9/121 | 1.2, 9.4 | 112, 48 | 1.0, 3.7 |
+| New | 500,000 | 6 | 1.82 | 21/354 | 1.8, 18.2 | 68, 35 | 0.9, 4.6 |
+| New | 500,000 | 3 | 1.42 | 18/174 | 1.5, 16.3 | 59, 36 | 0.6, 2.9 |
+
+**The schedule alone bought 3 ms in the generator and little in the nodes, for a quarter more CPU time in the client threads.** Six threads made 13,700 context switches per second at 200,000/s, and two made 2,900.
+A wake-up is what these hosts are short of. **A wrong step:** the generator also had a thread per 8,000 requests/s instead of 15,000, so that it would not batch. That was undone for its CPU time.
+
+### On one machine
+
+Six nodes and the generator on 12 cores of one shared 32-core machine, for 10 s with 100,000 accounts and no kill. `764e4b9e` and the new schedule alternate. Compilers and tests ran beside them, and no run had a violation.
+
+| Load | Balances' p50/p99 in ms: old | New | Node, generator µs per request: old | New |
+|---|---|---|---|---|
+| 8,000/s | 4.4/14 | 1.2/3 | 282, 34 | 333, 62 |
+| 30,000/s | 20/81; 19/97 | 20/105; 74/676 | 88, 27; 95, 29 | 88, 30; 77, 28 |
+| 35,000/s, the limit | 42/143; 57/246; 57/393 | 50/180; 43/158; 51/185 | 91, 32; 92, 32; 85, 31 | 92, 33; 89, 32; 90, 32 |
+| 30,000/s, HTTP/1.1 with 16,384 connections | 34/255; 61/416; 36/287 | 254/762; 33/249; 14/71 | 100, 26; 80, 25; 90, 24 | 65, 24; 94, 27; 101, 27 |
+
+So it spends spare CPU time on latency, and a full machine is no different within this noise. In the two worst runs, other programs took over 3 of the 12 cores.
+On a quiet 32-core machine at 110,000/s, `58b8f04d` took 73 to 76 µs per request and `defd1aad` 70 to 72, in three alternated pairs. Other changes lie between the two as well.
+
+### What did not help
+
+| Experiment | Result |
+|---|---|
+| No sleep at all, so that only the length of a turn batches | At 35,000/s on the full 12 cores, reads had a p50 of 124 and 145 ms, against 82 to 118 with the old schedule and 92 and 100 with a linear one of up to 5 ms. Client threads waited 7.1 cores' worth in run queues instead of 4.2 to 5.6. Compilers took a part of those cores |
+| The next write to a peer leaves when the previous one is answered | Not built. A connection carries a request every 2.5 to 12 ms at full size, which is no less than its round trip |
+| Keeping an interval per HTTP/2 connection, of four times the thread's | No difference in two such pairs: 98 and 96 µs per request, against 96 and 95 |
+| Joining the writes of one poll of an HTTP/2 connection, since `h2` flushes after each body | With 48 connections, 30,000 to 33,000 segments/s instead of 37,000 to 43,000. Client threads took 3.5 to 3.8 cores either way, so it was not worth a buffer and 130 lines |
+| One flush per interval, although a turn polls its sockets several times, and one write for a turn's reads and transfers | 4,100 to 7,800 writes/s to peers instead of 6,400 to 9,500 in four pairs, one of which was worse. No gain in CPU time showed |
+
+### What stands in the way
+
+- A read takes two round trips of 2 to 3 ms there, and waits for a round of reads. Those start only about 230 times per second, at either rate.
+- At 500,000/s the threads' load is near 0.75, so a read waits for up to four polls that are about 3 ms apart. Less CPU time per request would shorten them.
+- A client thread's profile is flat: 25% kernel, 16% `h2`, hyper and `http`, 15% Bursa, 13% allocator and `memmove`, 12% tokio and 4% TLS.
+- The thread count is static. Following the load needs connections that move between threads.
+- A cross-shard transfer has two replies to its gateway, and a packet between two cores is acknowledged by a segment of its own. Neither was changed.
