@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bursa_protocol::{
     ClusterHealth, LedgerOperation, NodeId, NodeStatus, Operation, PayrollAction, PayrollRequest,
-    ReplicaStatus, Response, Role, ShardId, get_fee_account,
+    PayrollResponse, ReplicaStatus, Response, Role, ShardId, get_fee_account,
 };
 use bursa_storage::split_segment_name;
 
@@ -87,21 +87,25 @@ impl Harness {
 
     /// Takes the operator's last step of a recovery, on the shards whose closures may await it.
     fn release_paused_closures(&mut self, timeout: Duration) -> Verdict {
-        let create_release = |shard| {
-            let request = PayrollRequest {
-                payer: get_fee_account(shard),
-                batch_name: String::new(),
-                expected_recovery: None,
-                action: PayrollAction::Release,
-            };
+        let create_request = |shard, expected_recovery, action| {
+            let (payer, batch_name) = (get_fee_account(shard), String::new());
+            let request = PayrollRequest { payer, batch_name, expected_recovery, action };
             (shard, Operation::Ledger(LedgerOperation::Payroll(request.into())))
         };
-        let shards = self.checker.list_shards_with_paused_closures();
-        if !shards.is_empty() {
-            let is_done = |call: &Call| matches!(call.responses[..], [Response::Payroll(_)]);
-            self.execute_all(shards.into_iter().map(create_release).collect(), timeout, is_done)?;
-        }
-        Ok(())
+        let shards = self.checker.list_shards_with_paused_closures().into_iter();
+        let reads =
+            shards.map(|shard| create_request(shard, None, PayrollAction::List { limit: 1 }));
+        let is_done = |call: &Call| matches!(call.responses[..], [Response::Payroll(_)]);
+        // A shard takes a release only for its last recovery.
+        let create_release = |call: Call| {
+            let [Response::Payroll(PayrollResponse::Page(page))] = &call.responses[..] else {
+                panic!("expected a page, got {call:?}")
+            };
+            create_request(call.shard, page.last_recovery, PayrollAction::Release)
+        };
+        let pages = self.execute_all(reads.collect(), timeout, is_done)?;
+        self.execute_all(pages.into_iter().map(create_release).collect(), timeout, is_done)
+            .map(drop)
     }
 
     /// Waits until every closure and receipt is complete and all replicas are in place and equal,
