@@ -48,8 +48,10 @@ Six nodes, 12 s of the interactive payday without the prefill or the kill, in th
 | | On | 100%, 100%, 100% | 6, 3, 2; 38, 25, 24 | 373, 481, 502 |
 | 20,000/s | Off | 97.82%, 97.42%, 99.11% | 19, 21, 20; 137, 143, 97 | 127, 123, 123 |
 | | On | 98.36%, 99.99%, 99.74% | 12, 12, 14; 123, 54, 78 | 134, 139, 131 |
+| 36,000/s, at a load average near 40 | Off | 100%, 100%, 100% | 18, 14, 13; 51, 30, 26 | 82, 85, 88 |
+| | On | 99.99%, 100%, 100% | 20, 15, 15; 52, 37, 35 | 82, 84, 89 |
 
-So it costs 6 to 13% of the CPU time on busy cores. The likely cause is that the reads of an avoided local follower take a socket, which the budget does not limit. The credits' median also fell there, from 76 to 83 ms to 46 to 52, which is not explained.
+So where nothing is slow, it added 1 to 2 ms to the median and up to 9 ms to the p99, and no CPU time. On the loaded machine at 20,000/s it cost 6 to 13% of the CPU time. The likely cause is that the reads of an avoided local follower take a socket, which the budget does not limit. The credits' median also fell there, from 76 to 83 ms to 46 to 52, which is not explained.
 With the slow disk, 1 to 3% of the large merchants' credits were late either way: the node keeps its leaders.
 
 ## What was not kept
