@@ -12,6 +12,8 @@ On real nodes, 783 to 967 of 1,408 high bids paid their whole bid at the start o
 
 In a steady flood the refused bids are the losers of the previous block, so the price is about the same as before. It follows a rise one block later.
 
+**Lasting floods.** A loser is refused at its first auction if the previous one refused a bid at least as high. See [small-batch-floods.md](small-batch-floods.md).
+
 **Long queues.** Above 2,048 waiting bids, the excess is refused between seals. With equal bids, the older ones then all win their second auction, and no auction would refuse anything.
 Taking the price from the excess is unsound, because only an auction verifies that a payer could pay its bids together. So the highest of the excess, an eighth of a window, stay for one auction, which verifies and refuses them.
 With spread bids, such a flood's price can be the bid at rank 1.25 windows instead of the one just after the window.

@@ -14,7 +14,7 @@ use crate::ledger::Ledger;
 use crate::policy::{AllocationMode, CongestionPolicy};
 use crate::transfers::decide::save_transfer;
 
-/// How many auctions an attempt enters before it is refused.
+/// The most auctions that an attempt enters before it is refused.
 pub const AUCTION_COUNT_MAX: u8 = 2;
 
 /// A queue of up to this length costs too little for its order or its memory to matter.
@@ -319,13 +319,22 @@ impl<'a> WindowAllocator<'a> {
     /// auction, and at least `base_fee`. A newer loser may win the next one, since grants vary.
     fn run_auction(&mut self, builder: &mut EntryBuilder, base_fee: Amount) {
         self.link.queue.last_window = self.get_window();
-        self.link.queue.last_auction_height = Some(self.height);
+        let previous_height = self.link.queue.last_auction_height.replace(self.height);
         let excluded = self.verify_bids(builder);
         let winners = self.link.queue.take_winners(self.get_window(), Some(base_fee));
+        // Such a bid has in effect lost twice. Its wait for a further auction would outlast its sender's
+        // timeout, and so would that of the resend. See journal/small-batch-floods.md.
+        if let Some(bid) = self.link.queue.last_refused_bid
+            && previous_height.is_some_and(|height| height + 1 == self.height)
+        {
+            self.link.queue.end_auctions_up_to(bid);
+        }
         let is_refused = |waiting: &&WaitingAttempt| {
             waiting.is_last_auction(self.height) || is_injected(InjectedBug::WaitingBidSetsPrice)
         };
-        let clearing_fee = self.link.queue.iter_funded().find(is_refused).map_or(0, |it| it.bid);
+        let refused_bid = self.link.queue.iter_funded().find(is_refused).map(|it| it.bid);
+        let clearing_fee = refused_bid.unwrap_or(0);
+        self.link.queue.last_refused_bid = refused_bid;
         self.link.queue.clearing_fee = clearing_fee;
         self.link.queue.record_losers();
         self.save_winners(builder, &winners, base_fee.max(clearing_fee));

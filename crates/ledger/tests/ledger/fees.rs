@@ -152,6 +152,18 @@ fn a_bid_that_wins_its_second_auction_sets_no_price() {
 }
 
 #[test]
+fn a_bid_that_the_previous_auction_refused_too_enters_only_one_auction() {
+    let mut cluster = create_cluster(2, QUOTA);
+    run_flood(&mut cluster, 10);
+    run_ticks(&mut cluster, 3);
+    let bids = create_bids(0..QUOTA, 0, 1, FLOOD_BID - 1);
+    let request = cluster.submit_transfers(&bids, Wait::Saved);
+    run_flood(&mut cluster, 1);
+    let results = Vec::from_iter(cluster.get_results(request).into_values());
+    assert_eq!(count_outcome(&results, "fee_too_low") as u64, QUOTA, "{results:?}");
+}
+
+#[test]
 fn bids_that_are_refused_before_the_auction_of_a_long_queue_set_the_price() {
     const LARGE_QUOTA: u64 = 1_100;
     let config = LedgerConfig { initial_balance: 1 << 40, ..create_config(2, LARGE_QUOTA) };

@@ -37,6 +37,8 @@ pub struct WindowQueue {
     /// What the latest auction had to allocate.
     pub last_window: usize,
     pub last_auction_height: Option<u64>,
+    /// Like `clearing_fee`, but absent if it refused none, and kept until the next auction.
+    pub last_refused_bid: Option<Amount>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -165,6 +167,14 @@ impl WindowQueue {
         for bucket in self.buckets.values_mut().filter(|it| it.attempts.iter().any(is_old)) {
             bucket.order_by_turn(false);
             bucket.attempts.make_contiguous().sort_by_key(|waiting| !is_old(waiting));
+        }
+    }
+
+    /// Makes the current auction the last one of each funded attempt that bids at most `bid_max`.
+    pub fn end_auctions_up_to(&mut self, bid_max: Amount) {
+        let attempts = self.buckets.range_mut(..=bid_max).flat_map(|(_, it)| &mut it.attempts);
+        for waiting in attempts.filter(|waiting| waiting.status == BidStatus::Funded) {
+            waiting.auction_count = 1;
         }
     }
 
