@@ -108,6 +108,7 @@ impl EntryBuilder<'_> {
             false => self.find_applied(transfers, prefetched),
         };
         let (mut found, mut keys) = (&found[..], [IdKey::default(); PRELOAD_LENGTH]);
+        let has_restored_transactions = !self.ledger.restored_transactions.is_empty();
         for (index, &transfer) in transfers.iter().enumerate() {
             if index % PRELOAD_LENGTH == 0 {
                 self.prefetch_state(&transfers[index..], &mut keys);
@@ -139,6 +140,13 @@ impl EntryBuilder<'_> {
                     context.role =
                         Role::Transaction { paid_records: &paid_records, hold_ending: None };
                 }
+            }
+            if has_restored_transactions
+                && context.get_paid_records().is_empty()
+                && self.reuses_restored_id(&attempt)
+            {
+                self.report_rejection(&attempt, RejectReason::IdConflict);
+                continue;
             }
             if self.is_full() {
                 self.refuse(&context.attempt, RetryReason::Congested, 0);

@@ -155,6 +155,14 @@ impl EntryBuilder<'_> {
         })
     }
 
+    /// Whether a restored transaction may have used the attempt's id for its payer. An admin's resend
+    /// is of a confirmed use, so its id was free.
+    #[cold]
+    pub fn reuses_restored_id(&self, Attempt { transfer, slot }: &Attempt) -> bool {
+        !self.requests.is_resend(*slot)
+            && self.ledger.find_restored_first_payer(transfer.from, transfer.id).is_some()
+    }
+
     /// Follows the last records of a transaction, and uses up its id for the later payers without one.
     pub fn reserve_unused_ids(&mut self, context: &TransferContext) {
         let paid_records = context.get_paid_records();

@@ -6,6 +6,7 @@ use ring::digest::{SHA256, digest};
 
 use super::{EntryBuilder, TransferContext};
 use crate::leader::requests::Slot;
+use crate::transactions::restored::LATER_PAYERS_BIT;
 
 impl EntryBuilder<'_> {
     pub fn has_request_digests(&self) -> bool {
@@ -23,7 +24,10 @@ impl EntryBuilder<'_> {
             || self.requests.get_action_run([slot].into_iter()).0 == Some(HoldAction::Capture);
         (is_capture || !self.requests.is_resend(slot)).then(|| {
             let amounts = Vec::from_iter(details.legs.iter().map(|leg| leg.amount));
-            hash_value(&(amounts, &details.sources))
+            let has_later_payers =
+                details.sources.windows(2).any(|it| it[0].1.account != it[1].1.account);
+            hash_value(&(amounts, &details.sources)) & !LATER_PAYERS_BIT
+                | if has_later_payers { LATER_PAYERS_BIT } else { 0 }
         })
     }
 

@@ -415,6 +415,12 @@ fn check_row(
     };
     let result = match (action, *id_use) {
         (_, IdUse::Unknown) => TransferResult::Unknown { reason: UnknownReason::Timeout },
+        (_, IdUse::Unused)
+            if !builder.ledger.restored_transactions.is_empty()
+                && builder.reuses_restored_id(attempt) =>
+        {
+            create_rejection(RejectReason::IdConflict)
+        }
         (Create, IdUse::Unused) => return Some((Role::Reservation, *row)),
         (Create, IdUse::Rejected(first)) => {
             let is_cancelled = first.record.kind == RecordKind::Rejected(RejectReason::Cancelled);

@@ -38,6 +38,7 @@ use crate::receipt::fold_checksum;
 use crate::sealed_blocks::SealedBlocks;
 use crate::spending_limits::SpendingLimits;
 use crate::stream::Side;
+use crate::transactions::restored::RestoredTransactions;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Ledger {
@@ -55,6 +56,7 @@ pub struct Ledger {
     pub(crate) backlogs: Backlogs,
     pub(crate) holds: Holds,
     pub(crate) rejected_captures: RejectedCaptures,
+    pub(crate) restored_transactions: RestoredTransactions,
     pub(crate) progress: Progress,
     pub(crate) audit: AuditState,
     recovery: RecoveryState,
@@ -118,6 +120,7 @@ impl Ledger {
             backlogs: Backlogs::default(),
             holds: Holds::default(),
             rejected_captures: RejectedCaptures::default(),
+            restored_transactions: RestoredTransactions::default(),
             progress: Progress {
                 digest: fold_checksum(0, crc32fast::hash(&identity).into()),
                 ..Progress::default()

@@ -548,6 +548,7 @@ impl Ledger {
         }
         let sequence = self.outgoing[destination as usize].get_next_send();
         let debit = receipt.to_record(RecordKind::Debit, sequence);
+        self.track_restored_transaction(&debit, details);
         // The id of a later payer's record says nothing of that payer's holds.
         let is_capture = details.first_payer.is_none()
             && self.end_open_hold(debit.from, debit.id, HoldState::Captured, records)?;

@@ -22,6 +22,7 @@ use crate::holds::Holds;
 use crate::holds::rejected_captures::RejectedCaptures;
 use crate::payroll::PayrollBatches;
 use crate::receipt_details::ReceiptDetails;
+use crate::transactions::restored::RestoredTransactions;
 
 /// The tag before one feature's state. An absent section leaves that state empty. Variants are
 /// only appended.
@@ -47,6 +48,7 @@ enum SnapshotSection {
     RejectedCaptures,
     PausedClosures,
     LateCredits,
+    RestoredTransactions,
 }
 
 impl SnapshotSection {
@@ -71,6 +73,7 @@ impl SnapshotSection {
         Self::RejectedCaptures,
         Self::PausedClosures,
         Self::LateCredits,
+        Self::RestoredTransactions,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -90,6 +93,7 @@ impl SnapshotSection {
             Self::ReplacedClosures => Closures::REMOVAL_VERSION,
             Self::PausedClosures => Closures::PAUSE_VERSION,
             Self::LateCredits => Closures::LATE_CREDIT_VERSION,
+            Self::RestoredTransactions => RestoredTransactions::FIRST_VERSION,
             Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
             Self::RejectedCaptures => RejectedCaptures::FIRST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
@@ -218,6 +222,9 @@ impl Ledger {
             SnapshotSection::ReplacedClosures => encode_value(&self.closures.replaced, output),
             SnapshotSection::PausedClosures => encode_value(&self.closures.paused, output),
             SnapshotSection::LateCredits => encode_value(&self.closures.late_credits, output),
+            SnapshotSection::RestoredTransactions => {
+                encode_value(&self.restored_transactions, output)
+            }
             SnapshotSection::Debts => encode_value(&self.debts, output),
             SnapshotSection::Closures => encode_value(&self.closures, output),
             SnapshotSection::FreezeVersions => encode_value(&self.accounts.freeze_versions, output),
@@ -263,6 +270,9 @@ impl Ledger {
             SnapshotSection::ReplacedClosures => self.closures.replaced = take_value(input)?,
             SnapshotSection::PausedClosures => self.closures.paused = take_value(input)?,
             SnapshotSection::LateCredits => self.closures.late_credits = take_value(input)?,
+            SnapshotSection::RestoredTransactions => {
+                self.restored_transactions = take_value(input)?
+            }
             SnapshotSection::Debts => self.debts = take_value(input)?,
             SnapshotSection::Closures => self.closures = take_value(input)?,
             SnapshotSection::FreezeVersions => self.accounts.freeze_versions = take_value(input)?,

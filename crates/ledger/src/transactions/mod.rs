@@ -6,6 +6,7 @@ pub mod decide;
 pub mod fees;
 pub mod records;
 pub mod replay;
+pub mod restored;
 mod state;
 
 pub use self::state::TransactionWatchers;

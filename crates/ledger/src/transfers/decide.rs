@@ -148,7 +148,9 @@ pub fn cancel_transfer(
     let records = collect_records(id, found)?;
     if !records.is_empty() {
         Ok((records, true))
-    } else if let Some(first_payer) = builder.find_first_payer(&key, &applied) {
+    } else if let Some(first_payer) = (builder.find_first_payer(&key, &applied))
+        .or_else(|| builder.ledger.find_restored_first_payer(from, id))
+    {
         let error = RequestError::NotFirstPayer { account: from, first_payer, id };
         // Nodes and clients of an earlier version cannot decode that variant.
         match builder.has_request_digests() {

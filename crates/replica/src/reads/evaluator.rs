@@ -238,6 +238,7 @@ impl<'a> ReadEvaluator<'a> {
     fn plan_owner_search(&self, account: AccountId, id: TransferId) -> Evaluation {
         let StateMachine { history, ledger, .. } = self.machine;
         let rows = ledger.plan_unpaid_row_search(account, id);
+        let restored_owner = ledger.find_restored_first_payer(account, id).map(IdOwner::Payer);
         let (kind, line_count) =
             if rows.is_some() { (JobKind::Scan, PAGE_LENGTH_MAX) } else { (JobKind::Lookup, 32) };
         let lookup = (history.plan_role_lookup(IdRole::Used, &[(account, id)]))
@@ -246,6 +247,7 @@ impl<'a> ReadEvaluator<'a> {
             let lookup = archive.into_iter().fold(lookup.clone(), IdLookup::with_archive);
             let owner = match lookup.run()?[0] {
                 Some(event) => Some(IdOwner::Payer(event.details.get_id_owner(event.record.from))),
+                None if restored_owner.is_some() => restored_owner.clone(),
                 None => rows.as_ref().and_then(|rows| rows.find_row()).map(IdOwner::Payroll),
             };
             Ok(JobAnswer::Complete(Response::IdOwner(owner)))

@@ -230,7 +230,7 @@ fn the_stored_digests_are_pinned() {
     assert_eq!(execute_rows(&mut cluster, None, &rows), ["credited", "insufficient_funds"]);
     let digests =
         cluster.shards[0].history.iter_detailed().filter_map(|it| it.details.request_digest);
-    assert_eq!(Vec::from_iter(digests), [0x51507882ffb5758e, 0x3ad5812515785eff]);
+    assert_eq!(Vec::from_iter(digests), [0x51507882ffb5758f, 0x3ad5812515785eff]);
 }
 
 #[test]

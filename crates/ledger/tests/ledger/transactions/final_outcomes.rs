@@ -223,25 +223,34 @@ fn a_cancelled_transaction_uses_up_its_id_for_every_payer_that_it_names() {
     }
 }
 
-/// Returns a cluster whose recovery has restored only the first posting of the returned transaction.
-fn restore_first_posting() -> (Cluster, DetailedTransfer) {
+/// Returns a cluster whose shard 0 has lost the returned transaction, and serves on unaware.
+fn roll_back_transaction() -> (Cluster, DetailedTransfer) {
     let mut cluster = create_cluster(100);
     let backup = cluster.shards[0].clone();
     let row = create_transaction(1, &[(&[BONUS], 1, 5), (&[CASH, CREDIT], 9, 7)]);
     assert_eq!(execute_row(&mut cluster, None, &row), "credited");
-    rewind_shard(&mut cluster, backup);
+    cluster.shards[0] = backup;
+    cluster.network.blocked.extend([(1, 0), (2, 0), (0, 1), (0, 2)]);
+    cluster.start_leader(0);
     (cluster, row)
+}
+
+/// Restores only the first posting of that transaction.
+fn recover_rolled_back_shard(cluster: &mut Cluster) {
+    cluster.network.blocked.clear();
+    rewind_shard(cluster, cluster.shards[0].clone());
 }
 
 #[test]
 fn a_lost_posting_is_not_paid_after_its_payer_has_replaced_or_cancelled_it() {
     for is_replaced in [true, false] {
-        let (mut cluster, row) = restore_first_posting();
+        let (mut cluster, row) = roll_back_transaction();
         let replacement = create_transfer(1, 3, 9, 7).into();
         match is_replaced {
             true => assert_eq!(execute_row(&mut cluster, None, &replacement), "credited"),
             false => assert_eq!(cancel(&mut cluster, 3, 1), "cancelled"),
         }
+        recover_rolled_back_shard(&mut cluster);
         assert_eq!(execute_row(&mut cluster, None, &row), "incomplete");
         assert_eq!(execute_admin_resend(&mut cluster, &row), "incomplete");
         assert_eq!(get_changes(&cluster, [9]), [if is_replaced { 7 } else { 0 }]);
@@ -250,20 +259,31 @@ fn a_lost_posting_is_not_paid_after_its_payer_has_replaced_or_cancelled_it() {
 
 #[test]
 fn a_resend_that_completes_a_transaction_binds_its_unused_sources_again() {
-    let (mut cluster, row) = restore_first_posting();
+    let (mut cluster, row) = roll_back_transaction();
+    recover_rolled_back_shard(&mut cluster);
     assert_eq!(execute_row(&mut cluster, None, &row), "credited");
     assert_eq!(execute_row(&mut cluster, None, &create_transfer(1, 6, 9, 7).into()), "id_conflict");
 }
 
 #[test]
-#[should_panic(expected = "the unused source has paid the order again")]
-fn known_issue_a_recovery_frees_the_id_for_an_unused_source_of_a_restored_transaction() {
+fn a_restored_transaction_keeps_its_id_for_every_account_that_it_may_have_named() {
     let mut cluster = create_cluster(100);
+    let customer = create_customer(&mut cluster);
     let backup = cluster.shards[0].clone();
     let [original, changed] =
         [&[BONUS, CASH][..], &[CASH]].map(|sources| create_transaction(1, &[(sources, 1, 5)]));
-    assert_eq!(execute_row(&mut cluster, None, &original), "credited");
+    let split = create_transaction(2, &[(&[BONUS], 1, 5), (&[BONUS], 2, 5)]);
+    assert_eq!(execute_rows(&mut cluster, None, &[original.clone(), split]), ["credited"; 2]);
     rewind_shard(&mut cluster, backup);
-    let outcome = execute_row(&mut cluster, None, &changed);
-    assert_eq!(outcome, "id_conflict", "the unused source has paid the order again");
+    let rows = [changed, create_transfer(1, 3, 1, 5).into(), original];
+    assert_eq!(execute_rows(&mut cluster, None, &rows), ["id_conflict", "id_conflict", "credited"]);
+    let hold = Hold { id: get_id(1), from: 3, to: 1, amount: 5, expires_in_ms: 60_000 };
+    assert_eq!(execute_row(&mut cluster, Create, &hold.to_row().into()), "id_conflict");
+    assert_first_payer(&mut cluster, 3, 0);
+    assert_eq!(get_changes(&cluster, [1, 3]), [10, 0]);
+
+    // Another group cannot have been a source, and a split has only one payer.
+    let rows = [create_transfer(1, customer.0, 9, 5).into(), create_transfer(2, 3, 9, 5).into()];
+    assert_eq!(execute_rows(&mut cluster, None, &rows), ["credited"; 2]);
+    assert_eq!(execute_admin_resend(&mut cluster, &create_transfer(1, 6, 9, 5).into()), "credited");
 }
