@@ -30,8 +30,10 @@ pub struct PeerCheck {
     checked_incarnations: Vec<IncarnationDigest>,
     /// The last term in which this replica has led.
     term: u64,
-    /// Whether that term began with a majority of unchecked incarnations.
+    /// Whether a majority may have had unchecked incarnations ever since that term began.
     needs_witnesses: bool,
+    /// `is_complete` before that term.
+    was_complete: bool,
     awaited_witnesses: Vec<ShardId>,
     /// An operator has declared them lost, in that term.
     lost_nodes: Vec<NodeId>,
@@ -108,11 +110,19 @@ impl PeerCheck {
         let term = replica.consensus.raft.get_term();
         if replica.is_leading() && mem::replace(&mut self.term, term) != term {
             (self.awaited_witnesses, self.lost_nodes, self.is_overdue) = Default::default();
-            self.needs_witnesses = self.has_unchecked_majority(replica);
+            self.needs_witnesses = self.may_have_unchecked_majority(replica);
+            self.was_complete = self.is_complete;
             self.is_complete &= !self.needs_witnesses;
         }
         if !self.is_awaiting_peers(replica) {
             return;
+        }
+        if self.needs_witnesses && !self.may_have_unchecked_majority(replica) {
+            (self.needs_witnesses, self.awaited_witnesses) = Default::default();
+            if self.was_complete {
+                self.is_complete = true;
+                return;
+            }
         }
         if replica.get_leader().is_some_and(|leader| !leader.has_probed_all_peers()) {
             self.last_asking_time = context.get_time();
@@ -164,16 +174,23 @@ impl PeerCheck {
         self.is_complete = true;
     }
 
-    /// Each start that cannot prove its disk current takes a new incarnation.
-    fn has_unchecked_majority(&self, replica: &LocalReplica) -> bool {
+    /// Each start that cannot prove its disk current takes a new incarnation. Beside one such voter, a
+    /// silent one counts too, because it may have verified that voter from an old disk of its own.
+    fn may_have_unchecked_majority(&self, replica: &LocalReplica) -> bool {
         let is_unchecked = |&&voter: &&ReplicaId| {
             let digest = replica.consensus.incarnations.compute_digest(voter);
             !self.checked_incarnations.contains(&digest)
         };
-        let membership = replica.consensus.raft.get_membership();
-        [&membership.voters, &membership.outgoing_voters]
-            .iter()
-            .any(|voters| voters.iter().filter(is_unchecked).count() > voters.len() / 2)
+        let raft = &replica.consensus.raft;
+        let is_silent = |&voter: &ReplicaId| {
+            voter != raft.get_id()
+                && raft.get_progress(voter).is_none_or(|it| it.matched_index == 0)
+        };
+        let membership = raft.get_membership();
+        [&membership.voters, &membership.outgoing_voters].iter().any(|voters| {
+            let doubtful = voters.iter().filter(|voter| is_unchecked(voter) || is_silent(voter));
+            voters.iter().any(|voter| is_unchecked(&voter)) && doubtful.count() > voters.len() / 2
+        })
     }
 
     /// Returns whether the shard may serve.

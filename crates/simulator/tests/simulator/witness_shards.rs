@@ -51,9 +51,8 @@ fn a_rolled_back_shard_waits_for_its_witness_through_further_restarts() {
     assert!(scenario.needs_recovery(1));
 }
 
-/// The third voter has kept running, but was cut off before the images were taken.
-#[test]
-fn a_rolled_back_majority_waits_for_its_witness_beside_a_lagging_voter() {
+/// The third voter has kept running, but was cut off before the images were taken. Returns it last.
+fn roll_back_beside_lagging_voter() -> (Scenario, [NodeId; 3]) {
     let mut scenario = Scenario::new(2, 6);
     let [leader, follower, lagging] = scenario.get_replica_nodes(1);
     scenario.advance(REPORT_DURATION);
@@ -68,7 +67,24 @@ fn a_rolled_back_majority_waits_for_its_witness_beside_a_lagging_voter() {
         scenario.cluster.get_disk(node).restore_image(image);
     }
     scenario.cluster.set_isolated(lagging, false);
+    (scenario, [leader, follower, lagging])
+}
+
+#[test]
+fn a_rolled_back_majority_waits_for_its_witness_beside_a_lagging_voter() {
+    let (mut scenario, [leader, follower, _]) = roll_back_beside_lagging_voter();
     start_nodes(&mut scenario, &[leader, follower]);
+    assert_no_answer(&mut scenario);
+}
+
+#[test]
+fn a_lagging_voter_that_reaches_only_one_of_two_rolled_back_voters_waits_for_its_witness() {
+    let (mut scenario, [leader, follower, lagging]) = roll_back_beside_lagging_voter();
+    for (sender, receiver) in [(leader, lagging), (lagging, leader)] {
+        scenario.cluster.network.set_blocked(sender, receiver, true);
+    }
+    start_nodes(&mut scenario, &[leader, follower]);
+    scenario.advance(TIMEOUT);
     assert_no_answer(&mut scenario);
 }
 
