@@ -588,3 +588,10 @@ No second model has read these yet.
 
 `BadSectorStore` now fails with `InvalidData` instead of EIO, since the store itself classifies the error. `an_object_is_unreadable_only_if_the_server_breaks_off_two_downloads`
 tests that for S3. No test in the project makes a directory's read fail.
+
+## The id of a restored transaction
+
+`a_lost_posting_is_not_paid_after_its_payer_has_replaced_or_cancelled_it` needed a later payer to reuse the id after the recovery, which is [now refused](bugs/AN2-other-uses-of-a-later-payer.md). The payer now does so on the
+rolled-back shard before the recovery, and the checks are the same. `the_stored_digests_are_pinned` has another lowest bit in one digest, which no release has stored. No second model has read these changes yet.
+
+`a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_shard` at first also required the refusal of a new archive, which [kept a shard closed](bugs/VR2-map-changes-on-rolled-back-shard.md). It now checks only the new token.

@@ -11,7 +11,7 @@ This replaces "The scope of the id" and "Resends and recoveries" in [transaction
 | Request | Its records lack | Stored in `Details::request_digest` |
 |---|---|---|
 | Transfer, mint, burn, refund, seizure, capture without legs | Nothing | Nothing |
-| Paid split, transaction or capture with legs | Unused sources, each `max`, lost legs | 64 bits of SHA-256 over the legs' amounts and the sources, on every payment, since any may be the only one that a recovery restores |
+| Paid split, transaction or capture with legs | Unused sources, each `max`, lost legs | 63 bits of SHA-256 over the legs' amounts and the sources, and one for whether it names several payers, on every payment, since any may be the only one that a recovery restores |
 | Rejected split or transaction | Also the later payees | The same, hashed again with the legs |
 | New hold, or its rejection | The lifetime | The lifetime itself. An open hold also has it in memory, because it is answered without the history. |
 
@@ -38,7 +38,7 @@ A transaction looks its id up under each payer that it names. A plain transfer s
 
 These lookups start at cluster version 9. They were not gated at first, since they change no format, but [their refusals were then not final](bugs/VP2-rejected-id-is-paid-during-upgrade.md).
 A recovery loses reservations as it loses rejections, and `resend` cannot repeat them.
-A second reading found [gaps in this binding](bugs/AN2-other-uses-of-a-later-payer.md), and one is open.
+A second reading found [gaps in this binding](bugs/AN2-other-uses-of-a-later-payer.md), which are closed.
 
 ## A wrong guess
 

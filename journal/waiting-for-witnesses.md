@@ -20,6 +20,8 @@ is what the verification covers. A leader announces a complete check every 0.5 s
 The notes are in the node file, as one checksum per member. The WAL's verification record would have needed cluster version 9, because 0.4.0 refuses trailing bytes there, and the runtime record has a fixed size.
 Writing them at the next tick was too late: a shard whose processes were killed just after its first check then waited for a dead witness. They are now written at once.
 
+Beside a new incarnation, a voter that has not answered the leader [counts as one too](bugs/lagging-voter-skips-witnesses.md).
+
 ## The wait
 
 - The leader exchanges receipts and answers the shards that it witnesses, so shards never wait for each other in a cycle, and a power loss from which all nodes return needs no operator.
@@ -33,5 +35,4 @@ Writing them at the next tick was too late: a shard whose processes were killed 
 
 - Shards that are no witnesses still get 5 s. Waiting for all would let one dead shard stop the cluster after a power loss. They matter only for changes that no witness has heard of, in the last 1 to 2 s.
 - A witness that was rolled back too knows nothing, as in a cluster of three nodes.
-- If two of three disks are rolled back beside a lagging voter, and that one is elected before the second has registered, it counts one new incarnation.
 - `trust_rebooted_disks` registers no incarnation, and so skips this wait too.

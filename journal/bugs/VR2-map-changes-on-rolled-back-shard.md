@@ -9,5 +9,6 @@
 - **Cost.** The other changes wait with the ledger's requests: up to 5 s after a restart beside a dead shard, and for the witness or `resume-shard --lost-nodes` after a majority's reboot. No format changes.
 - **Still open.** Such a token can still revoke others, and drain or remove nodes, because the shard cannot tell it from a valid one. Refusing these too would take `token revoke` and `remove-node` from the operator in an outage.
 - **After `recover-shard`,** the token had all its rights again. The same limits now hold until shard 0 has heard from every shard, whose nodes have then had some blocks to pass their maps on. That is no proof, since maps and
-  reports travel separately. A drill whose shard 0 never reconciles can create tokens only with the key.
+  reports travel separately. A drill whose shard 0 never reconciles can create tokens only with the key. A change of the archive is exempt: the first version refused it, and a shard that
+  needed a lost archive URL to reconcile then stayed closed, which two existing tests showed.
 - **Test.** `crates/simulator/tests/simulator/rolled_back_map.rs`, which also has the expected failure.

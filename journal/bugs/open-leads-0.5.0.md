@@ -23,10 +23,6 @@ None of the listed leads has been reproduced, and none has a test.
 ## Recovery
 
 - An asset that is added just as a recovered shard 0 opens may race with the map's gossip.
-- Two rolled-back voters escape the wait for witnesses if a lagging third is elected first.
-- A resend's loan leaves a debt if its listed repayment cannot be paid.
-- A second recovery before a resend may hide the first one's restored debits from its loans. With the original `accounts.csv`, it may pay twice.
-- If assets are created in another order after a restore, a resend may pay in the wrong asset.
 - With one follower at 2 s per sync, the loss of the leader stopped a shard for 38 to 66 s, and for 38 s in 0.4.0.
 
 ## Leads that are no bugs
@@ -42,4 +38,5 @@ These verdicts come from the code and the tests that they name.
 | A changed resend does not bind its later new sources | Ids are scoped to the payer. A variant that shares no payer with the first use is paid with or without a conflict before it. |
 | A transaction waits across `finalize-upgrade` | It is paid once: `a_transaction_that_waits_across_the_version_barriers_is_paid_once`. |
 | A title `Currency=JPY` passes | It is refused: `a_header_or_a_note_that_names_another_unit_is_refused`. |
+| A resend's loan leaves a debt if its repayment cannot be paid | Intended. The audit shows it, and a later command repays it: `a_loan_is_a_debt_until_its_withheld_repayment_is_paid`. |
 | An account file is cut inside its last external id | It creates one unused account, moves no money, and the whole file then creates the right one. Refusing it would refuse every list without a last line break. |

@@ -109,7 +109,9 @@ fn a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_sha
     let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     update_map_without_survivor(&mut scenario, |map| map.tokens[1].is_revoked = true);
     recover_map_shard(&mut scenario, survivor, [leader, follower]);
-    assert_only_safe_updates(&mut scenario, |it| matches!(it, RequestError::Unavailable(_)));
+    let result = send_update(&mut scenario, Some(REVOKED_CALLER), add_successor);
+    assert!(matches!(result, Err(RequestError::Unavailable(_))), "{result:?}");
+    assert_eq!(send_update(&mut scenario, None, add_successor), Ok(()));
 }
 
 #[test]
