@@ -595,3 +595,14 @@ tests that for S3. No test in the project makes a directory's read fail.
 rolled-back shard before the recovery, and the checks are the same. `the_stored_digests_are_pinned` has another lowest bit in one digest, which no release has stored. No second model has read these changes yet.
 
 `a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_shard` at first also required the refusal of a new archive, which [kept a shard closed](bugs/VR2-map-changes-on-rolled-back-shard.md). It now checks only the new token.
+
+## The model of the load shedder
+
+Its thread now serves connections [in turns](client-turns.md) instead of requests in order. No second model has read these yet.
+
+| Change | Reason |
+|---|---|
+| A threefold surge keeps 99% of the writes within 100 ms only from its third second. In the first two, 98% take at most 500 ms | **Weaker.** Nothing is refused for 500 ms, so that a stall causes no refusal, which a new test requires |
+| Two storms get equal times instead of equal rates | A token now pays for its own refusals |
+| `writes_are_refused_last_and_large_batches_never` floods with the sole token, and allows 400 ms instead of 100 | **Weaker** for the flooding token, whose writes now wait 300 ms. A new test requires 99% of another token's writes and also of its reads, which used to be refused |
+| The limits that slow replicas must not prolong come from an overload instead of a stall | A stall no longer causes any |

@@ -1,5 +1,7 @@
 # Overload at the HTTP edge
 
+[client-turns.md](client-turns.md) has since replaced the sampling of the delay and the limits on the usual load.
+
 ## Problem
 
 Admission by delay protected only the shards' transfer queues. A storm of reads saturated the client threads before any of it applied, so it delayed every token's payments.

@@ -121,4 +121,17 @@ mod tests {
         assert_eq!(count_open_batches(&mut gate, BatchEnd::Abandoned, false), 16);
         assert_eq!(count_open_batches(&mut gate, BatchEnd::Abandoned, true), 1);
     }
+
+    #[test]
+    fn the_limit_doubles_per_round_trip_once_no_batch_is_wasted() {
+        let mut gate = BatchGate::default();
+        assert_eq!(count_open_batches(&mut gate, BatchEnd::Abandoned, true), 1);
+        for expected_count in [2, 4, 8, 16] {
+            for _ in 0..gate.open_count {
+                gate.close_batch(BatchEnd::Answered, true, 2 * RECOVERY_DELAY);
+            }
+            while gate.grant_turn().is_some() {}
+            assert_eq!(gate.open_count, expected_count);
+        }
+    }
 }

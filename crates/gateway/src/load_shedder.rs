@@ -1,4 +1,4 @@
-//! Decides which HTTP requests a thread refuses (journal/edge-overload.md).
+//! Decides which HTTP requests a thread refuses (journal/client-turns.md).
 //!
 //! The [`TurnQueue`](crate::TurnQueue) makes a token that overloads the thread wait by itself, and
 //! [`DelayLimit`]s bound that wait: first by refusing its reads, and then its small writes. No turn

@@ -2,7 +2,7 @@
 //!
 //! The runtime's own queue has no priorities. With every ready connection in it, each step of an
 //! admitted request would wait behind all new input, and a token would get time by its connection
-//! count (journal/edge-overload.md).
+//! count (journal/client-turns.md).
 
 use std::cell::RefCell;
 use std::future::poll_fn;
