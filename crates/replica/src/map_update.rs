@@ -19,3 +19,11 @@ pub fn is_allowed_on_old_state(update: &ClusterMap, current: &ClusterMap) -> boo
     }
     *update == expected && update.get_valid_tokens().all(|token| current.tokens.contains(token))
 }
+
+/// Also allows a change of the archive, without which a peer may be unable to read the history that
+/// the recovered shard waits for.
+pub fn is_allowed_while_copying(update: &ClusterMap, current: &ClusterMap) -> bool {
+    let mut current = current.clone();
+    current.archive.clone_from(&update.archive);
+    is_allowed_on_old_state(update, &current)
+}

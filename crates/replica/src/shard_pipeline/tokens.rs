@@ -15,7 +15,7 @@ use bursa_protocol::{
 };
 
 use super::{PipelineContext, ShardPipeline, push_bounded};
-use crate::map_update::is_allowed_on_old_state;
+use crate::map_update::{is_allowed_on_old_state, is_allowed_while_copying};
 
 const HELD_REQUESTS_MAX: usize = 16_384;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -103,10 +103,12 @@ impl ShardPipeline {
             }
             // Until it has heard from every peer, a rewound shard may lack the revocation of `token`.
             let phase = context.machine.ledger.get_recovery_phase();
-            if matches!(phase, RecoveryPhase::Rewound { .. } | RecoveryPhase::Copying)
-                && !is_allowed_on_old_state(update, map)
-                && let Some(message) = phase.describe_closure(self.shard)
-            {
+            let is_allowed = match phase {
+                RecoveryPhase::Rewound { .. } => is_allowed_on_old_state(update, map),
+                RecoveryPhase::Copying => is_allowed_while_copying(update, map),
+                _ => true,
+            };
+            if !is_allowed && let Some(message) = phase.describe_closure(self.shard) {
                 return Err(RequestError::Unavailable(message));
             }
         }
