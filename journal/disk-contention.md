@@ -100,6 +100,44 @@ A segment takes 23 writes instead of one, which costs operations on a volume tha
 The host withheld more during every run of 0.4.0, so that may be an effect as well as a cause. The first suspect is the parts of 128 KiB (`6bd16d09`, `31f227f8`): a replica has one write in flight,
 so its bandwidth falls as the device's latency rises. That is a guess. The three good runs above were not alternated, and do not show that the change helps on every host.
 
+## Small parts on a disk with a high latency
+
+The guess was right. At `--scale 16`, a hot replica fills a segment of 2.9 MB every 0.27 s, and a node needs about 48 MB/s for segments. With 8 ms per operation, three threads that write 128 KiB each have at most 49 MB/s, and
+checkpoints share them. Segments got 150 of the 280 MB/s that they needed, the hot replicas reached 32 of them, and stopped applying. By the same count, a catch-up wrote 14 MB/s, a third of what its shards grew by.
+
+A preloaded library, now `workloads/slow-disk.sh`, modeled the device on top of a loop device in memory. Each row is **one run** of six nodes on 12 cores of one shared 32-core machine, at `--scale 16` with 4 million accounts and the kill. None had a violation.
+
+| Modeled device, length | Nodes | Worst stream on time | Its p50; p99, ms | Resumed, ms | Writes/s | Syncs/s | Bytes per transfer during the load |
+|---|---|---|---|---|---|---|---|
+| 8 ms per write and sync, 30 s | 0.3.0 | 99.9% | 315; 852 | 490 | 1,454 | 522 | 210 |
+| | `764e4b9e` | **80.1%** | 461; 6,128 | 598 | 2,180 | 394 | 174 |
+| | `c7ab0f7c` | 99.5% | 494; 1,057 | 587 | 2,228 | 421 | 181 |
+| One queue of 470 MB/s, 30 s | 0.3.0 | 81.0% | 791; 1,860 | 1,257 | 1,310 | 372 | 201 |
+| | `c7ab0f7c` | 100% | 442; 967 | 448 | 2,759 | 535 | 184 |
+| The same, 55 s | 0.3.0 | 79.4% | 506; 1,729 | 992 | 1,405 | 405 | 195 |
+| | `764e4b9e` | 86.2% | 420; 2,474 | 471 | 3,095 | 596 | 195 |
+| | `c7ab0f7c` | 84.2% | 598; 2,703 | 1,599 | 2,443 | 436 | 193 |
+
+Fewer bytes per transfer only mean a backlog in memory. The need is still 220, so 470 MB/s sustain 2.1 million transfers/s with any schedule.
+
+**The change** keeps the small parts only for segments and checkpoints, and only until a replica of the node has 16 segments waiting. All other files, and these from then on, use parts of 4 MiB. A node cannot tell a long queue
+from a high latency, but its backlog shows that small parts no longer suffice in either case. The cost is that a short bandwidth shows sooner: after 21 s instead of 27 s in the last two rows. In return no replica stops,
+and the merchants were 98.9% on time instead of 91.5%.
+
+| Also tried | Result |
+|---|---|
+| Large parts only, as in 0.3.0 | With a short bandwidth, it gives up the gain of the small ones: 25% on time against 78%, at `--scale 8` |
+| Doubling the part with every second or fourth waiting segment | No gain was visible, and it leaves the small parts sooner |
+| An admission target of 1 s instead of 500 ms | No gain, in the simulator or on real nodes |
+| A seal takes the whole queue, or follows it | A seal is a barrier and has at most 65,536 transfers, which limits a shard once a commit takes a block. In the simulator that shows only when the latency alone misses the deadline: 12% on time became 36% and 33% |
+| A cgroup's limit on the loop device | It grants its bytes in bursts, so small parts give the WAL no priority. At 480 MB/s, 0.3.0 was 83% on time and small parts 74%, on a loaded machine. The change was not run there |
+
+The real runs of the first three rows ran three clusters at once on the 12 cores, which saturated them. Two nearly equal settings gave 78% and 29%, so those rows show little.
+
+**What remains** is the latency of a commit. Since 0.4.0 a leader [syncs before it sends](continuity.md#syncing-before-sending), which a recovery relies on. With the waits for the running appends, a commit takes about ten
+operations of the device instead of seven. The medians above differ by 1.3 to 1.6 times, so with 12 ms per operation, 0.3.0 stayed ahead even of large parts: 79% and 85% on time against 77% and 74%, also three clusters at once.
+Overlapping an append's second sync with the next append would make it eight. That was not built.
+
 ## CPU time
 
 The runs credited 431,000 to 502,000 transfers per CPU-second, against a goal of 700,000. The profile is as flat as in [cpu-per-transfer.md](cpu-per-transfer.md): copies are 10%, and
