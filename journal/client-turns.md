@@ -16,7 +16,7 @@ That the second explains the full-size run is inferred from those counts, and wa
 
 One shared 32-core machine. Three nodes share four cores, with one client thread each, and the generator has eight others. The workload is `interactive-payday.toml` with 400,000 accounts,
 no prefill and 192 connections. The nodes sustain about 30,000 transfers/s: 99.0% of the reads were on time at that rate, and 96.7% at 36,000. Builds and tests ran beside every measurement, at a
-load average of 40 to 150. **Each row is one run,** and none had a violation. "Before" is `764e4b9e`.
+load average of 25 to 150. **Each row is one run,** and none had a violation. "Before" is `764e4b9e`.
 
 ## Design
 
@@ -52,12 +52,14 @@ The four changes of the third row were not measured apart.
 
 ## Results
 
-Twice 30,000 transfers/s for 30 s. The new build also has that day's changes to the pacer, the polls and the routes.
+Twice 30,000 transfers/s for 30 s. The rates leave out the first 3 s, and payments count as credited up to 3 s after the run. The new build also has that day's changes to the pacer, the polls and the routes.
 
 | Build | Connections | Credited per second | Payroll, single payments credited | Payroll within 1 s | Reads answered | After: payments, reads on time |
 |---|---|---|---|---|---|---|
 | Before | 192 | 34,000 to 50,000 | 94%, 91% | 21% | 79%, with a p50 of 4 s | 2.9%, 0.1% |
+| Before, on a quieter machine | 192 | 44,000 to 59,000 | 99.7%, 99.1% | 16% | 98%, with a p50 of 1.8 s | 2.9%, 0% |
 | New | 192 | 50,000 to 67,000 | 100%, 100% | 99.6% | **6%** | 100%, 99.9% |
+| New, on the quieter machine | 192 | 56,000 to 69,000 | 100%, 100% | 100% | 38% | 100%, 100% |
 | New | 24 | 49,000 to 65,000 | 100%, 100% | 100% | **20%** | 100%, 100% |
 | New, one node of three down for 10 s | 48 | 35,000 to 60,000 | 100%, 99% | 22% | 6% | **30%, 24%** |
 
@@ -83,9 +85,9 @@ The scheduler and the shedder have about 1% of a client thread's samples at the 
 
 ## What stands in the way
 
-**A refusal costs 8 to 11 µs, about a third of an answer.** Three threads that refused 170,000 reads/s took 2.5 cores, with a flat profile of `h2`, hyper, TLS and the kernel. At twice the sustained rate,
-the refusals and the writes fill the thread, which leaves the reads their minimum. Beyond that, the excess queues in the client. A much cheaper refusal needs a filter of frames in front of `h2`, with its own HPACK state.
+**A refusal costs about 11 µs, a third of an answer.** Three threads that refused 170,000 reads/s took 2.5 cores, of which an estimated 0.6 served other requests, with a flat profile of `h2`, hyper, TLS and the kernel. At twice the sustained rate,
+the refusals and the writes fill the thread, which leaves the reads little. Beyond that, the excess queues in the client. A much cheaper refusal needs a filter of frames in front of `h2`, with its own HPACK state.
 
-- A node that takes its full load in its first second can have a standing queue, and then refuses some reads: 15% of those of the first 5 s, in one run.
+- A node that takes its full load in its first second can have a standing queue, and then refuses some reads: 3% of those of the first 5 s, in one run.
 - A shard's admission and the core's queue of reads are still shared by connection.
 - A lasting overload of the links still starves a payroll shard, and nothing new was tried. The client's least window and the shard's least queue are each seconds of such a link, so both must probably shrink.
