@@ -126,6 +126,90 @@ One append per round would save half of the syncs and packets. By the fit, that 
 
 A large cluster's floor per peer now applies in full only from 2,500 records a second. 32 simulated nodes at 300 transfers/s had a cross-shard p50 of 48 ms before that, and have 7.2 ms with 8% more packets.
 
+## A budget of idle time
+
+### Problem
+
+On 32 half-idle machines of 8 cores, the formula above gave 50 ms between rounds, and a merchant's credit took 140 ms against a limit of 12. It doubled 0.4 ms per peer for relays that 32 nodes
+do not use, and took the peer count, the rate of records and the rate of reads for a shortage of CPU time. None of them measures one. The pacer had 16 constants, one of them a table.
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| A corrected formula, without the doubling | 25 ms at that size, by calculation. No constant per peer suits both 8 cores and one, where a packet costs up to 150 µs |
+| Only the WAL clocks the rounds | Built as the first half of the design, and not run alone. It would give `normal.toml` on a fast disk a round every millisecond, and four times its CPU time by the fit above |
+| A share of the core's measured CPU time per round | That time includes the work per record, so the interval diverges under load, as in the first design |
+| The machine's idle cores, from `/proc/stat` | Not built. It counts programs of a lower priority as load, and misses a quota. At full size, threads also waited for a CPU while three cores were idle |
+| **The WAL clocks the rounds, and their counted costs must fit the core thread's idle time** | Chosen |
+
+A round starts when the previous append has completed, since its entries would only wait for that. The pacer counts what larger rounds would save: entries, pair messages, appends, and the packets of flushes.
+It waits until the thread's idle time has covered that. Time in the run queue counts as busy, which replaces the rate of reads on a full machine. Unused budget is saved for 100 ms, which replaces
+the rules for idle nodes and for the seals of many shards. The peer count only selects whether pair messages share the packets of appends. Twelve constants remain, and no table.
+
+The four unit costs are estimates that the runs below adjusted, and not measurements of the running node.
+
+### Runs on one machine
+
+One shared 32-core machine with a load average of 25 to 200, on 12 cores, for 10 to 25 s with 2 million accounts or fewer. All nodes shared a disk, whose appends took 2 to 17 ms, and 40 ms with 100 nodes. Each pair ran
+one after the other, and `764e4b9e` alone ranged from 31,000 to 43,000 per CPU-second on `normal.toml`. So only large differences count. No run had a violation.
+
+| Costs of an entry and a message, µs | Workload | Per CPU-second: before, after | Cross-shard p50, ms: before, after |
+|---|---|---|---|
+| 250, 5 | `normal.toml` | 34,400, 37,500; 39,900, 44,400 | 44, 54; 47, 60 |
+| 250, 5, with half a round before each append | 1,024 shards, 45,000/s | 8,400, 10,100 | 239, **1,172** |
+| 180, 5 (`945a3382`) | The same, for 25 s | 10,000, 12,100 | 121, 173 |
+| | Batch payday, `--scale 6` | 246,000, **191,000** | 82, 58 |
+| 100, 15 | Batch payday, `--scale 8` | 256,000, 261,000 | 93, 93 |
+| | `normal.toml` | 35,400, 37,600 | 32, 35 |
+| | `normal.toml` at a tenth of its rate | 3,830, 3,590 | 25, 17 |
+| | Interactive payday, `--scale 0.2` | 2,930, 3,040 | 44, 48 |
+| | `scale.toml`, 40 nodes, 60,000/s | 7,210, 6,900 | 64, 60 |
+| | `scale.toml`, 100 nodes, 60,000/s | 6,430, 6,780 | 241, 244 |
+| **110, 12**, with the floor and the changes below | Batch payday, `--scale 8` | 268,000, 260,000; 282,000, **238,000** | 80, 51; 86, 77 |
+| | `normal.toml` | 33,100, 36,200; 42,300, 41,300 | 29, 31; 21, 18 |
+| | Interactive payday, `--scale 0.35`, with the gateway's new schedule | 4,670, 5,440; 4,910, 4,860 | 36, **47**; 36, **46** |
+| | 1,024 shards, 45,000/s | 10,700, 11,200; 11,200, 11,900; 10,800, 10,900 | 158, 131; 123, 115; 109, 120 |
+| | `scale.toml`, 100 nodes, 60,000/s | 6,530, 8,500 | 198, **320** |
+
+- **Open: 1,024 shards start more slowly.** The first transfers after a start took 3.2 s instead of 1.6 s, so the last three runs of 25 s were not sustained, and those before the change were. From the fifth second on, the p99 was 180 ms against 170.
+  The likely cause is that the probes of all pairs count as messages, although longer rounds cannot merge them. Not tried: no wait for a leader that holds requests until its peers answer.
+- The first of the two interactive runs at `--scale 0.35` was not sustained either. Other programs took the cores then: its core threads waited for 49% of the time, against 16%.
+- **Wrong guess: that an entry has one cost.** The batch payday has as many entries per round as `normal.toml`, but nearly every pair of shards has a message in each. It lost 22% until messages counted for more.
+- **Wrong guess: that the cap on the wait for an append could go.** Without it, 1,024 shards took five times as long. The entry's cost fell in the same step.
+- **The square of the idle share** gave `normal.toml` intervals of 8 to 36 ms beside other programs, against 6 to 10 before.
+- **32 node processes say nothing here.** At 10,000 transfers/s they filled 12 cores, and their appends took 30 ms. The simulator, which has no CPU model, gave 54 ms before and 8 ms after for the batch payday on 32 nodes.
+- **The runs with 40 and 100 nodes were clocked by the shared disk.** Real machines of one core were not measured.
+
+### At full size
+
+One run each, with `945a3382` and a new schedule of the gateway. The machines lost 0.6 to 1 core to their hosts at the median, and up to 4.6.
+
+| Transfers/s | Rounds | Merchants' credits: p50; p99, ms |
+|---|---|---|
+| 200,000 | Before, on other machines | 140; 383 |
+| 200,000 | The budget, with 6 and with 2 client threads | 43; 301 and 34; 180 |
+| 500,000 | The budget | 54; 264 |
+| 500,000 | Fixed at 8 ms | 59; 389 |
+
+The median node waited only for its WAL. But hot leaders waited 8 to 15 ms at 500,000/s, since their core threads ran for 55% of the time and spent another 27% in the run queue, mostly for the host to wake a CPU.
+So the budget is now at least a third of the thread. That floor was not run at full size before it was chosen.
+
+### The other waits of a commit
+
+A commit has three syncs in sequence, a round trip, and a wait for the running append on the leader and on a follower.
+
+| Change | Result |
+|---|---|
+| The WAL thread starts an append's second sync itself | Saves two hand-offs between threads per split append. That thread waited for a CPU as long as it ran. Not measured by itself |
+| A round of reads starts up to 2 ms early when an append sends packets, and its queries join those | Six nodes, with the row above and other costs: 318 rounds/s instead of 257, in 2,820 packets/s instead of 3,160. A balance took 12.7 ms instead of 17.7 |
+| Peer sockets delay their TCP acknowledgements | A connection carries packets one way, so Linux acknowledged each: the machines sent 12,500 segments/s for 6,300 packets and the gateway's. On loopback, 1,000 packets now get 500 instead of 1,000 |
+| The leader sends in parallel with its own sync | Rejected. A recovery relies on a follower's entries being on its leader's disk |
+| A follower acknowledges after its first sync | Rejected. Damage to that append would pass for a torn write |
+| The next append overlaps the second sync | Not built. It would save about a quarter of an append per replica, and the recovery of the WAL assumes one append beyond its recorded end |
+
+`credited` already takes the least number of commits and hops ([early credits](early-credits.md)), and a follower's read learns of the commit from its own query.
+
 ## Details as of `6731f75a`
 
 ### Rounds
