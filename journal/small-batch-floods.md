@@ -41,7 +41,19 @@ The pairs were alternated with one executable and separate connections. They ran
 | 8 Q | Two | 75%, 71% | 1,597; 6,685 and 1,647; 7,078 | 96.8%; 96.2% and 87.7%; 86.3% | 114, 114 |
 | | One | 91%, 96% | 938; 3,555 and 782; 3,064 | **73.7%; 80.6%** and 99.6%; 99.96% | 92, 129 |
 
-The flood's answers are twice as fast in every pair. **A gain for the other streams is not shown**: their figures follow the machine's other work, and the worst run was beside a full test suite.
+The flood's median answer is 1.7 to 2.1 times as fast. **A gain for the other streams is not shown**: their figures follow the machine's other work, and the worst run was beside a full test suite.
+
+One run of the whole overlay followed, with the third option, 640,000 accounts and a quieter machine. It has 50 s of the flood, the kill and the pause.
+
+| Stream | Offered | Credited | On time | p50; p99, ms |
+|---|---|---|---|---|
+| Bystanders, some of whom pay the flooded accounts | 140,000 | 139,702 | 99.5% | 25; 93 |
+| Merchants, each of two streams | 140,000 | 140,000 | 99.9% | 44; 101 |
+| Large payroll | 140,000 | 139,991 | **96.6%** | 268; 1,106 |
+| Small payroll | 140,000 | 139,988 | 99.97% | 221; 852 |
+| Batches of 10 | 1,000,000 | 277,031 | | 594; 3,736 |
+| Batches of 100 | 3,000,000 | 789,967 | | 811; 3,998 |
+| Bystanders' reads | 420,000 | | 99.97% | 4; 32 |
 
 **Cost.** With equal bids, a loser has one chance instead of two, so its sender has to resend for the second.
 
