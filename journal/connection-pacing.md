@@ -164,13 +164,17 @@ Six nodes and the generator on 12 cores of one shared 32-core machine, for 10 s 
 So it spends spare CPU time on latency, and a full machine is no different within this noise. In the two worst runs, other programs took over 3 of the 12 cores.
 On a quiet 32-core machine at 110,000/s, `58b8f04d` took 73 to 76 µs per request and `defd1aad` 70 to 72, in three alternated pairs. Other changes lie between the two as well.
 
+With two client threads per node at 30,000/s, the threads outnumber the cores as they do on the whole machine. There **a prototype had a longer tail than the old schedule.** It averaged the load over 100 ms instead of 400, and left out
+stolen time. Its balances had a p99 of 161 to 541 ms in five runs and 1,638 in a sixth, against 37 to 127 in four runs and 313 in a fifth. The final schedule had 45, 48 and 50 a few minutes later, on a quieter machine and with other changes,
+and was not alternated with the old one. The cause was not found. A linear curve had 34 and 35 at the same p50, but would wait 2 ms instead of 0.5 at a load of 0.55.
+
 ### What did not help
 
 | Experiment | Result |
 |---|---|
 | No sleep at all, so that only the length of a turn batches | At 35,000/s on the full 12 cores, reads had a p50 of 124 and 145 ms, against 82 to 118 with the old schedule and 92 and 100 with a linear one of up to 5 ms. Client threads waited 7.1 cores' worth in run queues instead of 4.2 to 5.6. Compilers took a part of those cores |
 | The next write to a peer leaves when the previous one is answered | Not built. A connection carries a request every 2.5 to 12 ms at full size, which is no less than its round trip |
-| Keeping an interval per HTTP/2 connection, of four times the thread's | No difference in two such pairs: 98 and 96 µs per request, against 96 and 95 |
+| Keeping an interval per HTTP/2 connection, of four times the thread's | No difference in two such pairs: 98 and 96 µs per request, against 96 and 95. Three times the thread's did not shorten the prototype's tail to the old one either |
 | Joining the writes of one poll of an HTTP/2 connection, since `h2` flushes after each body | With 48 connections, 30,000 to 33,000 segments/s instead of 37,000 to 43,000. Client threads took 3.5 to 3.8 cores either way, so it was not worth a buffer and 130 lines |
 | One flush per interval, although a turn polls its sockets several times, and one write for a turn's reads and transfers | 4,100 to 7,800 writes/s to peers instead of 6,400 to 9,500 in four pairs, one of which was worse. No gain in CPU time showed |
 
