@@ -179,7 +179,7 @@ one after the other, and `764e4b9e` alone ranged from 31,000 to 43,000 per CPU-s
 - **Wrong guess: that the cap on the wait for an append could go.** Without it, 1,024 shards took five times as long. The entry's cost fell in the same step.
 - **The square of the idle share** gave `normal.toml` intervals of 8 to 36 ms beside other programs, against 6 to 10 before.
 - **32 node processes say nothing here.** At 10,000 transfers/s they filled 12 cores, and their appends took 30 ms. The simulator, which has no CPU model, gave 54 ms before and 8 ms after for the batch payday on 32 nodes.
-- **The runs with 40 and 100 nodes were clocked by the shared disk.** Real machines of one core were not measured.
+- **The runs with 40 and 100 nodes were clocked by the shared disk.**
 
 ### At full size
 
@@ -194,6 +194,22 @@ One run each, with `945a3382` and a new schedule of the gateway. The machines lo
 
 The median node waited only for its WAL. But hot leaders waited 8 to 15 ms at 500,000/s, since their core threads ran for 55% of the time and spent another 27% in the run queue, mostly for the host to wake a CPU.
 So the budget is now at least a third of the thread. That floor was not run at full size before it was chosen.
+
+### On machines of one core
+
+100 virtual machines ran `scale.toml` with 104 shards and 8 million accounts for 20 s, each with a node and a generator. The hosts withheld 5% to 9% of the median machine's core, and over 40% of the worst's.
+
+| Transfers/s | Nodes | Per node CPU-second | p50; p99, ms | On time |
+|---|---|---|---|---|
+| 9,900,000 | `defd1aad` | 357,000, 353,000 | 147; 786 and 147; 983 | 99.96%, 99.89% |
+| | The whole idle time | 304,000 | 147; 983 | 99.95% |
+| | **Half of it** | 333,000, 334,000 | 180; 1,442 and 164; 721 | 98.98%, 100% |
+| 1,500,000 | `defd1aad` | 70,600 | 90; 393 | 100% |
+| | The whole idle time | 58,400 | 90; 393 | 99.95% |
+| | **Half of it** | 71,000 | 90; 360 | 100% |
+
+The further rounds cost 15% to 17% and bought no latency. On a single core, the thread's idle time is also that of the other threads and of the kernel, so the budget is half of it there.
+Three more runs have no result, since the script stopped their nodes during the check.
 
 ### The other waits of a commit
 

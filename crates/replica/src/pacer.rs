@@ -120,7 +120,9 @@ impl Pacer {
 
     /// The round's append gathers nothing further, since its entries leave only after it.
     pub fn record_round(&mut self, now: Duration) {
-        let budget_permille = (1000 - self.busy_permille).max(BUDGET_PERMILLE_MIN);
+        let idle_permille = (1000 - self.busy_permille).max(BUDGET_PERMILLE_MIN);
+        // On a single core, the node's other threads and the kernel run in that idle time too.
+        let budget_permille = idle_permille * self.core_count.min(2) / 2;
         let duration = std::mem::take(&mut self.cost) * 1000 / budget_permille;
         let start = self.budget_time.max(now.saturating_sub(self.interval_max));
         self.budget_time = (start + duration.min(self.interval_max)).min(now + self.interval_max);

@@ -61,7 +61,7 @@ fn the_period_grows_with_each_cost_and_the_load_up_to_a_fifth_of_a_block() {
         Load { busy_permille: 1000, entry_count: 700, ..LARGE_CLUSTER },
     ]
     .map(|load| measure_period_us(load) / 1000);
-    assert_eq!(periods_ms, [4, 31, 17, 16, 2, 100]);
+    assert_eq!(periods_ms, [4, 31, 35, 16, 2, 100]);
 }
 
 #[test]
