@@ -172,8 +172,8 @@ one after the other, and `764e4b9e` alone ranged from 31,000 to 43,000 per CPU-s
 | | 1,024 shards, 45,000/s | 10,700, 11,200; 11,200, 11,900; 10,800, 10,900 | 158, 131; 123, 115; 109, 120 |
 | | `scale.toml`, 100 nodes, 60,000/s | 6,530, 8,500 | 198, **320** |
 
-- **Open: 1,024 shards start more slowly.** The first transfers after a start took 3.2 s instead of 1.6 s, so the last three runs of 25 s were not sustained, and those before the change were. From the fifth second on, the p99 was 180 ms against 170.
-  The likely cause is that the probes of all pairs count as messages, although longer rounds cannot merge them. Not tried: no wait for a leader that holds requests until its peers answer.
+- **1,024 shards started more slowly.** The first transfers after a start took 3.2 s instead of 1.6 s, so the last three runs of 25 s were not sustained, and those before the change were. From the fifth second on, the p99 was 180 ms against 170.
+  See [The probes of new leaders](#the-probes-of-new-leaders).
 - The first of the two interactive runs at `--scale 0.35` was not sustained either. Other programs took the cores then: its core threads waited for 49% of the time, against 16%.
 - **Wrong guess: that an entry has one cost.** The batch payday has as many entries per round as `normal.toml`, but nearly every pair of shards has a message in each. It lost 22% until messages counted for more.
 - **Wrong guess: that the cap on the wait for an append could go.** Without it, 1,024 shards took five times as long. The entry's cost fell in the same step.
@@ -210,6 +210,32 @@ So the budget is now at least a third of the thread. That floor was not run at f
 
 The further rounds cost 15% to 17% and bought no latency. On a single core, the thread's idle time is also that of the other threads and of the kernel, so the budget is half of it there.
 Three more runs have no result, since the script stopped their nodes during the check.
+
+### The probes of new leaders
+
+Above 256 shards, a new leader probes its peers in up to 32 round trips ([sparse-pairs.md](sparse-pairs.md)). Their entries and messages counted against the budget, although longer rounds
+save none of them. The old formula gave a node without records almost no wait. Now a node discards its costs while one of its leaders has peers left to probe and has received no receipt in its term.
+
+- **Not built: no wait for the probing leaders alone.** Their costs would still lengthen the intervals of appends and flushes, and the rounds of the leaders that must answer.
+- **A leader that has received receipts is paced as before**, so that elections under overload do not remove the pacing. One that receives none removes it from its whole node until it has probed every peer. That was not measured under load.
+
+`the_probes_after_a_start_do_not_lengthen_the_rounds` confirms the cause: with 384 simulated shards, the first credit takes 825 ms without the change and 297 ms with it.
+
+Six nodes with 1,024 shards ran on 12 cores of one shared 32-core machine, alternately. Its load average fell from about 100 in the first pair to about 20 in the third. No run had a violation.
+
+| | `764e4b9e` | With the change |
+|---|---|---|
+| `idle-shards.sh`: first transfers, s | 4.6, 3.3, 3.0 | 3.2, 3.0, 2.7 |
+| `scale.toml` at 45,000/s for 25 s: sustained | No, no, yes | **No** (98.5% on time), yes, yes |
+| Its p99 in the first second, s | 4.6, 3.4, 1.3 | 2.4, 1.5, 0.7 |
+| Its cross-shard p50, ms | 164, 203, 107 | **326**, 202, 102 |
+| Credited per CPU-second | 13,200, 12,200, 11,700 | 13,900, 13,500, 11,900 |
+
+In the first pair, other programs delayed the core threads, and the budget gave rounds of 90 ms after the start. The budget without the change ran `idle-shards.sh` once, at a load average
+of 130: 6.9 s, against 6.0 s for `764e4b9e`.
+
+Up to 256 shards, a leader probes all peers when it is created, so the rule never applies. With 64 shards on 6 and on 32 simulated nodes, the reports are identical with and without it.
+`normal.toml` credited 40,600 and 39,100 per CPU-second without it, and 38,900 and 39,000 with it.
 
 ### The other waits of a commit
 

@@ -118,6 +118,11 @@ impl Pacer {
         self.cost += ENTRY_COST;
     }
 
+    /// Keeps the costs since the last round from delaying the next one.
+    pub fn discard_cost(&mut self) {
+        self.cost = Duration::ZERO;
+    }
+
     /// The round's append gathers nothing further, since its entries leave only after it.
     pub fn record_round(&mut self, now: Duration) {
         let idle_permille = (1000 - self.busy_permille).max(BUDGET_PERMILLE_MIN);

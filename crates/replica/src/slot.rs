@@ -10,6 +10,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_ledger::Leader;
 use bursa_protocol::ShardId;
 
 use crate::context::NodeContext;
@@ -39,6 +40,7 @@ pub struct Schedule {
     /// That entry does not wait for a round.
     pub is_entry_full: bool,
     pub is_entry_large: bool,
+    pub is_probing_without_load: bool,
     is_waiting_for_wal: bool,
     is_waiting_for_limits: bool,
 }
@@ -232,6 +234,7 @@ fn compute_schedule(executor: &ShardExecutor, context: &NodeContext) -> Schedule
         entry_time,
         is_entry_full: entry_time.is_some() && replica.has_full_entry(),
         is_entry_large: context.is_large_step(replica.estimate_next_entry_bytes()),
+        is_probing_without_load: replica.get_leader().is_some_and(Leader::is_probing_without_load),
         is_waiting_for_wal: replica.output.wal.has_pending_records(),
         is_waiting_for_limits: replica.is_waiting_for_limits(),
     }

@@ -36,6 +36,12 @@ impl Leader {
         self.sweep.visited_count == self.config.shard_count - 1
     }
 
+    /// Whether peers remain to be probed, and no receipt has arrived in this term. Never true up to
+    /// `dense_shard_count_max`, where a new leader probes all peers at once.
+    pub fn is_probing_without_load(&self) -> bool {
+        !self.has_probed_all_peers() && !self.sweep.is_loaded
+    }
+
     /// Returns the number of links that take memory, over both ends.
     pub fn count_loaded_links(&self) -> usize {
         self.sender.count_loaded_links() + self.receiver.count_loaded_links()

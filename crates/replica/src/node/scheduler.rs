@@ -139,9 +139,10 @@ impl Node {
         shared: &mut SharedContext,
     ) {
         let (services, pacer, mut proposed_bytes) = (&mut self.services, &mut self.pacer, 0);
-        let mut has_proposed = self.round_cursor.is_some();
+        let (mut has_proposed, mut is_probing) = (self.round_cursor.is_some(), false);
         for (&shard, slot) in self.replicas.range_mut(self.round_cursor.take().unwrap_or(0)..) {
             let schedule = slot.update_schedule(&services.context);
+            is_probing |= schedule.is_probing_without_load;
             let entry_time = get_next_entry_time(slot, schedule, pacer, &services.context.wal);
             if entry_time.is_none_or(|time| time > now) {
                 continue;
@@ -170,6 +171,11 @@ impl Node {
                 proposed_bytes += executor.replica.get_last_entry_bytes();
                 services.take_output(shard, &mut executor.replica.output);
             }
+        }
+        // The probes of a new leader take a fixed number of entries and messages. Longer rounds would
+        // save none of them, and would delay the requests that wait for the answers.
+        if is_probing {
+            pacer.discard_cost();
         }
         if has_proposed && now >= pacer.get_round_time(&services.context.wal) {
             pacer.record_round(now);

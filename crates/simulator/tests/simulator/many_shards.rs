@@ -128,3 +128,16 @@ fn a_shard_on_nodes_with_many_replicas_resumes_within_3_s_of_its_return() {
     let delay = measure_resumption(SHARD_COUNT, NODE_COUNT);
     assert!(delay < Duration::from_secs(3), "the first credit took {delay:?}");
 }
+
+#[test]
+fn the_probes_after_a_start_do_not_lengthen_the_rounds() {
+    let ledger = LedgerConfig {
+        block_interval_ms: 500,
+        receipt_quota: SHARD_COUNT.into(),
+        ..create_options(SHARD_COUNT, NODE_COUNT).ledger
+    };
+    let mut scenario = Scenario::without_waiting(ClusterOptions::new(ledger, NODE_COUNT, 1));
+    scenario.settle_new_transfers(1, 2, 1);
+    let delay = scenario.get_time();
+    assert!(delay < Duration::from_millis(500), "the first credit took {delay:?}");
+}
