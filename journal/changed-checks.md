@@ -573,8 +573,8 @@ A second model read this change, and found the check as strict.
 ## Closures that a recovery pauses
 
 Since [VR4](bugs/VR4-closure-sweeps-lost-capture.md), a closure that a recovery finds unfinished waits for `release-payroll`. The simulator's convergence check now sends that release to the shards that have such a closure,
-and the promise check waits for the closures after its release instead of before. Both still require every closure to complete. `resend::histories` also closes accounts with open holds, which changes
-what its seeds draw, and accepts `closing` for those. A second model read the simulator's change, and found it as strict. None has read the other two.
+and the promise check waits for the closures after its release instead of before. `a_restored_cluster_keeps_closed_accounts_and_completes_its_closures` sends it too; without it, that test failed whenever the backup caught a closure unfinished. All still require every closure to complete. `resend::histories` also closes accounts with open holds, which changes
+what its seeds draw, and accepts `closing` for those. A second model read the simulator's change, and found it as strict. None has read the others.
 
 ## Three tests that failed on a starved machine
 

@@ -184,13 +184,13 @@ fn list_jobs(plan: &Plan, reads: &ReadPlan, shards: &[ShardId], group: Group) ->
 /// Gives each job, largest first, to the thread that has the least work. Returns each thread's jobs.
 fn divide_jobs(mut jobs: Vec<(Job, f64)>, thread_count_max: usize) -> Vec<Vec<Job>> {
     let rate: f64 = jobs.iter().map(|(_, cost)| cost).sum();
-    let thread_count =
-        ((rate / THREAD_REQUEST_RATE).ceil() as usize).min(thread_count_max).min(jobs.len());
+    let needed_count = ((rate / THREAD_REQUEST_RATE).ceil() as usize).max(1);
+    let thread_count = needed_count.min(thread_count_max).min(jobs.len());
     let mut threads = vec![(0.0_f64, Vec::new()); thread_count];
     jobs.sort_by(|left, right| right.1.total_cmp(&left.1));
     for (job, cost) in jobs {
         let thread = threads.iter_mut().min_by(|left, right| left.0.total_cmp(&right.0));
-        let thread = thread.expect("a job has a cost");
+        let thread = thread.expect("thread_count_max is at least 1");
         thread.0 += cost;
         thread.1.push(job);
     }
@@ -218,4 +218,16 @@ fn divide_connections(
         NodeShare { connection_count: connection_count.max(1), is_preferred }
     };
     (0..thread_count).map(|_| nodes.clone().map(&mut take_share).collect()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A part has such jobs if its node should lead no shard.
+    #[test]
+    fn jobs_without_requests_get_one_thread() {
+        let threads = divide_jobs(vec![(Job::Reads { feed: 0 }, 0.0); 2], 8);
+        assert_eq!(Vec::from_iter(threads.iter().map(Vec::len)), [2]);
+    }
 }

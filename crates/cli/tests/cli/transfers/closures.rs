@@ -160,6 +160,8 @@ fn a_restored_cluster_keeps_closed_accounts_and_completes_its_closures() {
         (TestDirectory::create(), bursa_server::find_free_base_port(1).unwrap());
     directory.run_command(&format!("restore {url} --nodes 1 --base-port {port}")).assert_code(0);
     let restored = TestCluster::launch(directory);
+    // The restore has paused the closure of account 2, unless it ended before the backup.
+    restored.run_json("cluster release-payroll", 0);
     for account in [0, 2] {
         wait_until_closed(&restored, account);
         let result = restored.run_json(&format!("transfer --from 5 --to {account} --amount 1"), 1);
