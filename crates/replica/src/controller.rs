@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bursa_ledger::{InjectedBug, is_injected};
 use bursa_placement::{Observation, plan_placement};
-use bursa_protocol::{ClusterMap, NodeId, NodeState, NodeVersions, RequestError};
+use bursa_protocol::{ClusterMap, NodeId, NodeState, NodeVersions, ReplicaCount, RequestError};
 
 use crate::context::NodeContext;
 use crate::message::{Report, ShardReport};
@@ -30,6 +30,8 @@ pub struct Controller {
     /// Per shard: its placement, and the first map version that was seen with it. The map's version
     /// also rises with every token, which outdates no report.
     placements: Vec<(Vec<NodeId>, u64)>,
+    /// The replica count, and the first map version that was seen with it.
+    replica_count: (ReplicaCount, u64),
     /// Absent before the first plan. The term may have begun with a move, and has no averages yet.
     settled_at: Option<Duration>,
     highest_map_version: u64,
@@ -38,6 +40,7 @@ pub struct Controller {
 #[derive(Default)]
 struct NodeObservation {
     received: Duration,
+    map_version: u64,
     is_congested: bool,
     /// From the first report of an episode until it ends without a further one.
     congestion_episode: Range<Duration>,
@@ -102,6 +105,7 @@ impl Controller {
             nodes: BTreeMap::new(),
             shards: vec![None; map.placement.len()],
             placements: map.placement.iter().map(|nodes| (nodes.clone(), map.version)).collect(),
+            replica_count: (map.get_replica_count(), map.version),
             settled_at: None,
             highest_map_version: 0,
         }
@@ -117,7 +121,7 @@ impl Controller {
         let node = self.nodes.entry(report.node).or_default();
         (node.has_state, node.versions) = (Some(report.has_state), Some(report.versions));
         node.retaining_nodes.clone_from(&report.retaining_nodes);
-        node.received = now;
+        (node.received, node.map_version) = (now, report.map_version);
         node.record_congestion(report.is_congested, now);
         (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
         node.is_avoided = report.is_avoided;
@@ -196,11 +200,22 @@ impl Controller {
                 *seen = (nodes.clone(), map.version);
             }
         }
+        if self.replica_count.0 != map.get_replica_count() {
+            self.replica_count = (map.get_replica_count(), map.version);
+        }
         let recent_reports =
             self.shards.iter().map(|shard| shard.filter(|it| now < it.received + REPORT_TIMEOUT));
-        let is_converged = |(shard, (_, version)): (Option<ShardObservation>, &(_, u64))| {
-            shard.is_some_and(|shard| shard.report.is_converged && shard.map_version >= *version)
-        };
+        // A node that died just before the count was lowered still passes for caught up, and the removal
+        // of a live replica would then cost the majority.
+        let (replica_count, count_version) = self.replica_count;
+        let has_seen_count =
+            |node: &NodeId| self.nodes.get(node).is_some_and(|it| it.map_version >= count_version);
+        let is_converged =
+            |(shard, (nodes, version)): (Option<ShardObservation>, &(Vec<NodeId>, u64))| {
+                shard
+                    .is_some_and(|shard| shard.report.is_converged && shard.map_version >= *version)
+                    && (nodes.len() <= replica_count.get() || nodes.iter().all(has_seen_count))
+            };
         let silent_nodes: BTreeSet<_> = find_silent_nodes(REPORT_TIMEOUT);
         let mut dead_nodes = find_silent_nodes(context.options.dead_node_timeout);
         // A node that was removed once will not return.

@@ -201,6 +201,22 @@ fn a_lower_replica_count_removes_two_dead_voters() {
 }
 
 #[test]
+fn a_lower_count_right_after_two_deaths_keeps_the_live_replicas() {
+    for delay_ms in (0..1000).step_by(200) {
+        let mut scenario = create_scenario(8, 5);
+        scenario.advance(Duration::from_millis(10_000 + delay_ms));
+        let dead_nodes = scenario.cluster.get_map().placement[0][1..3].to_vec();
+        dead_nodes.iter().for_each(|&node| scenario.cluster.stop_node(node, Stop::Kill));
+        set_replica_count(&mut scenario, ReplicaCount::Three);
+        scenario.advance(Duration::from_secs(15));
+        let placement = scenario.cluster.get_map().placement.clone();
+        let is_live = |nodes: &Vec<_>| nodes.iter().all(|node| !dead_nodes.contains(node));
+        assert!(placement.iter().all(is_live), "delay_ms {delay_ms}: {placement:?}");
+        (0..8).for_each(|payer| drop(scenario.settle_new_transfers(payer, payer + 1, 1)));
+    }
+}
+
+#[test]
 fn no_live_voter_is_removed_while_two_others_are_down() {
     let mut scenario = create_scenario(1, 5);
     let nodes = scenario.cluster.get_map().placement[0].clone();
