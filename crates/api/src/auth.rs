@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use bursa_budget::ConnectionMemory;
 use bursa_client::Client;
-use bursa_protocol::{Caller, ClusterMap, Scope, TokenInfo};
+use bursa_protocol::{Caller, ClusterMap, RequestError, Scope, TokenInfo};
 
 use crate::authenticator::read_token_digest;
 use crate::budget::get_memory;
@@ -43,7 +43,12 @@ impl<const REQUIRED: usize, const ADMITS_MINT: bool> FromRequestParts<Gateway>
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Gateway) -> Result<Self, Problem> {
         let (digest, map) = gateway.authenticator.authenticate(&parts.headers).await?;
-        Self::authorize(gateway, digest, map, get_memory(&parts.extensions))
+        let memory = get_memory(&parts.extensions);
+        Self::authorize(gateway, digest, Arc::clone(&map), memory).map_err(|error| {
+            let token = map.find_token(&digest).expect("the token was found in this map");
+            token.log_refusal(&error, format_args!("{} {:.200}", parts.method, parts.uri.path()));
+            error.into()
+        })
     }
 }
 
@@ -64,7 +69,7 @@ impl<const REQUIRED: usize, const ADMITS_MINT: bool> Access<REQUIRED, ADMITS_MIN
         digest: [u8; 32],
         map: Arc<ClusterMap>,
         memory: Arc<ConnectionMemory>,
-    ) -> Result<Self, Problem> {
+    ) -> Result<Self, RequestError> {
         let token = map.find_token(&digest).expect("the token was found in this map");
         memory.set_client(&digest);
         if let Some(&required) = Scope::ALL.get(REQUIRED)

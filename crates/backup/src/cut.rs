@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    BackupProgress, BackupRequest, BackupStep, LedgerOperation, NodeId, ObjectCheck, Operation,
-    RecoveryPhase, Request, Response, Role, ShardId, ShardStatus, UploadTarget,
+    BackupProgress, BackupRequest, BackupStep, NodeId, ObjectCheck, RecoveryPhase, Request,
+    Response, Role, ShardId, ShardStatus, UploadTarget, ops,
 };
 use futures::future::{join_all, try_join_all};
 use uuid::Uuid;
@@ -17,6 +17,9 @@ const INCONCLUSIVE_ATTEMPT_COUNT_MAX: usize = 3;
 
 /// Leaves room for the audits that run while the replicas are being armed.
 const AUDIT_EPOCH_MARGIN: u64 = 1024;
+
+/// For a cut after one that was overtaken. A `read` token needs 100 s to raise an epoch this far.
+const CONTENDED_AUDIT_EPOCH_MARGIN: u64 = 1 << 34;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -42,6 +45,8 @@ struct Failures {
     replicas: BTreeSet<(ShardId, NodeId)>,
     nodes: BTreeSet<NodeId>,
     inconclusive_attempt_count: usize,
+    /// The audit epoch of the last attempt.
+    last_epoch: Option<u64>,
 }
 
 impl Failures {
@@ -129,14 +134,19 @@ async fn find_leaders_if_cut_is_blocked(client: &Client) -> anyhow::Result<Optio
 }
 
 impl<'a> Attempt<'a> {
-    async fn take_cut(client: &'a Client, failures: &Failures) -> anyhow::Result<Self> {
+    async fn take_cut(client: &'a Client, failures: &mut Failures) -> anyhow::Result<Self> {
         // This waits for a silent node, and another backup could raise the epoch meanwhile.
         let nodes = choose_nodes(client, failures).await;
         // No shard reaches the cut before it has told its epoch.
         let (time, shards) = (SystemTime::now(), 0..client.get_shard_count());
         let epochs =
             try_join_all(shards.clone().map(|shard| raise_audit_epoch(client, shard, 0))).await?;
-        let audit_epoch = epochs.into_iter().fold(0, u64::max) + AUDIT_EPOCH_MARGIN;
+        let highest_epoch = epochs.into_iter().fold(0, u64::max);
+        let is_contended =
+            failures.last_epoch.is_some_and(|it| highest_epoch > it + AUDIT_EPOCH_MARGIN);
+        let margin = if is_contended { CONTENDED_AUDIT_EPOCH_MARGIN } else { AUDIT_EPOCH_MARGIN };
+        let audit_epoch = highest_epoch + margin;
+        failures.last_epoch = Some(audit_epoch);
         let attempt = Self { client, backup: Uuid::new_v4(), audit_epoch, time, nodes: nodes? };
         attempt.arm_replicas().await?;
         try_join_all(shards.map(|shard| raise_audit_epoch(client, shard, audit_epoch))).await?;
@@ -201,13 +211,13 @@ pub(crate) async fn wait_for_copy<F: Future<Output = anyhow::Result<BackupProgre
     }
 }
 
-/// Returns the shard's epoch afterwards.
+/// Returns the shard's epoch afterwards, which is at least `epoch`. A shard limits each step.
 async fn raise_audit_epoch(client: &Client, shard: ShardId, epoch: u64) -> anyhow::Result<u64> {
-    match client.execute(shard, Operation::Ledger(LedgerOperation::Audit { epoch })).await? {
-        Response::Audit { current_epoch, .. } | Response::AssetAudit { current_epoch, .. } => {
-            Ok(current_epoch)
+    loop {
+        let current_epoch = client.call(shard, ops::admin::Audit { epoch }).await?.current_epoch;
+        if current_epoch >= epoch {
+            return Ok(current_epoch);
         }
-        response => anyhow::bail!("shard {shard} answered with {response:?}"),
     }
 }
 

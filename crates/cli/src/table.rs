@@ -13,9 +13,10 @@ pub fn format_fields<'a>(fields: impl IntoIterator<Item = (&'a str, String)>) ->
     format_rows(fields.into_iter().map(|(name, value)| [name.into(), value]).collect())
 }
 
-/// A user's text must not move the cursor or start a line of its own.
+/// A user's text must not move the cursor, start a line of its own, or reverse the cells after it.
 pub fn escape_controls(text: &mut String) {
-    if text.contains(char::is_control) {
+    let is_layout_control = |it| matches!(it, '\u{61c}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    if text.contains(|it: char| it.is_control() || is_layout_control(it)) {
         *text = text.escape_debug().to_string();
     }
 }
@@ -46,5 +47,6 @@ mod tests {
     fn columns_are_aligned_and_control_characters_escaped() {
         let rows = [["1000".into(), "a\u{1b}[2J\nb".into()]];
         assert_eq!(format_table(["id", "name"], rows), "ID    NAME\n1000  a\\u{1b}[2J\\nb\n");
+        assert_eq!(format_fields([("name", "a\u{202e}b".into())]), "name  a\\u{202e}b\n");
     }
 }

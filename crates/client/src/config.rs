@@ -29,16 +29,23 @@ impl ClientConfig {
             |cause: &str| ClientError::Config(format!("cannot load {}: {cause}", path.display()));
         let text =
             std::fs::read_to_string(path).map_err(|error| create_error(&error.to_string()))?;
-        // The parser's full message quotes the source line, which may hold the token.
-        let mut config: Self = toml::from_str(&text).map_err(|error| {
-            let offset = error.span().map_or(0, |span| span.start);
-            let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
-            create_error(&format!("line {line}: {}", error.message()))
-        })?;
+        let mut config = Self::parse(&text).map_err(|cause| create_error(&cause))?;
         if let (Some(ca_file), Some(directory)) = (&mut config.ca_file, path.parent()) {
             *ca_file = directory.join(&*ca_file);
         }
         Ok(config)
+    }
+
+    /// The error quotes nothing of `text`, since the token may stand anywhere in it.
+    pub fn parse(text: &str) -> Result<Self, String> {
+        toml::from_str(text).map_err(|error| {
+            let offset = error.span().map_or(0, |span| span.start);
+            let line = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
+            match error.message().rsplit_once(", expected ") {
+                Some((_, expected)) => format!("line {line}: expected {expected}"),
+                None => format!("line {line}: {}", error.message()),
+            }
+        })
     }
 }
 
@@ -51,5 +58,25 @@ impl fmt::Debug for ClientConfig {
             .field("ca_file", &self.ca_file)
             .field("removed_nodes", &self.removed_nodes)
             .finish_non_exhaustive()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_error_quotes_a_misplaced_token() {
+        for text in [
+            "endpoints = 'SECRET'",
+            "SECRET = 1",
+            "token = SECRET",
+            "token = 'SECRET",
+            "removed_nodes = ['SECRET']",
+            "SECRET = 1\nSECRET = 2",
+        ] {
+            let error = ClientConfig::parse(text).unwrap_err();
+            assert!(error.starts_with("line ") && !error.contains("SECRET"), "{text}: {error}");
+        }
     }
 }

@@ -49,6 +49,22 @@ pub enum Revocation {
 }
 
 impl Client {
+    /// Fails unless one of the first three `shards` accepts the token now, or there is none. For data
+    /// that a node has read with its own identity, since its map may lack a revocation.
+    pub async fn confirm_token(
+        &self,
+        shards: impl IntoIterator<Item = ShardId>,
+    ) -> Result<(), ClientError> {
+        let request =
+            || bursa_protocol::ops::history::GetFeedHead { known_event_count: 0, wait_ms: 0 };
+        let calls = shards.into_iter().take(3).map(|shard| Box::pin(self.call(shard, request())));
+        let calls = Vec::from_iter(calls);
+        match calls.is_empty() {
+            true => Ok(()),
+            false => futures::future::select_ok(calls).await.map(drop),
+        }
+    }
+
     /// Creates a token and returns its text, which cannot be read again. Fails if `name` is taken.
     pub async fn create_token(&self, name: &str, scope: Scope) -> Result<String, ClientError> {
         self.create_token_at_version(name, scope, None, None).await

@@ -180,6 +180,14 @@ impl TokenInfo {
         self.require_accounts(payers).or(Err(RequestError::AccountForbidden(None)))
     }
 
+    /// Removes the amount of a rejection with several postings, unless the token may read every
+    /// account. The amount is their total, and the record does not name their payers.
+    pub fn filter_rejection(&self, event: &mut Event) {
+        if self.accounts.is_some() && may_total_several_payers(event) {
+            event.record.amount = 0;
+        }
+    }
+
     /// Removes what a limited token may not see from a response for which
     /// [`Response::needs_filter`] holds.
     pub fn filter_response(&self, response: &mut Response) {
@@ -209,7 +217,9 @@ impl TokenInfo {
                 (record.from, record.amount, record.fee) =
                     (details.get_id_owner(record.from), 0, 0);
             }
+            Response::TransferStatus(Some(status)) => self.filter_rejection(&mut status.event),
             Response::TransferStatuses(statuses) => {
+                statuses.iter_mut().flatten().for_each(|it| self.filter_rejection(&mut it.event));
                 if let Err(error) = self.authorize_records(statuses.iter().flatten()) {
                     *response = Response::Failed(error);
                 }
@@ -237,11 +247,19 @@ impl TokenInfo {
     }
 }
 
+const fn may_total_several_payers(Event { record, details, .. }: &Event) -> bool {
+    record.is_rejection()
+        && !details.is_capture
+        && matches!(details.leg, Some(LegPosition { count: 2.., .. }))
+}
+
 impl Response {
     /// Whether its request does not show if a limited token may see all of it.
     pub const fn needs_filter(&self) -> bool {
         match self {
-            Self::TransferStatus(Some(status)) => status.event.details.first_payer.is_some(),
+            Self::TransferStatus(Some(TransferStatus { event, .. })) => {
+                event.details.first_payer.is_some() || may_total_several_payers(event)
+            }
             Self::ShardStatus(_)
             | Self::ResolvedExternalIds(_)
             | Self::DetailedHold { .. }

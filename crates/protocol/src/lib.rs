@@ -36,6 +36,7 @@ mod read_batch;
 mod record;
 mod record_batch;
 mod recovery;
+mod refusal_log;
 mod request;
 mod resend;
 mod settings;

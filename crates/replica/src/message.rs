@@ -89,7 +89,12 @@ pub enum Message {
     Clock(ClockReport),
     /// How much more state the sender's replicas may take. Needs [`StateSize::REPORT_VERSION`].
     FreeState(StateSize),
+    /// Answers the health message of a node that shares no shard with the sender: the sender has a
+    /// ready replica, and no newer map. Needs [`CONTACT_VERSION`].
+    Contact,
 }
+
+pub const CONTACT_VERSION: bursa_protocol::ClusterVersion = bursa_protocol::ClusterVersion(9);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ClockReport {

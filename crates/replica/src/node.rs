@@ -79,6 +79,8 @@ pub struct Node {
     /// When the next poll is due. Absent before the first one.
     deadline: Option<Duration>,
     next_data_probe: Duration,
+    /// Until when an answer from a working shard counts as contact.
+    contact_end: Duration,
     /// Absent if no peer can fall silent before the next tick.
     next_silence_check: Option<Duration>,
     map_gossip: MapGossip,
@@ -415,12 +417,10 @@ impl Node {
     }
 
     /// Whether the node would learn of a revocation: through the log of a shard, or, if it has no
-    /// replica, from a peer.
+    /// replica, from a peer that has a ready one. Any other peer may be cut off as well.
     pub fn is_in_contact(&self) -> bool {
-        let context = &self.services.context;
-        let is_reachable = |(node, _)| context.peers.get(node).is_reachable(context.get_time());
         self.replicas.values().any(ExecutorSlot::is_ready)
-            || self.replicas.is_empty() && context.map.get_members().any(is_reachable)
+            || self.replicas.is_empty() && self.services.get_time() < self.contact_end
     }
 
     /// Whether no replica depends on a particular peer: for its verification, or to reach its vote floor.

@@ -4,7 +4,7 @@ use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bursa_client::{FeedPage, LATEST_FEED_CURSOR, ShardSelection};
-use bursa_protocol::{Event, Scope, ShardId, ops};
+use bursa_protocol::{Event, Scope, ShardId};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -107,6 +107,11 @@ pub(super) async fn get_feed(
             .await
             .map_err(to_problem)?
     };
+    // The node has read the heads in the next cursor with its own identity.
+    if query.cursor == LATEST_FEED_CURSOR {
+        let selected = (0..access.client.get_shard_count()).filter(|&it| shards.contains(it));
+        Box::pin(access.client.confirm_token(selected)).await?;
+    }
     let length = plan.get_length();
     let read = || async { access.client.read_feed_page(plan.clone()).await.map_err(to_problem) };
     let measure_page = |page: &FeedPage| measure_events(page.events.iter().map(|(_, event)| event));
@@ -122,10 +127,7 @@ pub(super) async fn get_feed(
         let body = page.encode_bytes(&gateway.encoders, encode_page).await;
         Ok::<_, Problem>(EncodedPage { body, source_shard })
     };
-    let check_token = async |shard| {
-        let request = ops::history::GetFeedHead { known_event_count: 0, wait_ms: 0 };
-        Box::pin(access.client.call(shard, request)).await.is_ok()
-    };
+    let check_token = async |shard| Box::pin(access.client.confirm_token([shard])).await.is_ok();
     let request = PageRequest {
         shards: &shards,
         cursor: &query.cursor,

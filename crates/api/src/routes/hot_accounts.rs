@@ -7,7 +7,7 @@ use bursa_protocol::{Scope, get_account_name};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use crate::auth::NodeAccess;
+use crate::auth::ReadAccess;
 use crate::{Gateway, Problem};
 
 #[derive(Serialize, ToSchema)]
@@ -53,15 +53,19 @@ fn create_views(accounts: &[HotAccount]) -> Vec<HotAccountView> {
 #[utoipa::path(get, path = "/v1/hot-accounts", tag = "cluster", security(("token" = ["read"])),
     responses((status = OK, description = "The latest sample.", body = HotShards)))]
 pub(super) async fn get_hot_accounts(
-    NodeAccess(token): NodeAccess,
+    access: ReadAccess,
     State(gateway): State<Gateway>,
 ) -> Result<Json<HotShards>, Problem> {
+    let token = access.get_token();
     token.require_whole_cluster(Scope::Read)?;
+    gateway.token_lease.check_token(token)?;
+    // The node has read the sample with its own identity.
+    let sample = gateway.monitor.get_hot_accounts().await;
+    access.client.confirm_token(sample.iter().map(|it| it.shard)).await?;
     let create_view = |HotAccounts { shard, payers, payees }: &HotAccounts| HotShard {
         shard: *shard,
         payers: create_views(payers),
         payees: create_views(payees),
     };
-    let shards = gateway.monitor.get_hot_accounts().await.iter().map(create_view).collect();
-    Ok(Json(HotShards { shards }))
+    Ok(Json(HotShards { shards: sample.iter().map(create_view).collect() }))
 }

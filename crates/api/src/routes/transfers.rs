@@ -442,7 +442,7 @@ pub(super) struct TraceView {
     is_sweep: bool,
     /// For a paid split or transaction. Its own `from` and `to` are the first leg's, its `amount` is the total of
     /// all payers, and its `stage` is that of the leg that is furthest from its credit. A rejected one has no
-    /// `legs`, but a `leg_count`.
+    /// `legs`, but a `leg_count`, and its `amount` is 0 for a token that is limited to accounts.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     #[schema(no_recursion, required = false)]
     legs: Vec<TraceView>,
@@ -458,12 +458,13 @@ pub(super) async fn trace_transfer(
     access: ReadAccess,
     Path(path): Path<TransferPath>,
 ) -> Result<axum::Json<TraceView>, Problem> {
-    let trace = match access.client.locate_transfer(path.id.0, path.uuid).await? {
+    let mut trace = match access.client.locate_transfer(path.id.0, path.uuid).await? {
         TraceOutcome::Found(trace) => trace,
         TraceOutcome::UnpaidRow(row) => return Err(Problem::for_unpaid_row(row)),
         TraceOutcome::Absent => return Err(path.create_not_found()),
     };
     access.get_token().authorize_records(trace.legs.iter().map(|leg| &leg.status))?;
+    access.get_token().filter_rejection(&mut trace.status.event);
     Ok(axum::Json(TraceView::new(&trace)))
 }
 

@@ -213,6 +213,11 @@ impl Node {
                 neighbors.choose(&mut services.rng).or_else(|| members.choose(&mut services.rng)),
             );
         }
+        // The leader of shard 0 has not answered, so another shard must confirm the map.
+        if is_report_tick && self.replicas.is_empty() && services.get_time() >= self.contact_end {
+            let nodes = services.context.map.placement.iter().choose(&mut services.rng);
+            others.extend(nodes.into_iter().flatten());
+        }
         others.retain(|node| !self.raft_peers.contains(node));
         for &node in &others {
             services.send(node, Message::Health(Box::new(health.clone())));

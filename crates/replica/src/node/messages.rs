@@ -14,6 +14,9 @@ use crate::timing::TICK_INTERVAL;
 use crate::verifier::get_placement;
 use crate::{Lane, Packet};
 
+/// Longer than the interval of the reports that renew it.
+const CONTACT_DURATION: std::time::Duration = std::time::Duration::from_millis(1200);
+
 impl Node {
     pub(super) fn receive_packet(&mut self, peer: NodeId, packet: Packet) {
         let now = self.services.get_time();
@@ -70,6 +73,7 @@ impl Node {
             Message::FreeState(size) => {
                 services.context.peers.get_mut(peer).free_state = Some(size)
             }
+            Message::Contact => self.contact_end = services.get_time() + CONTACT_DURATION,
             Message::DataProbe { process_nonce, sent_at } => {
                 services.health.receive_probe(peer, process_nonce, sent_at)
             }
@@ -88,6 +92,15 @@ impl Node {
             self.broadcast(|| ShardInput::PeerRestart(peer));
         }
         self.send_map_if_needed(peer, health.map);
+        let context = &self.services.context;
+        if context.map.cluster_version >= crate::message::CONTACT_VERSION
+            && !self.raft_peers.contains(&peer)
+            && context.map.get_assigned_shards(peer).next().is_none()
+            && !context.node_map.is_needed_by(health.map)
+            && self.replicas.values().any(ExecutorSlot::is_ready)
+        {
+            self.services.send(peer, Message::Contact);
+        }
         self.services.health.receive_health(peer, &health, self.process_nonce, now);
         self.services.context.peers.record_health(peer, health, now);
     }
@@ -144,6 +157,7 @@ impl Node {
             }
             RoutedMessage::Report(report) => self.receive_report(report),
             RoutedMessage::ReportReceived => {
+                self.contact_end = self.services.get_time() + CONTACT_DURATION;
                 self.services.context.router.record_answer(CLUSTER_MAP_SHARD)
             }
             RoutedMessage::PathProbe { origin, first_hop } => {

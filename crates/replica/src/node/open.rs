@@ -227,6 +227,7 @@ impl Node {
             deadline: None,
             next_silence_check: None,
             next_data_probe: Duration::ZERO,
+            contact_end: Duration::ZERO,
             is_measuring_disk: false,
             fatal_error: None,
         };

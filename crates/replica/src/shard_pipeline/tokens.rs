@@ -4,6 +4,7 @@
 //! that revokes a token, no leader of the shard can therefore accept it, whatever its node knows.
 
 mod admin_log;
+mod audit_limit;
 
 use std::mem;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use bursa_protocol::{
     Response, RunAction, Scope,
 };
 
+use self::audit_limit::AuditLimit;
 use super::{PipelineContext, ShardPipeline, push_bounded};
 use crate::map_update::{is_allowed_on_old_state, is_allowed_while_copying};
 
@@ -31,6 +33,7 @@ pub struct TokenState {
     /// The version of the last map that was proposed, and of the last whose tokens were compared.
     proposed_version: u64,
     compared_version: u64,
+    audit_limit: AuditLimit,
 }
 
 /// An `Operation::ConfirmRevocation` that waits for its answer.
@@ -70,8 +73,16 @@ impl ShardPipeline {
                 push_bounded(&mut self.tokens.deferred, (id, caller, operation), HELD_REQUESTS_MAX);
             return result.unwrap_or_else(|error| context.output.fail_request(id, error));
         }
-        if let Err(error) = self.authorize_caller(&caller, &operation, context) {
-            return context.output.fail_request(id, error);
+        let scope = match self.authorize_caller(&caller, &operation, context) {
+            Ok(scope) => scope,
+            Err(error) => return context.output.fail_request(id, error),
+        };
+        if let Operation::Ledger(LedgerOperation::Audit { epoch }) = &mut operation
+            && scope != Scope::Admin
+        {
+            let (current_epoch, now) =
+                (context.machine.ledger.get_audit_epoch(), context.node.get_time());
+            *epoch = self.tokens.audit_limit.limit_epoch(*epoch, current_epoch, now);
         }
         if let Operation::Ledger(LedgerOperation::PayrollRun(request)) = &mut operation
             && let RunAction::Start(start) = &mut request.action
@@ -85,15 +96,18 @@ impl ShardPipeline {
         self.submit_operation(id, operation, context);
     }
 
+    /// Returns the scope of the caller's token.
     fn authorize_caller(
         &self,
         caller: &Caller,
         operation: &Operation,
         context: &PipelineContext,
-    ) -> Result<(), RequestError> {
+    ) -> Result<Scope, RequestError> {
         let (token, map) =
             (context.node.authenticate_caller(context.machine, caller)?, context.get_map());
-        token.authorize_operation(operation)?;
+        token.authorize_operation(operation).inspect_err(|error| {
+            token.log_refusal(error, format_args!("a request to shard {}", self.shard))
+        })?;
         if let Operation::UpdateClusterMap(update) = operation
             && self.shard == CLUSTER_MAP_SHARD
         {
@@ -113,11 +127,11 @@ impl ShardPipeline {
             }
         }
         if token.scope.includes(Scope::Mint)
-            && let Some(action) = admin_log::describe_admin_action(operation, map)
+            && let Some(action) = admin_log::describe_admin_action(operation, token.scope, map)
         {
             tracing::info!(token = token.name, shard = self.shard, action, "admin action");
         }
-        Ok(())
+        Ok(token.scope)
     }
 
     pub fn poll_tokens(&mut self, context: &mut PipelineContext) {

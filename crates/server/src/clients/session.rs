@@ -151,6 +151,14 @@ impl Sessions {
         principal: Principal,
         memory: Arc<ConnectionMemory>,
     ) -> (Session, mpsc::UnboundedReceiver<Reply>) {
+        // Clients refresh the map unasked, so its reads from this node are logged only here.
+        if let Principal::Token(digest) = principal
+            && let Some(token) = self.map.borrow().find_token(&digest)
+            && token.scope == Scope::Admin
+        {
+            let action = "connect, and read the cluster map with its tokens";
+            tracing::info!(token = token.name, action, "admin action");
+        }
         let (replies, receiver) = mpsc::unbounded_channel();
         let session = Session {
             sessions: Arc::clone(self),
@@ -163,19 +171,17 @@ impl Sessions {
         (session, receiver)
     }
 
-    fn dispatch_request(&self, request: QueuedRequest) {
-        match request.request {
-            Request::Delegate(query) => self.spawn_query(query, request.responder),
-            _ => self.inbox.push_request(request),
-        }
-    }
-
     /// The permit of `responder` bounds the number of these tasks.
-    fn spawn_query(&self, query: Query, responder: Responder) {
-        let Some(gateway) = self.gateway.get().cloned() else {
+    fn spawn_query(&self, query: Query, principal: Principal, responder: Responder) {
+        let Some(mut gateway) = self.gateway.get().cloned() else {
             let error = RequestError::Unavailable("the node is starting".into());
             return responder.send_last(Response::Failed(error));
         };
+        // An audit raises the shard's epoch, which the shard limits by the caller's scope.
+        if let (Query::Audit { .. }, Principal::Token(token_digest)) = (&query, principal) {
+            let map_version = self.map.borrow().version;
+            gateway = gateway.with_caller(Caller { token_digest, map_version, connection_id: 0 });
+        }
         tokio::spawn(async move {
             responder.send_last(match gateway.run_query(query).await {
                 Ok(response) => response,
@@ -314,13 +320,16 @@ impl Session {
         if let Some(updates) = shed {
             responder.send_shed_updates(updates);
         }
+        if let Request::Delegate(query) = request {
+            return self.sessions.spawn_query(query, self.principal, responder);
+        }
         let mut request = QueuedRequest { request, cost, responder };
         if !is_large {
-            return self.sessions.dispatch_request(request);
+            return self.sessions.inbox.push_request(request);
         }
         if let Some(reservation) = memory.try_reserve(MemoryClass::Page, cost.page_bytes) {
             request.responder.permit.reservation.merge(reservation);
-            return self.sessions.dispatch_request(request);
+            return self.sessions.inbox.push_request(request);
         }
         // The connection's other requests do not wait with this one.
         let sessions = Arc::clone(&self.sessions);
@@ -333,7 +342,7 @@ impl Session {
                 return request.responder.send_last(OVERLOADED);
             };
             request.responder.permit.reservation.merge(reservation);
-            sessions.dispatch_request(request);
+            sessions.inbox.push_request(request);
         });
     }
 
@@ -377,7 +386,8 @@ impl Session {
                 map.authenticate_caller(&Caller { token_digest, map_version, connection_id: 0 })?
             }
         };
-        token.authorize_request(&request)?;
+        (token.authorize_request(&request))
+            .inspect_err(|error| token.log_refusal(error, "a request of the binary protocol"))?;
         if let Some(action) = describe_admin_request(&request) {
             tracing::info!(token = token.name, action, "admin action");
         }

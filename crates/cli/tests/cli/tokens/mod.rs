@@ -1,5 +1,6 @@
 //! Revocation, scopes and certificates on real node processes.
 
+mod account_data;
 mod one_map;
 
 use crate::http::current_version::send_with_version;

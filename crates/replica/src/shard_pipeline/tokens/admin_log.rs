@@ -4,13 +4,21 @@ use std::collections::BTreeMap;
 
 use bursa_protocol::{
     CloseRequest, ClusterMap, DebitLimits, LedgerOperation, Operation, PayrollAction, RunAction,
-    Settings, Transfer, expand_legs, format_account, is_system_account,
+    Scope, Settings, Transfer, expand_legs, format_account, is_system_account,
 };
 
-pub fn describe_admin_action(operation: &Operation, current_map: &ClusterMap) -> Option<String> {
+pub fn describe_admin_action(
+    operation: &Operation,
+    scope: Scope,
+    current_map: &ClusterMap,
+) -> Option<String> {
     let operation = match operation {
         Operation::Ledger(operation) => operation,
         Operation::UpdateClusterMap(map) => return Some(describe_map_update(current_map, map)),
+        Operation::GetClusterMap if scope == Scope::Admin => {
+            return Some("read the cluster map with its tokens".into());
+        }
+        Operation::ConfirmRevocation { .. } => return Some("confirm a revocation".into()),
         _ => return None,
     };
     match *operation {

@@ -1,0 +1,46 @@
+//! Limits how fast tokens without the `admin` scope raise a shard's audit epoch. Each raise replaces
+//! the shard's capture, and the other shards must follow it before an audit or a backup completes.
+
+use std::time::Duration;
+
+const STEP_MAX: u64 = 1 << 24;
+
+/// Several times the duration of an audit, so that most end between two raises.
+const RAISE_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct AuditLimit {
+    /// The highest epoch that was allowed, whose entry may not have been applied yet.
+    allowed_epoch: u64,
+    next_raise: Duration,
+}
+
+impl AuditLimit {
+    /// Returns `epoch`, or else 0, which raises nothing and has no capture. The auditor then retries.
+    pub fn limit_epoch(&mut self, epoch: u64, current_epoch: u64, now: Duration) -> u64 {
+        if epoch <= current_epoch.max(self.allowed_epoch) {
+            return epoch;
+        }
+        if now < self.next_raise || epoch - current_epoch > STEP_MAX {
+            return 0;
+        }
+        (self.allowed_epoch, self.next_raise) = (epoch, now + RAISE_INTERVAL);
+        epoch
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_bounded_raise_is_allowed_per_interval_and_shared_by_its_auditors() {
+        let (mut limit, start) = (AuditLimit::default(), Duration::ZERO);
+        assert_eq!(limit.limit_epoch(STEP_MAX + 6, 5, start), 0);
+        assert_eq!(limit.limit_epoch(6, 5, start), 6);
+        assert_eq!(limit.limit_epoch(6, 5, start), 6);
+        assert_eq!(limit.limit_epoch(7, 6, start), 0);
+        assert_eq!(limit.limit_epoch(9, 9, start), 9);
+        assert_eq!(limit.limit_epoch(10, 9, start + RAISE_INTERVAL), 10);
+    }
+}
