@@ -48,11 +48,7 @@ impl<Flow: Eq + Hash, Item> FairQueue<Flow, Item> {
     }
 
     pub fn pop_item(&mut self) -> Option<Item> {
-        self.pop_item_if(|_| true)
-    }
-
-    pub fn pop_item_if(&mut self, predicate: impl FnOnce(&Item) -> bool) -> Option<Item> {
-        let first = self.items.first_entry().filter(|first| predicate(first.get()))?;
+        let first = self.items.first_entry()?;
         self.virtual_time = first.key().0;
         Some(first.remove())
     }

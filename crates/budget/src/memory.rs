@@ -1,47 +1,59 @@
-//! Accounts for the memory that requests and responses hold, by connection.
-//!
-//! The more a connection holds, the more of the budget it must leave free. However many heavy
-//! connections there are, a light one therefore finds room without waiting.
+//! Charges the memory that requests and responses hold to their connection and their token, and to
+//! their shard while that is stalled. A [`Pool`] decides whether there is room.
 
+use std::collections::BTreeMap;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use foldhash::HashSet;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::{FairQueue, StallTimer, TurnState};
+use crate::pool::Pool;
+use crate::{StallTimer, TurnState};
 
-/// A connection leaves this many times its own bytes free, up to a quarter of the capacity.
-const HEADROOM_FACTOR: usize = 64;
+/// The capacity of [`MemoryClass::Payroll`].
+pub const PAYROLL_JOB_BYTES: usize = 1280 << 20;
+
+/// The task and the state of a request that has no reservation of its own.
+pub const OPEN_REQUEST_BYTES: usize = 4 << 10;
+
+/// The client of a connection without a token, and of a node's own requests.
+pub const ANONYMOUS_CLIENT: u64 = 0;
 
 const WAITERS_PER_CONNECTION_MAX: usize = 256;
-
-const ANONYMOUS_CLIENT: u64 = 0;
+const WAITERS_PER_TOKEN_MAX: usize = 4096;
 
 const CLASS_COUNT: usize = MemoryClass::ALL.len();
 
 pub struct MemoryBudget {
-    /// Indexed by `MemoryClass`.
-    capacity_bytes: [usize; CLASS_COUNT],
     connection_count: AtomicU64,
     state: Mutex<BudgetState>,
 }
 
-#[derive(Default)]
+/// The arrays are indexed by `MemoryClass`.
 struct BudgetState {
-    /// Indexed by `MemoryClass`.
-    used_bytes: [usize; CLASS_COUNT],
-    /// Indexed by `MemoryClass`. The flows are clients.
-    waiters: [FairQueue<u64, Waiter>; CLASS_COUNT],
-    has_refused: bool,
+    pools: [Pool; CLASS_COUNT],
+    /// By client, and then by arrival. No queue is empty.
+    waiters: [BTreeMap<u64, BTreeMap<u64, Waiter>>; CLASS_COUNT],
+    arrival_count: u64,
 }
 
 struct Waiter {
     connection: Arc<ConnectionMemory>,
     bytes: usize,
     sender: oneshot::Sender<Reservation>,
+}
+
+/// Removes a waiter from its queue when dropped.
+struct QueueEntry<'a> {
+    budget: &'a MemoryBudget,
+    class: MemoryClass,
+    client: u64,
+    arrival: u64,
 }
 
 /// Each class has its own capacity, so that readers and writers cannot starve each other.
@@ -52,16 +64,34 @@ pub enum MemoryClass {
     Page,
     /// Transfers that a shard has admitted, until their last result is sent.
     Transfer,
+    /// The open streams of HTTP/2 connections.
+    Stream,
+    /// The checks and the commit of a payroll.
+    Payroll,
 }
 
-/// One connection's share of a budget.
-pub struct ConnectionMemory {
+/// Reserves memory of a budget for the requests of one connection.
+pub struct ConnectionMemory(Handle);
+
+enum Handle {
+    /// Charges the token that the connection has presented last.
+    Connection(ConnectionState),
+    Token {
+        client: u64,
+        connection: Arc<ConnectionMemory>,
+    },
+}
+
+pub struct ConnectionState {
     id: u64,
     budget: Arc<MemoryBudget>,
     /// Written under the budget's lock.
     held_bytes: AtomicUsize,
     waiter_slots: Semaphore,
-    client: AtomicU64,
+    last_client: AtomicU64,
+    has_several_clients: AtomicBool,
+    /// Its requests share one window, so the unread body of one would block those of the others.
+    pub is_multiplexed: AtomicBool,
     pub turns: TurnState,
     pub upload: StallTimer,
     pub download: StallTimer,
@@ -70,107 +100,185 @@ pub struct ConnectionMemory {
 /// Returns its bytes to the budget when dropped.
 pub struct Reservation {
     connection: Arc<ConnectionMemory>,
+    client: u64,
     /// Indexed by `MemoryClass`.
     bytes: [usize; CLASS_COUNT],
 }
 
+/// Counts a request's memory toward the share of a stalled shard, until it is dropped.
+pub struct StallCharge {
+    budget: Arc<MemoryBudget>,
+    class: MemoryClass,
+    shard: u32,
+    bytes: usize,
+}
+
+/// Returns the key by which budgets and queues know a token. It is odd, unlike [`ANONYMOUS_CLIENT`].
+pub fn get_client_key(token_digest: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(*token_digest.first_chunk().expect("a digest has more than 8 bytes")) | 1
+}
+
 impl MemoryClass {
-    const ALL: [Self; 3] = [Self::Request, Self::Page, Self::Transfer];
+    const ALL: [Self; 5] = [Self::Request, Self::Page, Self::Transfer, Self::Stream, Self::Payroll];
 
     /// A request that waits holds part of its memory already, so a short timeout ends deadlocks.
     fn get_wait_timeout(self) -> Duration {
-        Duration::from_secs(if self == Self::Page { 30 } else { 3 })
+        Duration::from_secs(if matches!(self, Self::Page | Self::Payroll) { 30 } else { 3 })
     }
 }
 
 impl MemoryBudget {
-    /// Gives each class `capacity_bytes`.
+    /// Gives `capacity_bytes` to each class but that of payrolls.
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         Self::with_transfer_capacity(capacity_bytes, capacity_bytes)
     }
 
     pub fn with_transfer_capacity(capacity_bytes: usize, transfer_bytes: usize) -> Arc<Self> {
-        Arc::new(Self {
-            capacity_bytes: [capacity_bytes, capacity_bytes, transfer_bytes],
-            connection_count: AtomicU64::new(0),
-            state: Mutex::default(),
-        })
+        let pools = MemoryClass::ALL.map(|class| {
+            Pool::new(match class {
+                MemoryClass::Transfer => transfer_bytes,
+                MemoryClass::Payroll => PAYROLL_JOB_BYTES,
+                _ => capacity_bytes,
+            })
+        });
+        let state = BudgetState { pools, waiters: Default::default(), arrival_count: 0 };
+        Arc::new(Self { connection_count: AtomicU64::new(0), state: Mutex::new(state) })
     }
 
     pub fn add_connection(self: &Arc<Self>) -> Arc<ConnectionMemory> {
-        Arc::new(ConnectionMemory {
+        Arc::new(ConnectionMemory(Handle::Connection(ConnectionState {
             id: self.connection_count.fetch_add(1, Relaxed),
             budget: Arc::clone(self),
             held_bytes: AtomicUsize::new(0),
             waiter_slots: Semaphore::new(WAITERS_PER_CONNECTION_MAX),
-            client: AtomicU64::new(ANONYMOUS_CLIENT),
+            last_client: AtomicU64::new(ANONYMOUS_CLIENT),
+            has_several_clients: AtomicBool::new(false),
+            is_multiplexed: AtomicBool::new(false),
             turns: TurnState::default(),
             upload: StallTimer::default(),
             download: StallTimer::default(),
-        })
+        })))
     }
 
-    /// Returns whether a reservation is waiting, or one was refused since the last call.
-    pub fn take_shortage(&self) -> bool {
-        let mut state = self.state.lock();
-        let has_waiters = state.waiters.iter().any(|queue| !queue.is_empty());
-        let is_short = std::mem::take(&mut state.has_refused) || has_waiters;
-        self.serve_waiters(state);
-        is_short
+    /// Returns the clients that hold at least as much of a class as one that waits for it, or that was
+    /// refused since the last call. So a token that has reached its own share harms no lighter one.
+    pub fn take_heavy_clients(&self) -> HashSet<u64> {
+        let BudgetState { pools, waiters, .. } = &mut *self.state.lock();
+        for (pool, queues) in pools.iter_mut().zip(waiters) {
+            queues.keys().for_each(|&client| pool.record_shortage(client));
+        }
+        pools.iter_mut().flat_map(Pool::take_heavy_tokens).collect()
+    }
+
+    /// For a request of `client` that holds `bytes` of `class`. Returns `None` if `shard` has its share
+    /// already. The request must then stop waiting, so that its memory is free for the other shards.
+    pub fn charge_stall(
+        self: &Arc<Self>,
+        client: u64,
+        shard: u32,
+        (class, bytes): (MemoryClass, usize),
+    ) -> Option<StallCharge> {
+        let has_room =
+            self.state.lock().pools[class as usize].try_add_stalled_bytes(client, shard, bytes);
+        has_room.then(|| StallCharge { budget: Arc::clone(self), class, shard, bytes })
+    }
+}
+
+impl BudgetState {
+    /// Serves the client that holds least first, and the waiters of one client in order.
+    fn serve_waiters(mut state: MutexGuard<Self>) {
+        let mut grants = Vec::new();
+        for class in MemoryClass::ALL {
+            while let Some((client, arrival)) = state.find_next_waiter(class) {
+                let waiter = state.remove_waiter(class, client, arrival).expect("it was found");
+                let reservation =
+                    waiter.connection.take_bytes(&mut state, client, class, waiter.bytes);
+                grants.push((waiter.sender, reservation));
+            }
+        }
+        // A reservation that nobody receives is dropped, which takes the lock.
+        drop(state);
+        for (sender, reservation) in grants {
+            drop(sender.send(reservation));
+        }
     }
 
     fn has_room(
         &self,
         class: MemoryClass,
-        used_bytes: usize,
-        held_bytes: usize,
+        client: u64,
+        connection: &ConnectionState,
         bytes: usize,
     ) -> bool {
-        let capacity_bytes = self.capacity_bytes[class as usize];
-        let headroom = (capacity_bytes / 4).min(HEADROOM_FACTOR * (held_bytes + bytes));
-        used_bytes + bytes + headroom <= capacity_bytes
+        let pool = &self.pools[class as usize];
+        // One job can need most of the capacity, which another token's small jobs would never leave free.
+        let is_lighter = |&other: &u64| pool.get_token_bytes(other) < pool.get_token_bytes(client);
+        pool.has_room(client, connection.get_held_bytes(), bytes)
+            && !(class == MemoryClass::Payroll
+                && self.waiters[class as usize].keys().any(is_lighter))
     }
 
-    fn serve_waiters(&self, mut state: MutexGuard<BudgetState>) {
-        let BudgetState { used_bytes, waiters, .. } = &mut *state;
-        let mut grants = Vec::new();
-        for class in MemoryClass::ALL {
-            while let Some(waiter) = waiters[class as usize].pop_item_if(|waiter| {
-                let held_bytes = waiter.connection.get_held_bytes();
-                waiter.sender.is_closed()
-                    || self.has_room(class, used_bytes[class as usize], held_bytes, waiter.bytes)
-            }) {
-                if !waiter.sender.is_closed() {
-                    grants.push((
-                        waiter.connection.take_bytes(used_bytes, class, waiter.bytes),
-                        waiter,
-                    ));
-                }
-            }
+    fn find_next_waiter(&self, class: MemoryClass) -> Option<(u64, u64)> {
+        let pool = &self.pools[class as usize];
+        let candidates = self.waiters[class as usize].iter().filter_map(|(&client, queue)| {
+            let (&arrival, Waiter { connection, bytes, .. }) = queue.first_key_value()?;
+            self.has_room(class, client, connection, *bytes).then_some((client, arrival))
+        });
+        candidates.min_by_key(|&(client, arrival)| (pool.get_token_bytes(client), arrival))
+    }
+
+    fn remove_waiter(&mut self, class: MemoryClass, client: u64, arrival: u64) -> Option<Waiter> {
+        let queues = &mut self.waiters[class as usize];
+        let queue = queues.get_mut(&client)?;
+        let waiter = queue.remove(&arrival);
+        if queue.is_empty() {
+            queues.remove(&client);
         }
-        // A reservation that nobody receives is dropped, which takes the lock.
-        drop(state);
-        for (reservation, waiter) in grants {
-            drop(waiter.sender.send(reservation));
+        waiter
+    }
+}
+
+impl Drop for QueueEntry<'_> {
+    fn drop(&mut self) {
+        let mut state = self.budget.state.lock();
+        if state.remove_waiter(self.class, self.client, self.arrival).is_some() {
+            BudgetState::serve_waiters(state);
         }
     }
 }
 
-impl ConnectionMemory {
+impl Drop for StallCharge {
+    fn drop(&mut self) {
+        let pool = &mut self.budget.state.lock().pools[self.class as usize];
+        pool.remove_stalled_bytes(self.shard, self.bytes);
+    }
+}
+
+impl Deref for ConnectionMemory {
+    type Target = ConnectionState;
+
+    fn deref(&self) -> &ConnectionState {
+        match &self.0 {
+            Handle::Connection(state) => state,
+            Handle::Token { connection, .. } => connection,
+        }
+    }
+}
+
+impl ConnectionState {
     /// Unique within the budget.
     pub fn get_id(&self) -> u64 {
         self.id
     }
 
-    /// Records the token that the connection has presented. Waiters are served fairly by token.
+    /// Records the token that the connection has presented.
     pub fn set_client(&self, token_digest: &[u8; 32]) {
-        let prefix = token_digest.first_chunk().expect("a digest has more than 8 bytes");
-        self.client.store(u64::from_le_bytes(*prefix) | 1, Relaxed);
-    }
-
-    /// Returns `None` while the connection is anonymous.
-    pub fn get_client(&self) -> Option<u64> {
-        Some(self.client.load(Relaxed)).filter(|&client| client != ANONYMOUS_CLIENT)
+        let (client, last_client) = (get_client_key(token_digest), self.last_client.load(Relaxed));
+        if client != last_client {
+            let is_second = last_client != ANONYMOUS_CLIENT || self.get_held_bytes() > 0;
+            self.has_several_clients.fetch_or(is_second, Relaxed);
+            self.last_client.store(client, Relaxed);
+        }
     }
 
     pub fn get_held_bytes(&self) -> usize {
@@ -181,21 +289,48 @@ impl ConnectionMemory {
     pub fn is_stalled(&self) -> bool {
         self.get_held_bytes() > 0 && (self.upload.is_stalled() || self.download.is_stalled())
     }
+}
 
-    pub fn try_reserve(self: &Arc<Self>, class: MemoryClass, bytes: usize) -> Option<Reservation> {
-        let mut state = self.budget.state.lock();
-        let has_room = self.budget.has_room(
-            class,
-            state.used_bytes[class as usize],
-            self.get_held_bytes(),
-            bytes,
-        );
-        state.has_refused |= !has_room;
-        has_room.then(|| self.take_bytes(&mut state.used_bytes, class, bytes))
+impl ConnectionMemory {
+    /// Returns `None` while the connection is anonymous.
+    pub fn get_client(&self) -> Option<u64> {
+        Some(self.get_client_key()).filter(|&client| client != ANONYMOUS_CLIENT)
     }
 
-    /// Waits for room. Returns `None` after the timeout of `class`, or at once if the connection
-    /// has too many reservations waiting.
+    fn get_client_key(&self) -> u64 {
+        match &self.0 {
+            Handle::Connection(state) => state.last_client.load(Relaxed),
+            Handle::Token { client, .. } => *client,
+        }
+    }
+
+    /// Whether the connection is stalled, and may hold memory of one of `heavy_clients`.
+    pub fn is_evictable(&self, heavy_clients: &HashSet<u64>) -> bool {
+        self.is_stalled()
+            && (self.has_several_clients.load(Relaxed)
+                || heavy_clients.contains(&self.get_client_key()))
+    }
+
+    /// Returns a handle for one request, which keeps charging the current token. The connection of a
+    /// proxy presents other tokens while the request is open.
+    pub fn bind_client(self: Arc<Self>) -> Arc<Self> {
+        if !self.has_several_clients.load(Relaxed) {
+            return self;
+        }
+        Arc::new(Self(Handle::Token { client: self.get_client_key(), connection: self }))
+    }
+
+    pub fn try_reserve(self: &Arc<Self>, class: MemoryClass, bytes: usize) -> Option<Reservation> {
+        let (client, mut state) = (self.get_client_key(), self.budget.state.lock());
+        if !state.has_room(class, client, self, bytes) {
+            state.pools[class as usize].record_shortage(client);
+            return None;
+        }
+        Some(self.take_bytes(&mut state, client, class, bytes))
+    }
+
+    /// Waits for room. Returns `None` after the timeout of `class`, or at once if the connection or its
+    /// token has too many reservations waiting.
     pub async fn reserve(
         self: &Arc<Self>,
         class: MemoryClass,
@@ -206,34 +341,44 @@ impl ConnectionMemory {
         }
         let _slot = self.waiter_slots.try_acquire().ok()?;
         let (sender, receiver) = oneshot::channel();
-        {
-            let waiter = Waiter { connection: Arc::clone(self), bytes, sender };
-            let mut state = self.budget.state.lock();
-            state.waiters[class as usize].push_item(
-                self.client.load(Relaxed),
-                bytes as u64,
-                waiter,
-            );
-            self.budget.serve_waiters(state);
-        }
+        let _entry =
+            self.add_waiter(class, Waiter { connection: Arc::clone(self), bytes, sender })?;
         tokio::time::timeout(class.get_wait_timeout(), receiver).await.ok()?.ok()
+    }
+
+    fn add_waiter(&self, class: MemoryClass, waiter: Waiter) -> Option<QueueEntry<'_>> {
+        let (client, mut state) = (self.get_client_key(), self.budget.state.lock());
+        state.arrival_count += 1;
+        let arrival = state.arrival_count;
+        let queue = state.waiters[class as usize].entry(client).or_default();
+        if queue.len() == WAITERS_PER_TOKEN_MAX {
+            return None;
+        }
+        queue.insert(arrival, waiter);
+        BudgetState::serve_waiters(state);
+        Some(QueueEntry { budget: &self.budget, class, client, arrival })
     }
 
     /// Accounts for a request's memory that is allocated already, even beyond the capacity.
     pub fn force_reserve(self: &Arc<Self>, bytes: usize) -> Reservation {
-        self.take_bytes(&mut self.budget.state.lock().used_bytes, MemoryClass::Request, bytes)
+        let mut reservation = self.create_reservation(self.get_client_key());
+        reservation.resize(bytes);
+        reservation
+    }
+
+    fn create_reservation(self: &Arc<Self>, client: u64) -> Reservation {
+        Reservation { connection: Arc::clone(self), client, bytes: [0; CLASS_COUNT] }
     }
 
     fn take_bytes(
         self: &Arc<Self>,
-        used_bytes: &mut [usize; CLASS_COUNT],
+        state: &mut BudgetState,
+        client: u64,
         class: MemoryClass,
         bytes: usize,
     ) -> Reservation {
-        let mut reservation = Reservation { connection: Arc::clone(self), bytes: [0; CLASS_COUNT] };
-        reservation.bytes[class as usize] = bytes;
-        used_bytes[class as usize] += bytes;
-        self.held_bytes.fetch_add(bytes, Relaxed);
+        let mut reservation = self.create_reservation(client);
+        reservation.add_bytes(state, class as usize, bytes);
         reservation
     }
 }
@@ -249,9 +394,16 @@ impl Reservation {
 
     /// `other` must belong to the same connection.
     pub fn merge(&mut self, mut other: Self) {
-        assert!(Arc::ptr_eq(&self.connection, &other.connection), "other has another connection");
-        let added_bytes = std::mem::take(&mut other.bytes);
-        self.bytes = std::array::from_fn(|class| self.bytes[class] + added_bytes[class]);
+        assert_eq!(self.connection.id, other.connection.id, "other has another connection");
+        if self.client == other.client {
+            let added_bytes = std::mem::take(&mut other.bytes);
+            self.bytes = std::array::from_fn(|class| self.bytes[class] + added_bytes[class]);
+        } else {
+            // The connection has presented its second token in between.
+            let mut state = other.connection.budget.state.lock();
+            (0..CLASS_COUNT)
+                .for_each(|class| self.add_bytes(&mut state, class, other.bytes[class]));
+        }
     }
 
     /// Moves up to `bytes` into a new reservation, those of the request first.
@@ -261,7 +413,7 @@ impl Reservation {
             (*class_bytes, bytes) = (*class_bytes - moved_bytes, bytes - moved_bytes);
             moved_bytes
         });
-        Self { connection: Arc::clone(&self.connection), bytes: moved_bytes }
+        Self { connection: Arc::clone(&self.connection), client: self.client, bytes: moved_bytes }
     }
 
     /// Replaces an estimate with the size that is really allocated, even beyond the capacity.
@@ -271,94 +423,29 @@ impl Reservation {
         };
         let has_page = self.bytes[MemoryClass::Page as usize] > 0;
         let class = if has_page { MemoryClass::Page } else { MemoryClass::Request };
-        let added = self.connection.take_bytes(
-            &mut self.connection.budget.state.lock().used_bytes,
-            class,
-            added_bytes,
-        );
-        self.merge(added);
+        let connection = Arc::clone(&self.connection);
+        self.add_bytes(&mut connection.budget.state.lock(), class as usize, added_bytes);
+    }
+
+    fn add_bytes(&mut self, state: &mut BudgetState, class_index: usize, bytes: usize) {
+        state.pools[class_index].add_bytes(self.client, bytes);
+        self.connection.held_bytes.fetch_add(bytes, Relaxed);
+        self.bytes[class_index] += bytes;
     }
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
         if self.get_bytes() > 0 {
-            let budget = &self.connection.budget;
-            let mut state = budget.state.lock();
-            state.used_bytes =
-                std::array::from_fn(|class| state.used_bytes[class] - self.bytes[class]);
+            let mut state = self.connection.budget.state.lock();
+            for (pool, bytes) in state.pools.iter_mut().zip(self.bytes) {
+                pool.remove_bytes(self.client, bytes);
+            }
             self.connection.held_bytes.fetch_sub(self.get_bytes(), Relaxed);
-            budget.serve_waiters(state);
+            BudgetState::serve_waiters(state);
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use futures::{FutureExt, poll};
-
-    use super::MemoryClass::{Page, Request};
-    use super::*;
-
-    const MIB: usize = 1 << 20;
-
-    /// Reserves `bytes` on one new connection after another, until one is refused.
-    fn fill_budget(
-        budget: &Arc<MemoryBudget>,
-        class: MemoryClass,
-        bytes: usize,
-    ) -> Vec<Reservation> {
-        std::iter::from_fn(|| budget.add_connection().try_reserve(class, bytes)).collect()
-    }
-
-    #[test]
-    fn transfers_have_their_own_capacity() {
-        let budget = MemoryBudget::with_transfer_capacity(64 * MIB, 256 * MIB);
-        let reservations = MemoryClass::ALL.map(|class| fill_budget(&budget, class, 4 * MIB));
-        assert_eq!(reservations.each_ref().map(Vec::len), [12, 12, 48]);
-    }
-
-    #[test]
-    fn large_reservations_leave_room_for_small_ones_and_for_the_other_class() {
-        let budget = MemoryBudget::new(256 * MIB);
-        let steps = [(Page, 16 * MIB), (Page, MIB / 2), (Request, 4 * MIB), (Request, MIB / 4)];
-        let reservations = steps.map(|(class, bytes)| fill_budget(&budget, class, bytes));
-        assert_eq!(reservations.each_ref().map(Vec::len), [12, 64, 48, 192]);
-        assert!(budget.add_connection().try_reserve(Request, 1024).is_some());
-        assert_eq!([budget.take_shortage(), budget.take_shortage()], [true, false]);
-        drop(reservations);
-        assert_eq!(budget.state.lock().used_bytes, [0; CLASS_COUNT]);
-    }
-
-    #[test]
-    fn a_reservation_follows_the_real_size() {
-        let connection = MemoryBudget::new(MIB).add_connection();
-        let mut reservation = connection.try_reserve(Request, 1000).unwrap();
-        for bytes in [10, 2 * MIB, 0, 500] {
-            reservation.resize(bytes);
-            assert_eq!(connection.get_held_bytes(), bytes);
-        }
-        drop(reservation.split_off(200));
-        assert_eq!((reservation.get_bytes(), connection.get_held_bytes()), (300, 300));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn another_token_overtakes_the_waiters_of_a_heavy_one() {
-        let budget = MemoryBudget::new(256 * MIB);
-        let mut held = fill_budget(&budget, Page, 16 * MIB);
-        let mut waiters = [2, 2, 2, 2, 4].map(|token| {
-            let connection = budget.add_connection();
-            connection.set_client(&[token; 32]);
-            async move { connection.reserve(Page, 16 * MIB).await }.boxed()
-        });
-        for waiter in &mut waiters {
-            assert!(poll!(waiter).is_pending());
-        }
-        held.truncate(held.len() - 2);
-        let mut granted = Vec::new();
-        for waiter in waiters.into_iter().rev() {
-            granted.push(waiter.await);
-        }
-        assert_eq!(Vec::from_iter(granted.iter().map(Option::is_some))[..3], [true, false, false]);
-    }
-}
+mod tests;

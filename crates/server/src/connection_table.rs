@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use bursa_budget::{ConnectionMemory, MemoryBudget};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
@@ -98,13 +98,15 @@ impl ConnectionTable {
         slot
     }
 
-    /// While any of `budgets` is short of memory, closes the connections that are stalled.
+    /// While any of `budgets` is short of memory, closes the stalled connections of its heavy clients.
     pub async fn evict_stalled_connections(&self, budgets: &[Arc<MemoryBudget>]) {
         loop {
             tokio::time::sleep(STALL_CHECK_INTERVAL).await;
-            if budgets.iter().filter(|budget| budget.take_shortage()).count() > 0 {
+            let clients = HashSet::from_iter(budgets.iter().flat_map(|it| it.take_heavy_clients()));
+            if !clients.is_empty() {
                 let connections = self.connections.lock();
-                let stalled = connections.by_id.values().filter(|it| it.memory.lock().is_stalled());
+                let stalled =
+                    connections.by_id.values().filter(|it| it.memory.lock().is_evictable(&clients));
                 stalled.for_each(|connection| connection.eviction.cancel());
             }
         }
