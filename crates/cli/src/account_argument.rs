@@ -67,8 +67,7 @@ impl AccountArgument {
             Self::Id(id) => Some(id),
             Self::ExternalId(id) => client.resolve_external_ids(vec![id]).await?.pop().flatten(),
             Self::Member(group, external_id) => {
-                let key = AccountKey { group: Some(group), external_id };
-                client.find_account(key).await?.map(|account| account.id)
+                client.resolve_account(AccountKey { group: Some(group), external_id }).await?
             }
         })
     }

@@ -3,12 +3,15 @@
 use std::collections::BTreeMap;
 
 use bursa_protocol::{
-    Account, AccountGroup, AccountId, AccountKey, AssetId, CreatedAccount, FIRST_ASSET, NewAccount,
-    RequestError, get_asset, ops,
+    Account, AccountGroup, AccountId, AccountKey, AssetId, ClusterVersion, CreatedAccount,
+    FIRST_ASSET, NewAccount, RequestError, get_asset, ops,
 };
 
 use crate::client::check_length;
 use crate::{Client, ClientError, WriteLog};
+
+/// Before it, only a token that may read every account can resolve a key with a group.
+const RESOLVE_GROUP_ACCOUNT_VERSION: ClusterVersion = ClusterVersion(9);
 
 impl Client {
     /// Returns the account of each key, in order, and creates those that are missing. Fails with
@@ -100,6 +103,20 @@ impl Client {
             Some(group) => self.read_group(group, Some(external_id)).await?.pop(),
             None => self.find_accounts(vec![external_id]).await?.pop().flatten(),
         })
+    }
+
+    /// Like [`Self::find_account`], but returns only the id, which any token of a payer may learn.
+    pub async fn resolve_account(&self, key: AccountKey) -> Result<Option<AccountId>, ClientError> {
+        key.validate(self.get_shard_count()).map_err(ClientError::from_invalid_argument)?;
+        let AccountKey { group, external_id } = key.normalize();
+        let Some(group) = group else {
+            return Ok(self.resolve_external_ids(vec![external_id]).await?.pop().flatten());
+        };
+        if self.get_map().cluster_version < RESOLVE_GROUP_ACCOUNT_VERSION {
+            return Ok(self.read_group(group, Some(external_id)).await?.pop().map(|it| it.id));
+        }
+        let shard = group.get_shard(self.get_shard_count());
+        self.call(shard, ops::groups::ResolveGroupAccount { group, external_id }).await
     }
 
     async fn read_group(

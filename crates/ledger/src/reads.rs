@@ -35,6 +35,10 @@ impl Ledger {
             ResolveExternalIds { ref external_ids } => {
                 Response::ResolvedExternalIds(external_ids.iter().map(find_account).collect())
             }
+            ResolveGroupAccount { ref group, ref external_id } => {
+                let id = self.accounts.find_member(group.as_deref(), external_id);
+                Response::ResolvedExternalIds(vec![id])
+            }
             GetBalances { first_index, limit } => {
                 Response::Balances(self.get_balances(first_index as usize, limit as usize))
             }

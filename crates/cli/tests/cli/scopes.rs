@@ -265,6 +265,10 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         request: CloseRequest { account, sweep_to: 99, may_sweep_frozen },
         freeze_version: 0,
     };
+    let create_group_lookup = |name: &str| ResolveGroupAccount {
+        group: AccountGroup::Named(name.into()),
+        external_id: name.into(),
+    };
     let create_lookup = |name: &str| ResolveExternalIds { external_ids: vec![name.into()] };
     let mut cases = vec![
         (create_batch(OWN, OTHER), WRITE_OWN),
@@ -316,6 +320,9 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
             WRITE_ALL,
         ),
         (GetGroup { group: AccountGroup::House(0), external_id: None }, READ_ALL),
+        (create_group_lookup("own"), ANY_PAYER),
+        (create_group_lookup("other"), ".xxxx.x."),
+        (create_group_lookup("unknown"), ".xxxx.x."),
         (SetLimits { account: OWN, version: 0, limits: DebitLimits::default() }, ADMIN),
         (GetLimits { accounts: vec![OWN] }, READ_OWN),
         (GetLimits { accounts: vec![OWN, OTHER] }, READ_ALL),
@@ -803,4 +810,31 @@ fn a_limited_token_runs_the_wallet_operations_of_exactly_its_own_account() {
     let other = cluster.run_json(&format!("balance {OTHER}"), 0);
     assert_eq!((&other["balance"], &other["held"]), (&json!("10500"), &json!("200")));
     assert_eq!(cluster.get_balance(4), 10_000 + 100 + (10_500 - 100 - 200 - 200));
+}
+
+#[test]
+fn a_limited_token_names_a_grouped_account() {
+    let flags = "--shards 4 --accounts 8 --initial-balance 10000 --block-interval-ms 100";
+    let cluster = TestCluster::launch(TestDirectory::init_cluster(1, flags));
+    cluster.run_json("account create cash other --group ann", 0);
+    let config = cluster.directory.read_file("bursa-data/client.toml");
+    for (scope, command, code) in [
+        ("mint", "mint --to group:ann/@cash --amount 1", 0),
+        ("transfer --account 1", "transfer --from 1 --to group:ann/@cash --amount 1", 0),
+        ("transfer --account 1", "transfer --from 1 --to group:bob/@cash --amount 1", 1),
+        ("read --account group:ann/@cash", "balance group:ann/@cash", 0),
+        ("read --account group:ann/@cash", "balance group:ann/@other", 2),
+    ] {
+        let name = create_transfer_id().simple();
+        let created = cluster.run_json(&format!("token create t{name} --scope {scope}"), 0);
+        let token = created["token"].as_str().unwrap();
+        wait_until("the node knows the token", || {
+            call_route(&cluster, token, "GET /v1/cluster", &Value::Null).0 == 200
+        });
+        let admin_token = &cluster.nodes.get_client_config().token;
+        cluster.directory.write_file("app.toml", config.replace(admin_token, token));
+        cluster
+            .run_command(&format!("{command} --config app.toml --timeout 60s"))
+            .assert_code(code);
+    }
 }

@@ -158,10 +158,10 @@ pub fn validate(
             }
             check_batch(accounts.len())
         }
-        GetGroup { group, external_id } => {
+        GetGroup { group, .. } | ResolveGroupAccount { group, .. } => {
             group.validate(config.shard_count)?;
             check_owner("group", group, group.get_shard(config.shard_count))?;
-            Ok(if external_id.is_some() { 1 } else { 16 })
+            Ok(if matches!(operation, GetGroup { external_id: None, .. }) { 16 } else { 1 })
         }
         ResumePair { peer } if *peer == shard => Err(format!("peer {peer} is the shard itself")),
         ResumePair { peer } => check_range("peer", *peer as usize, 0..=last_shard).map(|_| 1),
@@ -265,6 +265,7 @@ impl Planner<'_, '_> {
             | LedgerOperation::GetLimits { .. }
             | LedgerOperation::ResolveAccounts { .. }
             | LedgerOperation::ResolveExternalIds { .. }
+            | LedgerOperation::ResolveGroupAccount { .. }
             | LedgerOperation::GetBalances { .. }
             | LedgerOperation::GetBlocks { .. } => Query::Read(operation),
             LedgerOperation::GetQuote { destination } => {

@@ -46,6 +46,17 @@ define_operations! {
                 ACCOUNT_BYTES + EXTERNAL_ID_BYTES,
             ),
         }
+
+        /// Like `GetGroup` for one `external_id`, but the answer has only the id.
+        ResolveGroupAccount { group: AccountGroup, external_id: String } = 121 {
+            since: 9,
+            is_write: false,
+            response: Option<AccountId> = Response::ResolvedExternalIds(ids) => {
+                ids.into_iter().next().flatten()
+            },
+            authorize: |token| token.require_payee_lookup(),
+            cost: RequestCost::for_list(1, 2 * EXTERNAL_ID_BYTES, ACCOUNT_BYTES),
+        }
     }
 
     history {
