@@ -39,6 +39,11 @@ pub struct NoOutcome(pub String, pub String);
 #[error("the recovery of shard {0} is unfinished, or its outcome unknown; repeat the command")]
 pub struct UnfinishedRecovery(pub ShardId);
 
+/// `set-archive` has failed after it has switched to the store at this URL.
+#[derive(Debug, thiserror::Error)]
+#[error("the move to {0} is unfinished; keep any former store, and repeat this command")]
+pub struct UnfinishedArchiveMove(pub String);
+
 /// A command has failed after it sent a write.
 #[derive(Debug, thiserror::Error)]
 #[error("the command may have taken effect, so repeat it only with the same ids")]
@@ -84,6 +89,7 @@ impl Exit {
         if error.is::<FailureAfterWrite>()
             || error.is::<NoOutcome>()
             || error.is::<UnfinishedRecovery>()
+            || error.is::<UnfinishedArchiveMove>()
         {
             return Self::Unknown;
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, bail, ensure};
+use anyhow::{Context as _, anyhow, bail, ensure};
 use bursa_archive::{StoreLocation, open_store};
 use bursa_backup::{UploadFailure, complete_archive_copy};
 use bursa_protocol::{
@@ -18,6 +18,7 @@ use uuid::Uuid;
 
 use super::{Refusal, fetch_overview};
 use crate::context::Context;
+use crate::exit::UnfinishedArchiveMove;
 use crate::overview::format_mebibytes;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -196,8 +197,9 @@ async fn move_archive(
             return Err(add_advice(error, advice));
         }
     }
+    let advise = |error| add_advice(error, "keep any former store, and repeat this command".into());
+    store.write_records(&config, false).await.map_err(advise)?;
     let finish_move = async {
-        store.write_records(&config, false).await?;
         let version = commit_archive_config(context, &config).await?;
         if is_old_store_lost {
             store.write_backup_records(&config).await?;
@@ -206,15 +208,18 @@ async fn move_archive(
         let late_bytes =
             store.complete_history(&source, ObjectCheck::Presence).await?.map_err(|error| {
                 Refusal(format!(
-                    "{url} is the archive, but is incomplete: {error}. Run `bursa cluster \
-                 repair-archive --all --from URL` with a backup"
+                    "{url} is the archive, but may be incomplete: {error}. If an object is missing, \
+                     run `bursa cluster repair-archive --all --from URL` with a backup"
                 ))
             })?;
         store.write_records(&config, true).await?;
         anyhow::Ok(copied_bytes + late_bytes)
     };
-    let advice = "keep any former store, and repeat this command";
-    finish_move.await.map_err(|error| add_advice(error, advice.into()))
+    finish_move.await.map_err(|error| match error.is::<Refusal>() && old.url != *url {
+        // A refusal would say that the former store is still the archive.
+        true => anyhow!("{error}").context(UnfinishedArchiveMove(url.clone())),
+        false => advise(error),
+    })
 }
 
 /// A refusal is printed without its causes, so it takes `advice` into its own text.

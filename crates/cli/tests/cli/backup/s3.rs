@@ -238,3 +238,19 @@ fn a_backup_command_exits_with_3_while_its_store_is_down() {
         run_command(&cluster.directory, &command).assert_code(3);
     }
 }
+
+#[test]
+fn a_failure_after_the_switch_of_stores_is_no_refusal() {
+    let (cluster, server) = (start_s3_cluster(), MockS3::start());
+    let [url, new_url] = ["a", "b"].map(|prefix| server.get_url(prefix));
+    cluster.run_command(&format!("cluster set-archive {url}")).assert_code(0);
+    server.copy_objects("a/markers/", "b/markers/");
+    server.set_faults(|method, name| {
+        (method == "PUT" && name.contains("/completions/")).then_some(Fault::EchoRequest(403))
+    });
+    let command = format!("cluster set-archive {new_url}");
+    cluster.run_command(&command).assert_code(4).assert_contains("error: the move to");
+    assert_eq!(fetch_archive_url(&cluster), new_url);
+    server.set_faults(|_, _| None);
+    cluster.run_command(&command).assert_code(0);
+}
