@@ -29,9 +29,10 @@ pub use operator::{Discovery, OperatorKey};
 pub use ports::find_free_base_port;
 pub use process::run_node;
 pub use setup::{
-    ADMIN_TOKEN_NAME, Authority, CaRotation, Host, InitOptions, NodeProvisioner, OpenNodeDisk,
-    RotationStep, TlsNames, Tuning, clear_node_removal, get_client_config_path, get_node_directory,
-    has_bootstrap_permit, has_bootstrap_record, holds_cluster, init_cluster, init_cluster_with,
-    record_removed_nodes, use_bootstrap_permit, write_tuning,
+    ADMIN_TOKEN_NAME, Authority, CaRotation, DirectoryLock, Host, InitOptions, NodeProvisioner,
+    OpenNodeDisk, RotationStep, TlsNames, Tuning, clear_node_removal, format_endpoint,
+    get_client_config_path, get_node_directory, has_bootstrap_permit, has_bootstrap_record,
+    holds_cluster, init_cluster, init_cluster_with, record_removed_nodes, use_bootstrap_permit,
+    write_tuning,
 };
 pub use usage::measure_process;

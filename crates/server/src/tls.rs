@@ -10,8 +10,10 @@ use bursa_client::create_crypto_provider;
 pub use bursa_client::identity::{get_server_name, verify_identity};
 use bursa_protocol::{CertificateStatus, NodeId};
 use parking_lot::RwLock;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
@@ -75,13 +77,30 @@ fn parse_authorities(credentials: &Credentials) -> anyhow::Result<Vec<Certificat
     Ok(certificates)
 }
 
-fn verify_chain(certificate_pem: &str, roots: Arc<RootCertStore>) -> anyhow::Result<()> {
+fn parse_chain(certificate_pem: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let chain = parse_certificates("node.pem", certificate_pem)?;
-    let chain = Vec::from_iter(chain.into_iter().map(|certificate| certificate.der));
-    let provider = Arc::new(create_crypto_provider());
+    Ok(chain.into_iter().map(|certificate| certificate.der).collect())
+}
+
+fn get_current_time() -> UnixTime {
+    WallClock(SystemTime::now).current_time().expect("the time is always known")
+}
+
+fn verify_client_chain(certificate_pem: &str, roots: Arc<RootCertStore>) -> anyhow::Result<()> {
+    let (chain, provider) = (parse_chain(certificate_pem)?, Arc::new(create_crypto_provider()));
     let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider).build()?;
-    let now = WallClock(SystemTime::now).current_time().expect("the time is always known");
-    Ok(verifier.verify_client_cert(&chain[0], &chain[1..], now).map(drop)?)
+    Ok(verifier.verify_client_cert(&chain[0], &chain[1..], get_current_time()).map(drop)?)
+}
+
+fn verify_server_chain(
+    certificate_pem: &str,
+    roots: Arc<RootCertStore>,
+    name: &ServerName,
+) -> anyhow::Result<()> {
+    let (chain, provider) = (parse_chain(certificate_pem)?, Arc::new(create_crypto_provider()));
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots, provider).build()?;
+    verifier.verify_server_cert(&chain[0], &chain[1..], name, &[], get_current_time())?;
+    Ok(())
 }
 
 /// Fails unless `ca.pem` is the CA of `cluster_id`, and has issued `node.pem`. The node could
@@ -92,16 +111,28 @@ pub fn verify_cluster(credentials: &Credentials, cluster_id: Uuid) -> anyhow::Re
         authorities.iter().all(|authority| authority.common_name == name),
         "ca.pem is not the CA of cluster {cluster_id}, which cluster.json names"
     );
-    verify_chain(&credentials.certificate_pem, create_root_store(&authorities)?)
+    verify_client_chain(&credentials.certificate_pem, create_root_store(&authorities)?)
         .context("ca.pem did not issue node.pem")
 }
 
-/// Fails unless a client that trusts only `root` accepts the node's chain now.
-pub fn verify_for_clients(certificate_pem: &str, root: &Certificate) -> anyhow::Result<()> {
-    let now = WallClock(SystemTime::now).current_time().expect("the time is always known");
-    let is_valid = root.expiry_unix_seconds > now.as_secs().cast_signed();
-    ensure!(is_valid, "the certificate of {:?} has expired", root.common_name);
-    verify_chain(certificate_pem, create_root_store([root])?)
+/// Fails unless `node` can start with `credentials`, and can open and accept peer connections.
+pub fn verify_as_peer(node: NodeId, credentials: &Credentials) -> anyhow::Result<()> {
+    Tls::new(node, credentials)?;
+    let roots = create_root_store(&parse_authorities(credentials)?)?;
+    verify_client_chain(&credentials.certificate_pem, Arc::clone(&roots))?;
+    verify_server_chain(&credentials.certificate_pem, roots, &get_server_name(node))
+}
+
+/// Fails unless a client that trusts only `root` accepts the chain now, under each of `names`.
+pub fn verify_as_server(
+    certificate_pem: &str,
+    root: &Certificate,
+    names: &[String],
+) -> anyhow::Result<()> {
+    let roots = create_root_store([root])?;
+    names.iter().try_for_each(|name| {
+        verify_server_chain(certificate_pem, Arc::clone(&roots), &name.as_str().try_into()?)
+    })
 }
 
 /// `node.key` has two keys during a rotation.

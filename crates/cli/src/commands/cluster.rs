@@ -132,6 +132,12 @@ enum Action {
 #[error("{0}")]
 struct Refusal(String);
 
+impl Refusal {
+    fn from_error(error: anyhow::Error) -> Self {
+        Self(format!("{error:#}"))
+    }
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let Arguments { action, client } = arguments;
     let result = match action {
@@ -140,6 +146,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         }
         Action::RotateCa(arguments) => {
             rotate_ca::rotate_ca(&client, get_data_directory(&client), arguments).await
+        }
+        // These connect under the directory's lock, since a rotation that holds it changes `ca.pem`.
+        Action::AddNode { host, port } => {
+            let result = membership::add_node(&client, get_data_directory(&client), &host, port);
+            result.await.map(|()| Exit::Done)
+        }
+        Action::SetTlsNames { names } => {
+            tls_names::set_tls_names(&client, get_data_directory(&client), &names).await
         }
         Action::RecoverShard(arguments) => recovery::recover_shards(&client, arguments).await,
         Action::ResumeShard(selection) => recovery::resume_shards(&client, selection).await,
@@ -161,14 +175,7 @@ fn get_data_directory(options: &ClientOptions) -> &Path {
 }
 
 async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<Exit> {
-    let data_directory = get_data_directory(&arguments.client);
     let result = match arguments.action {
-        Action::AddNode { host, port } => {
-            membership::add_node(context, data_directory, &host, port).await
-        }
-        Action::SetTlsNames { names } => {
-            tls_names::set_tls_names(context, data_directory, &names).await
-        }
         Action::DrainNode { node, cancel: true, .. } => {
             membership::cancel_drain(context, node).await
         }
@@ -194,11 +201,13 @@ async fn run_action(context: &Context, arguments: Arguments) -> anyhow::Result<E
         Action::RepairArchive(arguments) => archive::repair_archive(context, arguments).await,
         Action::Bootstrap
         | Action::RotateCa(_)
+        | Action::AddNode { .. }
+        | Action::SetTlsNames { .. }
         | Action::RecoverShard(_)
         | Action::ResumeShard(_)
         | Action::Retained(_)
         | Action::CreateAdminToken { .. } => {
-            unreachable!("these connect with a key")
+            unreachable!("these connect by themselves")
         }
         Action::RecoveryReport(arguments) => {
             return recovery_report::print_report(context, arguments).await;

@@ -13,10 +13,16 @@ use rcgen::{
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use super::chain_checks::{check_chain, check_distinct_issuers};
 use super::host::is_loopback;
 use super::node_directory::{CERTIFICATE_FILE, KEY_FILE};
-use super::pem_chain::{Certificate, format_certificates, get_authority_name, parse_certificates};
+use super::pem_chain::{
+    Certificate, build_chain, format_certificates, get_authority_name, parse_certificates,
+};
 use super::{CA_CERTIFICATE_FILE, TlsNames, read_text};
+use crate::tls::{verify_as_peer, verify_as_server};
+
+const CLIENT_REFUSAL: &str = "clients would refuse the certificates of this CA";
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
@@ -26,6 +32,14 @@ pub struct Authority {
     chain: Vec<Certificate>,
     /// Every certificate that it issues is valid for these too.
     pub tls_names: TlsNames,
+}
+
+/// Who must accept a new certificate.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Verifiers {
+    /// They trust the cluster's CA, and ignore the CAs above it.
+    Peers,
+    PeersAndClients,
 }
 
 /// What a node needs for TLS.
@@ -66,14 +80,11 @@ impl Authority {
         tls_names: TlsNames,
     ) -> anyhow::Result<Self> {
         let key = KeyPair::from_pem(key_pem).context("the CA key is malformed, or not PKCS#8")?;
-        let certificates = parse_certificates("ca.pem", &certificate_pem)?.into_iter();
-        let public_key = key.public_key_raw().to_vec();
-        let mut certificates = certificates.skip_while(|it| it.public_key != public_key);
-        let own =
-            certificates.next().context("the CA key belongs to none of the CA's certificates")?;
+        let certificates = parse_certificates("ca.pem", &certificate_pem)?;
+        let own = certificates.iter().find(|it| it.public_key == key.public_key_raw());
+        let own = own.context("the CA key belongs to none of the CA's certificates")?.clone();
         let issuer = Issuer::from_ca_cert_der(&own.der, key).context("ca.pem is malformed")?;
-        let parents = certificates.take_while(|certificate| !certificate.is_cluster_authority());
-        let chain = std::iter::once(own).chain(parents).collect();
+        let chain = build_chain(own, certificates);
         Ok(Self { issuer, certificate_pem, chain, tls_names })
     }
 
@@ -89,16 +100,6 @@ impl Authority {
         let company = Self::from_pem(chain_pem.into(), key_pem, tls_names.clone())?;
         let (own, name) = (&company.chain[0], get_authority_name(cluster_id));
         let path_length_max = own.path_length_max.context("--ca-certificate is not a CA's")?;
-        // The TLS library ignores a root's path length, but OpenSSL enforces it.
-        let added_count = u32::from(own.common_name != name);
-        for (below_count, parent) in (added_count + 1..).zip(&company.chain[1..]) {
-            ensure!(
-                parent.path_length_max.is_none_or(|length| length >= below_count),
-                "the path length of the CA {:?} must be at least {below_count}. Pass a CA with the \
-                 common name {name:?} that is within it",
-                parent.common_name
-            );
-        }
         // The text may have held the key too, which must not reach ca.pem.
         let chain_pem = format_certificates(&company.chain);
         if own.common_name == name {
@@ -115,6 +116,10 @@ impl Authority {
         Self::from_pem(certificate_pem + &chain_pem, &key.serialize_pem(), tls_names)
     }
 
+    pub(super) fn get_certificate(&self) -> &Certificate {
+        &self.chain[0]
+    }
+
     pub(super) fn get_root(&self) -> &Certificate {
         self.chain.last().expect("the chain has the CA's own certificate")
     }
@@ -123,41 +128,80 @@ impl Authority {
         self.issuer.key().serialize_pem()
     }
 
-    /// Issues one certificate for both the peer port and the client port.
-    pub fn issue_credentials(&self, node: NodeId, host: &str) -> anyhow::Result<Credentials> {
-        let key = generate_key()?;
-        Ok(Credentials {
-            ca_certificate_pem: self.certificate_pem.clone(),
-            certificate_pem: self.issue_certificate(node, host, &key)?,
-            key_pem: key.serialize_pem(),
-        })
+    /// Fails if clients refuse every certificate of this CA, whatever its names are.
+    pub(super) fn check_chain(&self) -> anyhow::Result<()> {
+        check_chain(&self.chain).context(CLIENT_REFUSAL)
     }
 
-    /// Returns the certificate in PEM format, with the chain to a company's root.
-    pub fn issue_certificate(
+    /// Fails unless clients can use one `ca.pem` for both CAs.
+    pub(super) fn check_overlap(&self, other: &Self) -> anyhow::Result<()> {
+        check_distinct_issuers(&self.chain, &other.chain)
+            .and_then(|()| check_distinct_issuers(&other.chain, &self.chain))
+            .context(CLIENT_REFUSAL)
+    }
+
+    /// Issues one certificate for both the peer port and the client port.
+    pub fn issue_credentials(&self, node: NodeId, host: &str) -> anyhow::Result<Credentials> {
+        self.issue_certificate(node, host, &generate_key()?, Verifiers::PeersAndClients)
+    }
+
+    /// It has none of `tls_names`, so that no fault of theirs or of the chain prevents a rotation.
+    pub(super) fn issue_operator_credentials(&self, node: NodeId) -> anyhow::Result<Credentials> {
+        self.sign_and_verify(node, vec![get_peer_name(node)], &generate_key()?, Verifiers::Peers)
+    }
+
+    pub(super) fn issue_certificate(
         &self,
         node: NodeId,
         host: &str,
         key: &KeyPair,
-    ) -> anyhow::Result<String> {
+        verifiers: Verifiers,
+    ) -> anyhow::Result<Credentials> {
         let mut names = vec![get_peer_name(node), host.into()];
         names.extend_from_slice(self.tls_names.get_names());
         if is_loopback(host) {
             let aliases = ["localhost", "127.0.0.1"].into_iter().filter(|&alias| alias != host);
             names.extend(aliases.map(Into::into));
         }
-        let mut parameters = create_parameters(&format!("Bursa node {node}"), names)?;
+        self.sign_and_verify(node, names, key, verifiers)
+    }
+
+    /// Signs every certificate of a node or an operator, and returns none that `verifiers` refuse.
+    fn sign_and_verify(
+        &self,
+        node: NodeId,
+        names: Vec<String>,
+        key: &KeyPair,
+        verifiers: Verifiers,
+    ) -> anyhow::Result<Credentials> {
+        let mut parameters = create_parameters(&format!("Bursa node {node}"), names.clone())?;
         parameters.use_authority_key_identifier_extension = true;
         parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         parameters.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let chain = if self.chain[0].is_self_issued { &[] } else { &self.chain[..] };
-        Ok(parameters.signed_by(key, &self.issuer)?.pem() + &format_certificates(chain))
+        let own = &self.chain[0];
+        let chain = if own.is_issued_by(own) { &[] } else { &self.chain[..] };
+        let credentials = Credentials {
+            ca_certificate_pem: self.certificate_pem.clone(),
+            certificate_pem: parameters.signed_by(key, &self.issuer)?.pem()
+                + &format_certificates(chain),
+            key_pem: key.serialize_pem(),
+        };
+        let describe_refusal = |verifier| {
+            format!("{verifier} would refuse a certificate of this CA for {}", names.join(", "))
+        };
+        verify_as_peer(node, &credentials).with_context(|| describe_refusal("the nodes"))?;
+        if verifiers == Verifiers::PeersAndClients {
+            self.check_chain()?;
+            verify_as_server(&credentials.certificate_pem, self.get_root(), &names)
+                .with_context(|| describe_refusal("clients"))?;
+        }
+        Ok(credentials)
     }
 }
 
 /// The library's default is P-384, which dominated the CPU time of handshakes.
-fn generate_key() -> Result<KeyPair, rcgen::Error> {
+pub(super) fn generate_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 

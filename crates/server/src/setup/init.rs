@@ -201,7 +201,8 @@ fn write_cluster<T>(
     let nodes = || (0..map.nodes.len() as NodeId).into_par_iter();
     let create_directory = |node| {
         let path = get_node_directory(directory, node);
-        let created = NodeDirectory::create(path, node, map, authority, client_tls)?;
+        let credentials = authority.issue_credentials(node, &map.nodes[node as usize].host)?;
+        let created = NodeDirectory::create(path, node, map, credentials, client_tls)?;
         // The first call creates the state directory, so it must not race with another.
         created.open_disk().map(|_| created)
     };

@@ -1,6 +1,7 @@
 //! The files of a cluster's data directory and of its node directories.
 
 mod certificates;
+mod chain_checks;
 mod first_start;
 mod host;
 mod init;
@@ -22,14 +23,15 @@ use bursa_protocol::NodeId;
 
 pub use certificates::{Authority, Credentials};
 pub use first_start::{has_bootstrap_permit, has_bootstrap_record, use_bootstrap_permit};
-pub use host::{Host, parse_endpoint};
+pub use host::{Host, format_endpoint, parse_endpoint};
 pub use init::{
     ADMIN_TOKEN_NAME, InitOptions, OpenNodeDisk, holds_cluster, init_cluster, init_cluster_with,
 };
 pub use node_directory::{NodeDirectory, get_state_directory};
 pub(crate) use pem_chain::{Certificate, get_authority_name, parse_certificates};
 pub use provisioner::{
-    NodeProvisioner, clear_node_removal, issue_operator_credentials, record_removed_nodes,
+    DirectoryLock, NodeProvisioner, clear_node_removal, issue_operator_credentials,
+    record_removed_nodes,
 };
 pub use rotation::{CaRotation, RotationStep};
 pub use runtime_file::RUNTIME_DIRECTORY_VARIABLE;

@@ -12,7 +12,7 @@ use bursa_protocol::{ClusterMap, NodeId, NodeInfo, VersionRange};
 use bursa_storage::{Disk, OsDisk, RuntimeStore};
 use serde::{Deserialize, Serialize};
 
-use super::certificates::{Authority, Credentials};
+use super::certificates::Credentials;
 use super::host::get_loopback_address;
 use super::runtime_file::RuntimeFile;
 use super::settings::{SETTINGS_FILE, Settings};
@@ -49,11 +49,10 @@ impl NodeDirectory {
         path: PathBuf,
         node: NodeId,
         map: &Arc<ClusterMap>,
-        authority: &Authority,
+        credentials: Credentials,
         client_tls: bool,
     ) -> anyhow::Result<Self> {
         let host = &map.nodes[node as usize].host;
-        let credentials = authority.issue_credentials(node, host)?;
         let settings = Settings {
             format: FORMAT,
             node,

@@ -9,7 +9,7 @@ use bursa_client::ClientConfig;
 use bursa_protocol::{ClusterMap, NodeInfo, NodeState};
 use rcgen::KeyPair;
 
-use super::certificates::Authority;
+use super::certificates::{Authority, Verifiers, generate_key};
 use super::host::{format_endpoint, get_machine_name};
 use super::node_directory::{CERTIFICATE_FILE, KEY_FILE};
 use super::*;
@@ -17,18 +17,39 @@ use super::*;
 /// Holds a new node's directory until it is complete.
 const STAGING_DIRECTORY: &str = ".incomplete-node";
 
+/// Excludes the other commands that change a data directory. A map that is read while it is held has
+/// every node that they have added.
+pub struct DirectoryLock {
+    pub(super) path: PathBuf,
+    _file: File,
+}
+
+impl DirectoryLock {
+    /// Waits for the command that holds it.
+    pub fn acquire(data_directory: &Path) -> anyhow::Result<Self> {
+        let _file = lock_config_directory(&get_client_config_path(data_directory))?;
+        Ok(Self { path: data_directory.into(), _file })
+    }
+}
+
 /// Writes the directories of new nodes into a data directory that holds the CA key.
 pub struct NodeProvisioner {
     data_directory: PathBuf,
     authority: Authority,
     config: ClientConfig,
-    _lock: File,
+    _lock: DirectoryLock,
+}
+
+/// The verified certificates of all members, which are yet to be written.
+pub struct ReissuedCertificates {
+    provisioner: NodeProvisioner,
+    certificate_pems: Vec<(PathBuf, String)>,
 }
 
 impl NodeProvisioner {
     /// Waits for other commands that change the directory, and excludes them until it is dropped.
     pub fn open(data_directory: &Path) -> anyhow::Result<Self> {
-        let _lock = lock_config_directory(&get_client_config_path(data_directory))?;
+        let _lock = DirectoryLock::acquire(data_directory)?;
         rotation::require_no_rotation(data_directory)?;
         Ok(Self {
             _lock,
@@ -37,6 +58,20 @@ impl NodeProvisioner {
             // `ClientConfig::load` would resolve `ca_file`, which must be written back unchanged.
             config: toml::from_str(&read_text(&get_client_config_path(data_directory))?)?,
         })
+    }
+
+    /// Returns why clients refuse every certificate of the CA, as after the expiry of its chain.
+    pub fn find_chain_error(&self) -> Option<anyhow::Error> {
+        self.authority.check_chain().err()
+    }
+
+    /// Despite a chain error it serves peers, since a rotation needs every dead node replaced first.
+    pub fn issue_credentials(&self, node: NodeId, host: &str) -> anyhow::Result<Credentials> {
+        let verifiers = match self.find_chain_error() {
+            None => Verifiers::PeersAndClients,
+            Some(_) => Verifiers::Peers,
+        };
+        self.authority.issue_certificate(node, host, &generate_key()?, verifiers)
     }
 
     /// Returns the map entry for a node on `host`. Without a `client_port` it takes the ports
@@ -100,7 +135,8 @@ impl NodeProvisioner {
             fs::remove_dir_all(&staging_directory)
                 .with_context(|| format!("cannot remove {}", staging_directory.display()))?;
         }
-        NodeDirectory::create(staging_directory.clone(), node, map, &self.authority, client_tls)?;
+        let credentials = self.issue_credentials(node, &map.nodes[node as usize].host)?;
+        NodeDirectory::create(staging_directory.clone(), node, map, credentials, client_tls)?;
 
         let new_nodes = map.nodes.iter().skip(self.config.endpoints.len());
         self.config.endpoints.extend(new_nodes.map(|info| format_endpoint(info, client_tls)));
@@ -120,31 +156,55 @@ impl NodeProvisioner {
         sync_directory(&self.data_directory).map(|()| path)
     }
 
-    /// Replaces the certificate in each member's directory with one that has `tls_names`, and keeps
-    /// its key. Returns the paths of the certificates.
-    pub fn set_tls_names(
+    /// Issues a certificate with `tls_names` for the present key of each member.
+    pub fn reissue_certificates(
         mut self,
         map: &ClusterMap,
         tls_names: TlsNames,
-    ) -> anyhow::Result<Vec<PathBuf>> {
+    ) -> anyhow::Result<ReissuedCertificates> {
         ensure!(self.config.ca_file.is_some(), "the cluster serves its clients without TLS");
+        for endpoint in self.config.endpoints.iter().filter_map(|url| parse_endpoint(url).ok()) {
+            let name = endpoint.host.to_ascii_lowercase();
+            let is_host = |info: &NodeInfo| {
+                info.host.eq_ignore_ascii_case(&name) || get_machine_name(&info.host) == name
+            };
+            ensure!(
+                !self.authority.tls_names.get_names().contains(&name)
+                    || tls_names.get_names().contains(&name)
+                    || map.nodes.iter().any(is_host),
+                "an endpoint in client.toml has the name {name}; keep it, or change the endpoint first"
+            );
+        }
         self.authority.tls_names = tls_names;
-        let mut certificates = Vec::new();
+        let mut certificate_pems = Vec::new();
         for (node, info) in map.get_members() {
             let directory = get_node_directory(&self.data_directory, node);
             let key = KeyPair::from_pem(&read_text(&directory.join(KEY_FILE))?)
                 .with_context(|| format!("the key of node {node} is malformed"))?;
-            certificates
-                .push((directory, self.authority.issue_certificate(node, &info.host, &key)?));
+            let credentials = self.authority.issue_certificate(
+                node,
+                &info.host,
+                &key,
+                Verifiers::PeersAndClients,
+            )?;
+            certificate_pems.push((directory, credentials.certificate_pem));
         }
-        self.authority.tls_names.save(&self.data_directory)?;
-        sync_directory(&self.data_directory)?;
-        let write_certificate = |(directory, certificate_pem): (PathBuf, String)| {
+        Ok(ReissuedCertificates { provisioner: self, certificate_pems })
+    }
+}
+
+impl ReissuedCertificates {
+    /// Returns the paths of the certificates.
+    pub fn write_files(self) -> anyhow::Result<Vec<PathBuf>> {
+        let NodeProvisioner { authority, data_directory, .. } = &self.provisioner;
+        authority.tls_names.save(data_directory)?;
+        sync_directory(data_directory)?;
+        let write_certificate = |(directory, certificate_pem): &(PathBuf, String)| {
             let path = directory.join(CERTIFICATE_FILE);
-            replace_file(&path, &certificate_pem, PUBLIC_MODE)?;
-            sync_directory(&directory).map(|()| path)
+            replace_file(&path, certificate_pem, PUBLIC_MODE)?;
+            sync_directory(directory).map(|()| path)
         };
-        certificates.into_iter().map(write_certificate).collect()
+        self.certificate_pems.iter().map(write_certificate).collect()
     }
 }
 
@@ -153,7 +213,7 @@ pub fn issue_operator_credentials(
     data_directory: &Path,
     node: NodeId,
 ) -> anyhow::Result<Credentials> {
-    load_authority(data_directory)?.issue_credentials(node, "operator.bursa.invalid")
+    load_authority(data_directory)?.issue_operator_credentials(node)
 }
 
 pub(super) fn load_authority(data_directory: &Path) -> anyhow::Result<Authority> {
@@ -190,7 +250,7 @@ pub fn clear_node_removal(config_path: &Path, node: NodeId) -> anyhow::Result<bo
 }
 
 /// The lock is on the directory, because every change replaces the file.
-pub(super) fn lock_config_directory(config_path: &Path) -> anyhow::Result<File> {
+fn lock_config_directory(config_path: &Path) -> anyhow::Result<File> {
     let directory = std::path::absolute(config_path)?.with_file_name("");
     let handle = File::open(&directory).and_then(|handle| handle.lock().map(|()| handle));
     handle.with_context(|| format!("cannot lock {}", directory.display()))

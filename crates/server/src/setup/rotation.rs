@@ -2,7 +2,6 @@
 //! together, so they may reach the nodes in any order. See journal/ca-rotation.md.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -10,9 +9,9 @@ use bursa_protocol::{ClusterMap, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::node_directory::{CERTIFICATE_FILE, KEY_FILE};
-use super::provisioner::{load_authority, lock_config_directory};
+use super::provisioner::load_authority;
 use super::*;
-use crate::tls::verify_for_clients;
+use crate::operator::OPERATOR_NODE;
 
 /// Beside the CA key, until the rotation is complete.
 pub(super) const ROTATION_FILE: &str = "ca-rotation.json";
@@ -31,7 +30,7 @@ pub enum RotationStep {
 pub struct CaRotation {
     data_directory: PathBuf,
     plan: Plan,
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 /// Has the text of every file, so that a repeated step writes the same.
@@ -46,26 +45,25 @@ struct Plan {
 }
 
 impl CaRotation {
-    /// Returns the unfinished rotation, if there is one.
-    pub fn resume(data_directory: &Path) -> anyhow::Result<Option<Self>> {
-        let _lock = lock_config_directory(&get_client_config_path(data_directory))?;
-        let path = data_directory.join(ROTATION_FILE);
-        if !path.exists() {
-            return Ok(None);
-        }
+    pub fn is_unfinished(lock: &DirectoryLock) -> bool {
+        lock.path.join(ROTATION_FILE).exists()
+    }
+
+    pub fn resume(lock: DirectoryLock) -> anyhow::Result<Self> {
+        let path = lock.path.join(ROTATION_FILE);
         let plan = serde_json::from_str(&read_text(&path)?)
             .with_context(|| format!("{} is invalid", path.display()))?;
-        Ok(Some(Self { data_directory: data_directory.into(), plan, _lock }))
+        Ok(Self { data_directory: lock.path.clone(), plan, _lock: lock })
     }
 
     /// `company_files` are the paths of a CA's certificate chain and of its key. Without them, the new CA
-    /// signs itself.
+    /// signs itself. `map` must have been read under `lock`.
     pub fn begin(
-        data_directory: &Path,
+        lock: DirectoryLock,
         map: &ClusterMap,
         company_files: Option<(&Path, &Path)>,
     ) -> anyhow::Result<Self> {
-        let _lock = lock_config_directory(&get_client_config_path(data_directory))?;
+        let data_directory = &lock.path;
         require_no_rotation(data_directory)?;
         let old = load_authority(data_directory)?;
         let new = match company_files {
@@ -80,12 +78,13 @@ impl CaRotation {
                 )?
             }
         };
+        new.check_overlap(&old)?;
+        // The later steps connect with such a certificate.
+        new.issue_operator_credentials(OPERATOR_NODE)?;
         let (mut nodes, mut keeps_client_trust) = (BTreeMap::new(), true);
         for (node, info) in map.get_members() {
             let directory = NodeDirectory::load(&get_node_directory(data_directory, node))?;
             let credentials = new.issue_credentials(node, &info.host)?;
-            verify_for_clients(&credentials.certificate_pem, new.get_root())
-                .context("clients would refuse the certificates of this CA")?;
             keeps_client_trust &=
                 !directory.settings.client_tls || old.get_root().der == new.get_root().der;
             let ca_certificate_pem = old.certificate_pem.clone();
@@ -96,7 +95,7 @@ impl CaRotation {
         }
         let (step, ca_key_pem) = (RotationStep::TrustBoth, new.get_key_pem());
         let plan = Plan { step, ca_key_pem, nodes, keeps_client_trust };
-        let rotation = Self { data_directory: data_directory.into(), plan, _lock };
+        let rotation = Self { data_directory: data_directory.clone(), plan, _lock: lock };
         rotation.save_plan().map(|()| rotation)
     }
 
@@ -104,12 +103,13 @@ impl CaRotation {
         self.plan.step
     }
 
-    /// Whether the new chain has the first certificate of the file at `chain_path`.
-    pub fn is_signed_by(&self, chain_path: &Path) -> anyhow::Result<bool> {
-        let given = parse_certificates("--ca-certificate", &read_text(chain_path)?)?;
+    /// Whether the new chain has the CA of `company_files`, which are as for [`Self::begin`].
+    pub fn is_signed_by(&self, (chain_path, key_path): (&Path, &Path)) -> anyhow::Result<bool> {
+        let (chain_pem, key_pem) = (read_text(chain_path)?, read_text(key_path)?);
+        let given = Authority::from_pem(chain_pem, &key_pem, TlsNames::default())?;
         let [_, new] = self.plan.nodes.values().next().context("the rotation has no node")?;
         let chain = parse_certificates(CA_CERTIFICATE_FILE, &new.ca_certificate_pem)?;
-        Ok(chain.iter().any(|certificate| certificate.der == given[0].der))
+        Ok(chain.iter().any(|certificate| certificate.der == given.get_certificate().der))
     }
 
     pub fn keeps_client_trust(&self) -> bool {

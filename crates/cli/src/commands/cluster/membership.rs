@@ -20,7 +20,7 @@ use self::checks::{
 };
 use super::{Refusal, fetch_overview};
 use crate::commands::status::describe_zones;
-use crate::context::Context;
+use crate::context::{ClientOptions, Context};
 use crate::overview::Overview;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -29,18 +29,27 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const TRANSIENT_STATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn add_node(
-    context: &Context,
+    options: &ClientOptions,
     data_directory: &Path,
     host: &Host,
     port: Option<u16>,
 ) -> anyhow::Result<()> {
     // The provisioner excludes other commands, so the map that is read next has their nodes.
     let provisioner = NodeProvisioner::open(data_directory)?;
+    let context = options.connect().await?;
     let map = context.client.fetch_map().await?;
     let info = NodeProvisioner::plan_node(&map, host, port)?;
     let find_node = |map: &ClusterMap| map.nodes.iter().position(|other| *other == info);
     if let Some(node) = find_node(&map) {
         provisioner.require_no_directory(node as NodeId)?;
+    }
+    let mut planned_map = ClusterMap::clone(&map);
+    provisioner.append_lost_nodes(&mut planned_map)?;
+    let planned_node = find_node(&map).unwrap_or(planned_map.nodes.len()) as NodeId;
+    // A node whose certificate cannot be issued must not enter the map.
+    provisioner.issue_credentials(planned_node, &info.host).map_err(Refusal::from_error)?;
+    if let Some(error) = provisioner.find_chain_error() {
+        eprintln!("warning: {error:#}. Run `bursa cluster rotate-ca`");
     }
     let first_new_node = map.nodes.len() as NodeId;
     let map = context.client.update_map(|map| {

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, ensure};
+use anyhow::{Context as _, bail, ensure};
 use bursa_client::Client;
 use bursa_protocol::{CertificateStatus, ClusterVersion, NodeId};
-use bursa_server::{CaRotation, OperatorKey, RotationStep};
+use bursa_server::{CaRotation, DirectoryLock, OperatorKey, RotationStep};
 use serde_json::json;
 
 use super::Refusal;
@@ -20,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Your own CA's certificate, followed by those above it [default: a new self-signed CA]
+    /// Your own CA's certificate, and those above it up to its root [default: a new self-signed CA]
     #[arg(long, value_name = "PEM_FILE", requires = "ca_key")]
     ca_certificate: Option<PathBuf>,
     /// The key of that CA, in PKCS#8 format
@@ -37,29 +37,24 @@ pub async fn rotate_ca(
     arguments: Arguments,
 ) -> anyhow::Result<Exit> {
     let company_files = arguments.ca_certificate.as_deref().zip(arguments.ca_key.as_deref());
-    let mut rotation = match CaRotation::resume(directory)? {
-        Some(rotation) => {
-            let is_same =
-                company_files.map_or(Ok(true), |(path, _)| rotation.is_signed_by(path))?;
-            let message =
-                "a rotation to another CA is unfinished; finish it without --ca-certificate";
-            ensure!(is_same, Refusal(message.into()));
-            rotation
+    let lock = DirectoryLock::acquire(directory)?;
+    let mut rotation = if CaRotation::is_unfinished(&lock) {
+        let rotation = CaRotation::resume(lock)?;
+        let is_same = company_files.map_or(Ok(true), |files| rotation.is_signed_by(files))?;
+        let message = "a rotation to another CA is unfinished; finish it without --ca-certificate";
+        ensure!(is_same, Refusal(message.into()));
+        rotation
+    } else {
+        let client = connect(options).await?;
+        let map = client.fetch_map().await?;
+        FIRST_VERSION.require_active(map.cluster_version).map_err(|it| Refusal(it.to_string()))?;
+        for (node, status) in client.get_node_statuses().await {
+            ensure!(
+                status.is_ok(),
+                Refusal(format!("node {node} is down; start or remove it first"))
+            );
         }
-        None => {
-            let client = connect(options).await?;
-            let map = client.get_map();
-            FIRST_VERSION
-                .require_active(map.cluster_version)
-                .map_err(|it| Refusal(it.to_string()))?;
-            for (node, status) in client.get_node_statuses().await {
-                ensure!(
-                    status.is_ok(),
-                    Refusal(format!("node {node} is down; start or remove it first"))
-                );
-            }
-            CaRotation::begin(directory, &map, company_files)?
-        }
+        CaRotation::begin(lock, &map, company_files)?
     };
     loop {
         let (step, digests) = (rotation.get_step(), rotation.write_files()?);
@@ -97,6 +92,13 @@ async fn wait_for_nodes(
     let (client, deadline) = (connect(options).await?, Instant::now() + options.timeout);
     loop {
         let mut statuses = client.get_node_statuses().await;
+        // As from another copy of the directory, whose lock is another.
+        if let Some((node, _)) = statuses.iter().find(|(node, _)| !digests.contains_key(node)) {
+            bail!(Refusal(format!(
+                "node {node} was added after the rotation began, so it gets no new files. Drain and \
+                 remove it, and repeat the command"
+            )));
+        }
         statuses.retain(|(node, status)| {
             let loaded = status.as_ref().ok().and_then(|it| it.extensions.get().ok()?);
             loaded.is_none_or(|it: CertificateStatus| Some(&it.files_digest) != digests.get(node))

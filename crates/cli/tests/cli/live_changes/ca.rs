@@ -1,13 +1,17 @@
 //! `rotate-ca` under load.
 
 use std::fs;
+use std::process::{Child, Stdio};
 
-use bursa_server::{LocalCluster, get_node_directory};
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd};
+use bursa_server::{Host, LocalCluster, NodeProvisioner, find_free_base_port, get_node_directory};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, GeneralSubtree, IsCa, Issuer, KeyPair,
+    NameConstraints, date_time_ymd,
+};
 
 use super::fetch_text;
 use crate::load::{create_init_flags, start_load};
-use crate::support::{TestCluster, TestDirectory, wait_until};
+use crate::support::{CommandOutput, TestCluster, TestDirectory, wait_until};
 
 const ROTATE: &str = "cluster rotate-ca --timeout 60s";
 const TLS_FILES: [&str; 3] = ["node.pem", "ca.pem", "node.key"];
@@ -135,9 +139,14 @@ struct CompanyCa {
 
 impl CompanyCa {
     fn create(name: &str, is_ca: IsCa, last_year: i32, parent: Option<&Self>) -> Self {
-        let (mut parameters, key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+        let mut parameters = CertificateParams::default();
         parameters.distinguished_name.push(DnType::CommonName, name);
         (parameters.is_ca, parameters.not_after) = (is_ca, date_time_ymd(last_year, 1, 1));
+        Self::from_parameters(parameters, parent)
+    }
+
+    fn from_parameters(parameters: CertificateParams, parent: Option<&Self>) -> Self {
+        let key = KeyPair::generate().unwrap();
         let chain_pem = match parent {
             None => parameters.self_signed(&key).unwrap().pem(),
             Some(it) => parameters.signed_by(&key, &it.issuer).unwrap().pem() + &it.chain_pem,
@@ -232,4 +241,101 @@ fn unusable_files_leave_the_running_node_s_certificate_in_use() {
         });
         assert_eq!(list_trusted_nodes(&cluster, &ca_pem), [0, 1, 2]);
     }
+}
+
+#[test]
+fn a_name_outside_the_constraints_is_refused_and_changes_nothing() {
+    let mut cluster = start_cluster();
+    let mut parameters = CertificateParams::default();
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+    let excluded_subtrees = vec![
+        GeneralSubtree::DnsName("public.test".into()),
+        GeneralSubtree::IpAddress("127.0.0.9/32".parse().unwrap()),
+    ];
+    parameters.name_constraints =
+        Some(NameConstraints { permitted_subtrees: Vec::new(), excluded_subtrees });
+    CompanyCa::from_parameters(parameters, None).write_files(&cluster.directory);
+    cluster.run_command(&format!("{ROTATE} {COMPANY_FLAGS} --clients-updated")).assert_code(0);
+    cluster.run_command("cluster set-tls-names lb.internal.test").assert_code(0);
+    cluster.reconnect_client();
+
+    let read_state = || {
+        let names = ["tls-names.txt", "client.toml", "node-0/node.pem", "node-2/node.pem"];
+        let files = names.map(|name| cluster.directory.read_file(&format!("bursa-data/{name}")));
+        (files, cluster.block_on(cluster.client.fetch_map()).unwrap().nodes.len())
+    };
+    let expected = read_state();
+    for command in ["set-tls-names lb.public.test", "add-node --host 127.0.0.9"] {
+        let output = cluster.run_command(&format!("cluster {command}"));
+        output.assert_code(1).assert_contains("refused: clients would refuse");
+        assert_eq!(read_state(), expected);
+    }
+
+    let config = cluster.directory.read_file("bursa-data/client.toml");
+    let config = config.replace("endpoints = [", "endpoints = [\"https://127.0.0.8:1\", ");
+    cluster.run_command("cluster set-tls-names 127.0.0.8").assert_code(0);
+    cluster.directory.write_file("bursa-data/client.toml", config);
+    cluster.run_command("cluster set-tls-names").assert_code(1).assert_contains("an endpoint");
+}
+
+/// Starts `command`, and returns once it holds the directory's lock or waits for it.
+fn start_until_lock(cluster: &TestCluster, command: &str) -> Child {
+    let mut command = cluster.directory.create_command(command);
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    wait_until("the command has requested the lock", || {
+        fs::read_to_string("/proc/locks").unwrap().contains(&format!(" WRITE {} ", child.id()))
+    });
+    child
+}
+
+fn wait_for_output(child: Child) -> CommandOutput {
+    child.wait_with_output().unwrap().into()
+}
+
+#[test]
+fn set_tls_names_covers_a_node_that_is_added_while_it_waits_for_the_lock() {
+    let cluster = start_cluster();
+    let provisioner = NodeProvisioner::open(&cluster.directory.get_data_directory()).unwrap();
+    let command = start_until_lock(&cluster, "cluster set-tls-names lb.test --timeout 60s");
+    let port = find_free_base_port(1).unwrap();
+    let info = NodeProvisioner::plan_node(&cluster.client.get_map(), &Host::loopback(), Some(port));
+    let info = info.unwrap();
+    let update = cluster.client.update_map(|map| {
+        map.nodes.truncate(3);
+        map.nodes.push(info.clone());
+        Ok(())
+    });
+    provisioner.write_node(&cluster.block_on(update).unwrap(), 3).unwrap();
+    wait_for_output(command).assert_code(0).assert_contains("wrote 4 certificates");
+}
+
+#[test]
+fn no_node_is_added_while_a_rotation_reads_the_map() {
+    let mut cluster = start_cluster();
+    // The rotation asks every node for its map.
+    cluster.nodes.pause_node(2).unwrap();
+    let rotation = start_until_lock(&cluster, ROTATE);
+    let addition = start_until_lock(&cluster, "cluster add-node");
+    cluster.nodes.resume_node(2).unwrap();
+    wait_for_output(rotation).assert_code(3).assert_contains("--clients-updated");
+    wait_for_output(addition).assert_code(2).assert_contains("rotate-ca");
+    cluster.run_command(&format!("{ROTATE} --clients-updated")).assert_code(0);
+}
+
+#[test]
+fn a_chain_without_its_root_admits_a_new_node_and_can_be_replaced() {
+    let mut cluster = start_cluster();
+    let any_depth = IsCa::Ca(BasicConstraints::Unconstrained);
+    let root = CompanyCa::create("Example Root", any_depth, 3000, None);
+    CompanyCa::create("Example", any_depth, 3000, Some(&root)).write_files(&cluster.directory);
+    cluster.run_command(&format!("{ROTATE} {COMPANY_FLAGS} --clients-updated")).assert_code(0);
+    // Version 0.4.0 could leave such a file.
+    let ca_pem = cluster.directory.read_file("bursa-data/ca.pem");
+    cluster
+        .directory
+        .write_file("bursa-data/ca.pem", ca_pem.strip_suffix(&root.chain_pem).unwrap());
+    cluster.run_command("cluster set-tls-names lb.test").assert_code(1).assert_contains("root");
+    cluster.add_node();
+    cluster.run_command("status --wait 60s").assert_code(0);
+    cluster.run_command(&format!("{ROTATE} --clients-updated")).assert_code(0);
 }
