@@ -1,12 +1,23 @@
 //! The `bursa` command: parses arguments, runs one command and maps its outcome to an exit code.
 
+/// Replaces the standard macro in every module, because that one panics if the write fails. A full
+/// disk or a closed pipe must neither end a command nor change its exit code.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        use std::io::Write as _;
+        _ = writeln!(std::io::stderr(), $($argument)*);
+    }};
+}
+
 mod account_argument;
 mod allocator;
 mod cancelled_runs;
+mod client_reload;
 mod commands;
 mod context;
 mod details;
 mod exit;
+mod init_process;
 mod input_file;
 mod overview;
 mod submission;
@@ -29,6 +40,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
+    init_process::emulate_default_signal_actions();
     let command = Arguments::parse().command;
     match command {
         Command::Account(_) | Command::Payroll(_) => allocator::minimize_footprint(),

@@ -3,7 +3,7 @@
 //! A replica that answers a verification without state is fenced for good. So every node first stops
 //! answering, and only then does any get its state. See journal/bootstrap.md.
 
-use std::io;
+use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -108,7 +108,7 @@ fn restart_process() -> ! {
         Ok(path) => Command::new(path).arg0(name).args(arguments).exec(),
         Err(error) => error,
     };
-    eprintln!("error: start the node again to complete its bootstrap: {error}");
+    _ = writeln!(io::stderr(), "error: start the node again to complete its bootstrap: {error}");
     std::process::exit(2)
 }
 

@@ -5,6 +5,7 @@ use bursa_client::{Client, ClientError, FEED_WAIT_MAX, FeedPage, LATEST_FEED_CUR
 use bursa_protocol::PAGE_LENGTH_MAX;
 
 use crate::account_argument::format_account;
+use crate::client_reload::{ReloadedClient, run_with_reloads};
 use crate::context::{ClientOptions, Context, parse_duration};
 use crate::exit::Exit;
 use crate::table::{format_fields, format_table};
@@ -45,24 +46,40 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         let shards = 0..context.client.get_shard_count();
         cursor = context.client.wait_for_latest_feed_cursor(shards, print_warning).await?;
     }
-    let wait = if arguments.follow { FEED_WAIT_MAX } else { arguments.wait.unwrap_or_default() };
+    let limit = arguments.limit;
+    if arguments.follow {
+        let follow = async |client| follow_feed(&context, client, cursor, limit).await;
+        return run_with_reloads(&arguments.client.config, context.client.clone(), follow).await;
+    }
+    let wait = arguments.wait.unwrap_or_default();
+    let mut page = context.client.get_feed_page(&cursor, limit, wait).await?;
+    fill_page(&context.client, &mut page, limit).await;
+    let is_stalled = page.events.is_empty() && !page.is_caught_up();
+    let page = FeedView::from(page);
+    context.print_result(&page, || format_page(&context, &page))?;
+    Ok(if is_stalled { Exit::RetryLater } else { Exit::Done })
+}
+
+async fn follow_feed(
+    context: &Context,
+    client: ReloadedClient,
+    mut cursor: String,
+    limit: u32,
+) -> anyhow::Result<Exit> {
     loop {
-        let mut page = match context.client.get_feed_page(&cursor, arguments.limit, wait).await {
-            Err(ClientError::Timeout { .. }) if arguments.follow => {
+        let position = cursor.as_str();
+        let read = |client: Client| async move {
+            client.get_feed_page(position, limit, FEED_WAIT_MAX).await
+        };
+        let page = match client.run_read(read).await {
+            Err(ClientError::Timeout { .. }) => {
                 eprintln!("warning: no shard is available; retrying");
                 continue;
             }
-            result => result?,
+            result => FeedView::from(result?),
         };
-        if !arguments.follow {
-            fill_page(&context.client, &mut page, arguments.limit).await;
-        }
-        let is_stalled = page.events.is_empty() && !page.is_caught_up();
-        let page = FeedView::from(page);
+        let context = Context { client: client.get_current(), ..context.clone() };
         context.print_result(&page, || format_page(&context, &page))?;
-        if !arguments.follow {
-            return Ok(if is_stalled { Exit::RetryLater } else { Exit::Done });
-        }
         cursor = page.next_cursor;
     }
 }

@@ -4,16 +4,17 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
-use std::process::Stdio;
-use std::time::Duration;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
-use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
+use crate::support::{EXECUTABLE, TIMEOUT, TestCluster, TestDirectory, wait_until};
 use bursa_client::{Client, ClientConfig, ClientError, Revocation, create_transfer_id};
 use bursa_protocol::wire::{self, RequestFrame, ResponseFrame};
 use bursa_protocol::{
     Event, HistoryQuery, LedgerOperation, Operation, RecordKind, Request, RequestError, Response,
     Scope, Transfer, Wait,
 };
+use rustix::process::{Pid, Signal, kill_process};
 
 const FLAGS: &str = "--shards 2 --accounts 4 --initial-balance 1000";
 const RUN_NODE: &str = "node --data-dir bursa-data/node-0";
@@ -351,4 +352,30 @@ fn a_node_of_another_cluster_is_refused() {
         log.lines().any(|line| line.contains("peer port") && line.contains("certificate"))
     });
     assert_unchanged(&mut cluster);
+}
+
+#[test]
+fn as_process_1_a_node_ends_at_sigterm_and_hands_over_once_it_serves() {
+    for (node_count, flags, expected_code) in [(3, "--state-dir volume", 143), (1, "", 0)] {
+        let directory = TestDirectory::init_cluster(node_count, FLAGS);
+        let log = fs::File::create(directory.get_path().join("node.log")).unwrap();
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--pid", "--kill-child", EXECUTABLE]);
+        command.args(RUN_NODE.split(' ').chain(flags.split_whitespace()));
+        command.current_dir(directory.get_path()).stderr(log);
+        command.env("BURSA_RUNTIME_DIR", directory.get_path().join("runtime"));
+        let mut parent = command.spawn().unwrap();
+        wait_until("the node starts", || directory.read_file("node.log").contains("node started"));
+        if node_count == 1 {
+            wait_until("the node serves", || directory.run_command("balance 0").code == 0);
+        }
+        let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", parent.id()));
+        let node = Pid::from_raw(children.unwrap().trim().parse().unwrap()).unwrap();
+        kill_process(node, Signal::TERM).unwrap();
+        let deadline = Instant::now() + TIMEOUT;
+        while parent.try_wait().unwrap().is_none() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        assert_eq!(parent.kill().and_then(|()| parent.wait()).unwrap().code(), Some(expected_code));
+    }
 }

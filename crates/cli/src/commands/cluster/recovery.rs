@@ -119,7 +119,7 @@ fn plan_recoveries<'a>(
              {text}{LOSS_WARNING}"
         ))
     );
-    eprint!("{text}");
+    eprintln!("{}", text.trim_end());
     Ok(steps)
 }
 

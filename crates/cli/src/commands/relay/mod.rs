@@ -27,6 +27,7 @@ use tokio::task::block_in_place;
 use self::signer::Signer;
 use self::state::{OmittedShards, Progress, StateDirectory};
 use self::webhook::{Gone, Webhook};
+use crate::client_reload::{ReloadedClient, run_with_reloads};
 use crate::context::{ClientOptions, parse_duration};
 use crate::exit::Exit;
 
@@ -107,8 +108,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     state.store_cursor(&progress.accepted)?;
     eprintln!("relaying events, signed with the secret in {}", secret_file.display());
 
-    let relay = Relay { arguments, client, shards, state, webhook };
-    let Err(error) = Arc::new(relay).deliver_feed(progress).await;
+    let config_path = arguments.client.config.clone();
+    let deliver_feed = async |client| {
+        Arc::new(Relay { arguments, client, shards, state, webhook }).deliver_feed(progress).await
+    };
+    let Err(error) = run_with_reloads(&config_path, client, deliver_feed).await;
     if !error.is::<Gone>() {
         return Err(error);
     }
@@ -177,7 +181,7 @@ async fn start_added_shards(
 
 struct Relay {
     arguments: Arguments,
-    client: Client,
+    client: ReloadedClient,
     shards: ShardSelection,
     state: StateDirectory,
     webhook: Webhook,
@@ -207,7 +211,8 @@ impl Relay {
                 let page = (&mut next_page).await?;
                 let FeedPage { events, next_cursor, .. } =
                     page.or_else(|error| store_progress(&progress).and(Err(error)))?;
-                progress.sent = self.client.get_max_feed_cursor(&next_cursor, &progress.sent)?;
+                progress.sent =
+                    self.client.get_current().get_max_feed_cursor(&next_cursor, &progress.sent)?;
                 next_page = start_read(next_cursor.clone(), progress.sent.clone(), limit);
                 store_progress(&progress)?;
                 let started_at = Instant::now();
@@ -230,16 +235,16 @@ impl Relay {
         limit: u32,
     ) -> anyhow::Result<FeedPage> {
         loop {
-            let read = async {
-                let plan = self.client.plan_feed_page(&self.shards, cursor, limit, FEED_WAIT_MAX);
-                let page = self.client.read_feed_page(plan.await?).await?;
+            let read = |client: Client| async move {
+                let plan = client.plan_feed_page(&self.shards, cursor, limit, FEED_WAIT_MAX);
+                let page = client.read_feed_page(plan.await?).await?;
                 // A recovery appends an event, so a shard that has lost sent events is in some page.
                 let shards = page.events.chunk_by(|left, right| left.0 == right.0);
                 let shards = Vec::from_iter(shards.map(|events| events[0].0));
-                self.client.verify_feed_range(cursor, sent_cursor, shards).await?;
+                client.verify_feed_range(cursor, sent_cursor, shards).await?;
                 Ok::<_, ClientError>(page)
             };
-            match read.await {
+            match self.client.run_read(read).await {
                 Ok(page) if !page.events.is_empty() => return Ok(page),
                 Ok(FeedPage { unavailable_shards, .. }) if !unavailable_shards.is_empty() => {
                     eprintln!("warning: shards {unavailable_shards:?} are unavailable; retrying");

@@ -17,7 +17,6 @@ use serde::Serialize;
 use super::signer::Signer;
 
 const RETRY_DELAY_MAX: Duration = Duration::from_secs(60);
-const RETRY_AFTER_MAX: Duration = Duration::from_secs(3600);
 
 /// A connection is reused only once its response is read, but a longer one is not worth that.
 const RESPONSE_BYTES_MAX: usize = 64 << 10;
@@ -103,9 +102,10 @@ impl Webhook {
     }
 }
 
+/// A longer delay would hold up every shard long after the receiver is back.
 fn parse_retry_after(response: &Response) -> Option<Duration> {
     let seconds = response.headers().get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?;
-    Some(Duration::from_secs(seconds).min(RETRY_AFTER_MAX))
+    Some(Duration::from_secs(seconds).min(RETRY_DELAY_MAX))
 }
 
 async fn discard_body(mut response: Response) {

@@ -1,5 +1,6 @@
 //! `bursa relay`. python/tests/test_relay.py verifies its signatures with the reference library.
 
+mod cluster_changes;
 pub mod support;
 
 use std::collections::BTreeSet;
@@ -170,4 +171,34 @@ fn bad_arguments_are_refused_without_quoting_a_secret() {
     cluster.directory.write_file("bursa-relay/cursor", "damaged");
     cluster.run_command(&format!("relay --webhook {url}")).assert_code(2).assert_contains("cursor");
     assert!(receiver.lock_recording().requests.is_empty());
+}
+
+#[test]
+fn an_unwritable_log_ends_no_delivery_and_changes_no_exit_code() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    let create_command = |arguments: &str| {
+        let mut command = cluster.directory.create_command(arguments);
+        command.stderr(std::fs::File::create("/dev/full").unwrap());
+        command
+    };
+    receiver.lock_recording().scripted_replies.push_back(Reply::Status(StatusCode::BAD_GATEWAY));
+    let _relay = Relay::spawn(create_command(&format!("relay --webhook {}", receiver.get_url())));
+    pay_account(&cluster, 0, 1);
+    receiver.wait_for_events(2);
+    for (arguments, code) in
+        [("balance 99", 1), ("cluster remove-node 0", 1), ("relay --webhook x", 2)]
+    {
+        assert_eq!(create_command(arguments).status().unwrap().code(), Some(code), "{arguments}");
+    }
+}
+
+#[test]
+fn retry_after_delays_a_delivery_by_at_most_a_minute() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    receiver.lock_recording().scripted_replies.push_back(Reply::RetryAfterHour);
+    let _relay = Relay::start(&cluster, &receiver.get_url(), "");
+    pay_account(&cluster, 0, 1);
+    let read_log = || cluster.directory.read_file(LOG_FILE);
+    wait_until("the delivery has failed", || read_log().contains("503"));
+    assert!(read_log().contains("retrying in 60s"), "{}", read_log());
 }

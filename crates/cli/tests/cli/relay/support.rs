@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
-use std::process::Child;
+use std::process::{Child, Command};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use axum::Router;
@@ -29,6 +29,10 @@ impl Relay {
         Self(cluster.directory.create_command(&arguments).stderr(log).spawn().unwrap())
     }
 
+    pub fn spawn(mut command: Command) -> Self {
+        Self(command.spawn().unwrap())
+    }
+
     pub fn wait_for_exit_code(mut self) -> Option<i32> {
         wait_until("the relay exits", || self.0.try_wait().unwrap().is_some());
         self.0.wait().unwrap().code()
@@ -44,6 +48,7 @@ impl Drop for Relay {
 #[derive(Clone, Copy)]
 pub enum Reply {
     Status(StatusCode),
+    RetryAfterHour,
     Hang,
 }
 
@@ -130,6 +135,9 @@ async fn handle_request(
     };
     match reply {
         Reply::Status(status) => (status, [("location", "/redirected")]).into_response(),
+        Reply::RetryAfterHour => {
+            (StatusCode::SERVICE_UNAVAILABLE, [("retry-after", "3600")]).into_response()
+        }
         Reply::Hang => std::future::pending().await,
     }
 }
