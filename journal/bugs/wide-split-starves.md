@@ -1,4 +1,4 @@
-# A split with many legs to one congested shard is never saved (open)
+# A split with many legs to one congested shard is never saved (EX18, KC16; narrowed)
 
 Found by a model tester, by reading the code.
 
@@ -26,4 +26,12 @@ The reserve outlived the refusal, so that a resend could take it. On real nodes 
 
 US1 looked easy to fix. But US3 follows from holding window at all, and it makes ordinary transfers pay for a request that can instead be sent as narrower splits.
 
-**Test.** `known_issue_a_split_with_more_legs_than_a_congested_pair_is_granted_is_never_saved` in the ledger's tests.
+**The fix in 0.5.0.** A waiting transaction that outbids every transfer of its congested pairs, and whose legs two grants would cover, makes that seal's auctions leave their windows unspent.
+Nothing is reserved: the mark holds for one block, and the next seal checks the real window. So US1 has no state to outlive a recovery, and US2's cheap splits do not qualify.
+With 7 and 8 shards and a quota of 64, over 95% of the quota is used even if every source sends such splits.
+
+With three grants, 10 sources were served too, but only 89% of the quota was used if all of them sent wide splits, which is US3 again.
+
+**What remains.** A split with more legs than two grants: 16 legs need a quota of 8 per flooding source. Only the destination could serve it, by granting by bid, and its demand reports carry no bids.
+
+**Tests.** `a_split_with_the_highest_bid_adds_up_the_grants_of_a_congested_pair` and `a_split_that_outbids_no_transfer_adds_up_no_grants`. Expected to fail: `known_issue_a_split_with_more_legs_than_two_grants_of_a_congested_pair_is_never_saved`.

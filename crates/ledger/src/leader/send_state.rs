@@ -52,6 +52,8 @@ pub struct SendState {
     flood_filter: Option<Box<FloodFilter>>,
     /// The legs of waiting splits, which are not in `queue`.
     pub waiting_leg_count: u64,
+    /// The block whose auction leaves the window to a transaction that outbids every transfer.
+    pub accumulation_height: Option<u64>,
     /// See [`PairLoad::state`].
     pub policy_state: u64,
 }

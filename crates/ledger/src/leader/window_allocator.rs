@@ -321,7 +321,9 @@ impl<'a> WindowAllocator<'a> {
         self.link.queue.last_window = self.get_window();
         let previous_height = self.link.queue.last_auction_height.replace(self.height);
         let excluded = self.verify_bids(builder);
-        let winners = self.link.queue.take_winners(self.get_window(), Some(base_fee));
+        let is_accumulating = self.link.accumulation_height == Some(self.height);
+        let window = if is_accumulating { 0 } else { self.get_window() };
+        let winners = self.link.queue.take_winners(window, Some(base_fee));
         // Such a bid has in effect lost twice. Its wait for a further auction would outlast its sender's
         // timeout, and so would that of the resend. See journal/small-batch-floods.md.
         if let Some(bid) = self.link.queue.last_refused_bid

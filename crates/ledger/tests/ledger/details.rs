@@ -436,27 +436,57 @@ fn splits_to_a_silent_shard_leave_queue_capacity_for_other_destinations() {
     assert!(!cluster.is_finished(flood_requests[1]));
 }
 
-#[test]
-#[should_panic(expected = "no split with the highest bid was saved")]
-fn known_issue_a_split_with_more_legs_than_a_congested_pair_is_granted_is_never_saved() {
-    let (mut cluster, mut requests) = (Cluster::new(7, 64), Vec::new());
-    for block in 0..40_u64 {
-        for from in 8..14 {
+/// Floods shard 0 from every other shard, of which `split_source_count` also send one split of 16 legs
+/// per block. Returns the number of saved splits per source, and the share of the quota that was used.
+fn flood_beside_wide_splits(shard_count: u64, split_source_count: u64, max_fee: u64) -> (u64, f64) {
+    let (mut cluster, mut requests) = (Cluster::new(shard_count as u32, 64), Vec::new());
+    let mut balances = Vec::new();
+    for block in 0..50_u64 {
+        for from in shard_count + 1..2 * shard_count {
             let create =
                 |id| Transfer { max_fee: 50, ..create_transfer(100 * block + id, from, 0, 1) };
             cluster.submit_transfers(&Vec::from_iter((0..64).map(create)), Wait::Saved);
         }
-        if (20..35).contains(&block) {
-            let mut split = create_split(block, 1, &[(0, 1); LEG_COUNT_MAX]);
-            split.transfer.max_fee = BALANCE / 2;
+        for from in (1..=split_source_count).filter(|_| (20..45).contains(&block)) {
+            let mut split = create_split(block, from, &[(0, 1); LEG_COUNT_MAX]);
+            split.transfer.max_fee = max_fee;
             requests.push(submit_detailed(&mut cluster, &[split], Wait::Saved));
         }
         cluster.run_blocks(1);
+        balances.extend(get_changes(&cluster, [0]));
     }
     let outcomes =
         Vec::from_iter(requests.iter().flat_map(|&it| get_outcomes(&cluster.wait_for_results(it))));
-    assert!(outcomes.iter().all(|it| ["saved", "congested"].contains(it)), "{outcomes:?}");
-    assert!(outcomes.contains(&"saved"), "no split with the highest bid was saved");
+    let expected = ["saved", "congested", "fee_too_low"];
+    assert!(outcomes.iter().all(|it| expected.contains(it)), "{outcomes:?}");
+    let saved_count = outcomes.iter().filter(|&&it| it == "saved").count() as u64;
+    (saved_count / split_source_count, (balances[49] - balances[19]) as f64 / (30.0 * 64.0))
+}
+
+#[test]
+fn a_split_with_the_highest_bid_adds_up_the_grants_of_a_congested_pair() {
+    for (shard_count, split_source_count) in [(7, 1), (7, 6), (8, 1), (8, 7)] {
+        let (saved_count, used_share) =
+            flood_beside_wide_splits(shard_count, split_source_count, BALANCE / 2);
+        let is_expected = saved_count >= 5 && used_share > 0.95;
+        assert!(
+            is_expected,
+            "{shard_count} shards: {saved_count} saved, {used_share} of the quota"
+        );
+    }
+}
+
+#[test]
+fn a_split_that_outbids_no_transfer_adds_up_no_grants() {
+    assert_eq!(flood_beside_wide_splits(7, 1, 50 * LEG_COUNT_MAX as u64).0, 0);
+}
+
+#[test]
+#[should_panic(expected = "no split with the highest bid was saved")]
+fn known_issue_a_split_with_more_legs_than_two_grants_of_a_congested_pair_is_never_saved() {
+    let (saved_count, used_share) = flood_beside_wide_splits(16, 15, BALANCE / 2);
+    assert!(used_share > 0.95, "{used_share} of the quota");
+    assert!(saved_count > 0, "no split with the highest bid was saved");
 }
 
 #[test]

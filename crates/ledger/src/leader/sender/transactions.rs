@@ -1,7 +1,7 @@
 //! Admission of transactions, which take the windows of all their destinations at once.
 //!
-//! A transaction holds no window while it waits, so it can block neither another transaction nor a transfer.
-//! It enters no auction, but pays each destination's current fee, up to `fee_ceiling` in total.
+//! A transaction holds no window while it waits, so it blocks no other transaction, and only those transfers
+//! that it outbids. It enters no auction, but pays each destination's current fee, up to `fee_ceiling` in total.
 //! See journal/splits.md.
 
 use std::cmp::Reverse;
@@ -34,6 +34,10 @@ const DESTINATION_LEGS_MAX: usize = 1 << 12;
 const LIGHT_PAYER_LEGS_MAX: u64 = 4 * LEG_COUNT_MAX as u64;
 
 const BURST_LEGS_MAX: usize = WAITING_LEGS_MAX - DESTINATION_LEGS_MAX * LEG_COUNT_MAX;
+
+/// How many grants one transaction may add up. The unused grants of all sources then stay within about
+/// one quota, which the destination's budget has to spare. See journal/bugs/wide-split-starves.md.
+const ACCUMULATED_GRANTS_MAX: u64 = 2;
 
 #[derive(Clone, Debug)]
 pub struct WaitingTransaction {
@@ -87,6 +91,8 @@ enum Blocker {
     Window,
     /// The destination is congested, so its window is allocated only at a seal.
     Seal,
+    /// As `Seal`, and this seal's auctions leave their windows for the next one.
+    Accumulation,
 }
 
 /// Why a transaction is not saved now.
@@ -201,7 +207,7 @@ impl Sender {
                     Blocker::Window => {
                         link.get_remaining_window() >= transaction.leg_counts.get_count(peer)
                     }
-                    Blocker::Seal => false,
+                    Blocker::Seal | Blocker::Accumulation => false,
                 }
         })
     }
@@ -228,7 +234,15 @@ impl Sender {
                         let price = self.get_transaction_price(builder.ledger, &transaction);
                         builder.refuse(&attempt, reason, transaction.fee_scale.to_fee(price));
                     }
-                    None => self.push_transaction(transaction),
+                    None => {
+                        if blocker == Blocker::Accumulation {
+                            for (peer, _) in transaction.leg_counts.iter() {
+                                self.links[peer as usize].accumulation_height =
+                                    Some(builder.ledger.get_height());
+                            }
+                        }
+                        self.push_transaction(transaction)
+                    }
                 }
             }
         }
@@ -445,6 +459,11 @@ impl Sender {
         mut turn: Option<&mut Turn>,
     ) -> Result<(), Obstacle> {
         let (height, mut result) = (ledger.get_height(), Ok(()));
+        let is_seal = turn.as_ref().is_some_and(|turn| turn.is_seal);
+        if is_seal && let Some(peer) = self.find_accumulating_peer(ledger, transaction, price_max) {
+            return Err(Obstacle::Wait(peer, Blocker::Accumulation));
+        }
+        let has_accumulated = matches!(transaction.blocker, Some((_, Blocker::Accumulation)));
         for (peer, leg_count) in transaction.leg_counts.iter() {
             let link = &self.links[peer as usize];
             let (window, waiting_count) =
@@ -452,6 +471,7 @@ impl Sender {
             let reserved_window = match &mut turn {
                 None if waiting_count > 0 => window,
                 None => 0,
+                Some(_) if has_accumulated => 0,
                 Some(turn) => *turn.reserved_windows.entry(peer).or_insert_with(|| {
                     let limit = if height.is_multiple_of(2) {
                         window.saturating_sub(leg_count)
@@ -473,13 +493,39 @@ impl Sender {
                 _ => 0,
             };
             let is_blocked = window < reserved_window.max(higher_bid_count) + leg_count;
-            if is_congested && (is_blocked || !turn.as_ref().is_some_and(|turn| turn.is_seal)) {
+            if is_congested && (is_blocked || !is_seal) {
                 return Err(Obstacle::Wait(peer, Blocker::Seal));
             } else if is_blocked {
                 result = Err(Obstacle::Wait(peer, Blocker::Window));
             }
         }
         result
+    }
+
+    /// Returns a congested destination whose window is too small for `transaction`, if it outbids every
+    /// transfer to its congested destinations, and two grants of each would cover its legs.
+    fn find_accumulating_peer(
+        &self,
+        ledger: &Ledger,
+        transaction: &WaitingTransaction,
+        price_max: Amount,
+    ) -> Option<ShardId> {
+        let mut accumulating_peer = None;
+        for (peer, leg_count) in transaction.leg_counts.iter() {
+            let link = &self.links[peer as usize];
+            if link.get_base_fee(ledger.get_height()).is_none() {
+                continue;
+            }
+            let (window, leg_bid) =
+                (link.get_free_window(), self.get_leg_bid(ledger, transaction, price_max, peer));
+            if window * ACCUMULATED_GRANTS_MAX < leg_count
+                || link.queue.get_funded_bids().next().is_some_and(|bid| bid >= leg_bid)
+            {
+                return None;
+            }
+            accumulating_peer = accumulating_peer.or((window < leg_count).then_some(peer));
+        }
+        accumulating_peer
     }
 
     /// Returns why `transaction` may not wait for `peer`, or no longer.
@@ -494,6 +540,8 @@ impl Sender {
             (&self.links[peer as usize], ledger.get_height(), &ledger.limits);
         let timeout_blocks = match transaction.blocker {
             Some((_, Blocker::Seal)) => u64::from(AUCTION_COUNT_MAX) - 1,
+            // One more seal, since grants vary.
+            Some((_, Blocker::Accumulation)) => ACCUMULATED_GRANTS_MAX,
             _ => limits.wait_timeout_blocks,
         };
         let silence_blocks = link.retransmitter.get_silence_blocks(height);
