@@ -1,7 +1,7 @@
 //! Finds the lines of a statement that have a reference or a code. No index lists them, so a search
 //! reads the statement, and a period narrows it.
 
-use bursa_protocol::{AccountId, Amount, Memo, Period, StatementOrder, StatementPage};
+use bursa_protocol::{AccountId, Amount, Memo, Period, StatementOrder, StatementPage, ops};
 
 use crate::{Client, ClientError, Page, StatementLine};
 
@@ -99,10 +99,17 @@ impl Client {
                 || page.content.events.is_empty()
                 || content.lines.len() >= limit as usize;
             // An account that is paid during each read never has an empty page.
-            if !is_done && !page.is_final && order == StatementOrder::OldestFirst {
+            if !is_done && !page.is_final && order == StatementOrder::OldestFirst && page_count > 1
+            {
                 if end_index.is_none() {
-                    end_index =
-                        Some(self.get_shard_status(self.get_shard(account)).await?.event_count);
+                    let query = ops::history::GetStatementBefore {
+                        account,
+                        period,
+                        cursor: None,
+                        limit: 1,
+                    };
+                    let newest = self.call(self.get_shard(account), query).await?;
+                    end_index = newest.map(|page| page.next_cursor.event_index);
                 }
                 is_done = Some(page.content.next_cursor.event_index) >= end_index;
             }

@@ -127,11 +127,20 @@ async fn a_cursor_of_another_cluster_with_the_same_stamp_must_match_the_lines_an
 #[tokio::test(start_paused = true)]
 async fn a_search_of_a_busy_account_ends_after_the_lines_from_before_the_call() {
     let (cluster, client) = MockCluster::start();
-    cluster.lock_state().event_count = 3;
     // The account gets one credit of 1 before each read, so no page is empty.
     cluster.lock_state().history_handler = Some(|query| {
-        let HistoryQuery::GetAnchoredStatement { cursor, .. } = query else {
-            panic!("unexpected query {query:?}")
+        let cursor = match query {
+            HistoryQuery::GetAnchoredStatement { cursor, .. } => cursor,
+            HistoryQuery::GetStatementBefore { cursor: None, .. } => {
+                let (events, next_cursor) =
+                    (Vec::new(), StatementCursor { event_index: 3, balance: 3 });
+                return Response::Statement(Some(StatementPage {
+                    opening_balance: 3,
+                    events,
+                    next_cursor,
+                }));
+            }
+            _ => panic!("unexpected query {query:?}"),
         };
         let index = cursor.map_or(0, |cursor| cursor.event_index);
         let (kind, id) = (RecordKind::Credit, TransferId::from_u128(index.into()));

@@ -9,6 +9,13 @@ use crate::sheet::{Sheet, SheetRow, is_currency_column, is_payee_name_column, is
 use crate::spreadsheet::{ENCODING_CAUSE, has_digit};
 use crate::{FileOptions, Problem};
 
+/// These name a unit wherever they stand in a note. The `AMBIGUOUS_` ones are also names or numerals.
+const MINOR_UNITS: [&str; 7] =
+    ["cents", "centimes", "centavos", "pennies", "paise", "eurocent", "eurocents"];
+const AMBIGUOUS_MINOR_UNITS: [&str; 5] = ["cent", "ct", "pence", "minor", "fils"];
+const MULTIPLES: [&str; 3] = ["thousands", "millions", "000s"];
+const AMBIGUOUS_MULTIPLES: [&str; 3] = ["thousand", "million", "000"];
+
 pub struct CurrencyCheck<'a> {
     payer_asset: PayerAsset<'a>,
     amount_column: usize,
@@ -86,8 +93,13 @@ impl<'a> CurrencyCheck<'a> {
 
     pub fn check_header(&self, sheet: &Sheet) -> Option<Problem> {
         let name = &sheet.get_column_names()[self.amount_column];
-        let mut words = split_words(name).flat_map(|word| [word, strip_amount_words(word)]);
-        let cause = words.find_map(|word| self.payer_asset.check_unit(word))?;
+        let mut words = split_words(name).flat_map(|word| {
+            let rest = strip_amount_words(word);
+            // As in `amountInCents`, but `Amount (INR)` keeps its code.
+            let unit = rest.strip_prefix("in").filter(|unit| rest != word && unit.len() >= 3);
+            [word, rest, unit.map_or(rest, |unit| unit.strip_suffix("units").unwrap_or(unit))]
+        });
+        let cause = words.find_map(|word| self.payer_asset.check_unit(word.trim_matches('\'')))?;
         Some(Problem::for_cell(sheet.get_header_line(), "the header", name, cause))
     }
 
@@ -205,8 +217,15 @@ impl PayerAsset<'_> {
             return None;
         }
         // Without decimals, the asset's major unit can be the cent.
-        let is_minor_unit = self.decimals > 0 && is_one_of(word, &["cents", "pence", "minor"]);
-        if is_minor_unit || is_one_of(word, &["thousands", "millions"]) {
+        let is_minor_unit =
+            is_one_of(word, &MINOR_UNITS) || is_one_of(word, &AMBIGUOUS_MINOR_UNITS);
+        let is_multiple_of_code = (word.strip_prefix(['k', 'K', 't', 'T']))
+            .is_some_and(|code| code.eq_ignore_ascii_case(self.code));
+        if is_minor_unit && self.decimals > 0
+            || is_multiple_of_code
+            || is_one_of(word, &MULTIPLES)
+            || is_one_of(word, &AMBIGUOUS_MULTIPLES)
+        {
             return Some(format!("names the unit {word:?}, but amounts are read in major units"));
         }
         self.check_text(word).or_else(|| self.check_label(CurrencyLabel::parse_name(word)?))
@@ -296,8 +315,11 @@ fn strip_amount_words(word: &str) -> &str {
 
 /// Returns the words that a note gives as the unit, as in `in Japanese yen` or `Currency: jpy`.
 fn list_announced_units<'w>(words: &[&'w str]) -> impl Iterator<Item = &'w str> {
-    let starts = (0..words.len()).filter(|&index| is_one_of(words[index], &["in", "currency"]));
+    let starts = (0..words.len())
+        .filter(|&index| is_one_of(words[index], &["in", "currency", "unit", "units", "are"]));
+    let is_unit = |word: &&&str| is_one_of(word, &MINOR_UNITS) || is_one_of(word, &MULTIPLES);
     let units = starts.flat_map(|index| words[index + 1..].iter().take(2));
+    let units = units.chain(words.iter().filter(is_unit));
     // `in Ron's team` names no currency.
     let is_name =
         |word: &str| word.starts_with(char::is_uppercase) && CurrencyLabel::parse(word).is_some();

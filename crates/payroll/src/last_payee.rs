@@ -37,16 +37,18 @@ pub async fn check_last_payee(
 }
 
 enum IdPrefix<'a> {
-    /// The digits after any leading zeros.
-    Account(String),
+    /// The digits after any leading zeros, and the row's external id, if it has one.
+    Account(String, Option<&'a str>),
     ExternalId(&'a str),
 }
 
 impl<'a> IdPrefix<'a> {
     fn new(payee: &'a Payee) -> Self {
         match payee {
-            Payee::Account(0) => Self::Account(String::new()),
-            Payee::Account(id) | Payee::Both(id, _) => Self::Account(id.to_string()),
+            Payee::Account(id) | Payee::Both(id, _) => Self::Account(
+                id.to_string().trim_start_matches('0').into(),
+                payee.get_external_id(),
+            ),
             Payee::ExternalId(id) => Self::ExternalId(id),
         }
     }
@@ -54,11 +56,17 @@ impl<'a> IdPrefix<'a> {
     /// An equal external id in another group matches too, since the cut may have removed its account.
     fn matches(&self, account: &Account) -> bool {
         match self {
-            Self::Account(digits) => account.id.to_string().starts_with(digits),
-            Self::ExternalId(prefix) => (account.external_id.as_deref()).is_some_and(|id| {
-                id.starts_with(prefix) || normalize_external_id(id).starts_with(prefix)
-            }),
+            Self::Account(digits, external_id) => {
+                account.id.to_string().starts_with(digits)
+                    && external_id.is_none_or(|id| Self::has_external_id(account, |it| it == id))
+            }
+            Self::ExternalId(prefix) => Self::has_external_id(account, |id| id.starts_with(prefix)),
         }
+    }
+
+    fn has_external_id(account: &Account, is_match: impl Fn(&str) -> bool) -> bool {
+        let id = account.external_id.as_deref();
+        id.is_some_and(|id| is_match(id) || is_match(normalize_external_id(id)))
     }
 
     fn describe_account(&self, account: &Account) -> String {

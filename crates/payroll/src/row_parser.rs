@@ -295,13 +295,12 @@ impl<'a> RowParser<'a> {
     fn check_payee_truncation(&self, row: &SheetRow, payee: &Payee) -> Option<Problem> {
         let check_account = || check_id_end(row, ACCOUNT, self.account_column?);
         match payee {
-            Payee::Account(_) => check_account(),
+            // An external id is unique only within its group, so it does not confirm an account.
+            Payee::Account(_) | Payee::Both(..) => check_account(),
             // A lost account could have been of another group than the default.
             Payee::ExternalId(_) => {
                 check_account().or_else(|| check_id_end(row, EXTERNAL_ID, self.external_id_column?))
             }
-            // The ledger refuses a row whose two ids disagree.
-            Payee::Both(..) => None,
         }
     }
 

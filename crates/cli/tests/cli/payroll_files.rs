@@ -74,6 +74,22 @@ fn a_payee_that_ends_the_file_is_paid_unless_another_id_starts_with_it() {
 }
 
 #[test]
+fn an_external_id_of_several_groups_does_not_confirm_a_cut_account() {
+    let cluster = TestCluster::start("--shards 1 --accounts 1 --block-interval-ms 100");
+    cluster.run_json("mint --to 0 --amount 1000", 0);
+    for group in 1..=12 {
+        cluster.run_json(&format!("account create cash --group customer-{group}"), 0);
+    }
+    let run_file = |account: u64| {
+        let text = format!("reference,amount,external_id,account\nE1,1.00,cash,{account}");
+        run_payroll(&cluster, &text, "run --expected-total 1 --batch a")
+    };
+    run_file(1).assert_code(2).assert_contains("add a line break");
+    run_file(12).assert_code(0);
+    assert_eq!(cluster.get_balance(0), FUNDS - 100);
+}
+
+#[test]
 fn a_row_is_not_paid_under_both_its_cut_and_its_whole_reference() {
     let cluster = start_cluster();
     let text = "account,amount,reference\n1,25.00,E-1\n2,9.50,E-20\n";

@@ -52,8 +52,6 @@ pub struct State {
     pub freeze_version: u64,
     /// Answers the history queries.
     pub history_handler: Option<fn(HistoryQuery) -> Response>,
-    /// In the status of every shard, if there is a `history_handler`.
-    pub event_count: u64,
     /// Replaces the handling of every request to a shard.
     pub shard_handler: Option<ShardHandler>,
     /// With a `shard_handler`, every shard refuses a request on behalf of this token.
@@ -93,7 +91,6 @@ impl MockCluster {
             scripted_writes: Vec::new(),
             freeze_version: 0,
             history_handler: None,
-            event_count: 0,
             shard_handler: None,
             revoked_token: None,
         })));
@@ -251,18 +248,6 @@ impl State {
             }
             Operation::History(query) if self.history_handler.is_some() => {
                 vec![self.history_handler.unwrap()(query)]
-            }
-            Operation::GetShardStatus if self.history_handler.is_some() => {
-                let status = ShardStatus {
-                    shard: 0,
-                    leader: 0,
-                    term: 1,
-                    event_count: self.event_count,
-                    summary: ShardSummary::default(),
-                    members: Vec::new(),
-                    pairs: Vec::new(),
-                };
-                vec![Response::ShardStatus(status.into())]
             }
             Operation::GetClusterMap => vec![Response::ClusterMap(Arc::new(self.map.clone()))],
             _ => vec![Response::Blocks(Vec::new())],

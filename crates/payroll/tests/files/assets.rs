@@ -102,11 +102,27 @@ fn a_header_or_a_note_that_names_another_unit_is_refused() {
         "Amount (cents)",
         "AmountCents",
         "amount_in_minor_units",
+        "amountInCents",
+        "AmountInMinorUnits",
+        "amountInUsd",
+        "Amount (cent)",
+        "Amount (000s)",
+        "Amount ('000)",
+        "Amount (kEUR)",
     ] {
         let message = read_header(header, &options).expect_err(header);
         assert!(message.starts_with("line 1: the header"), "{message}");
     }
-    for header in ["AmountEUR", "Amount in euros", "Payment", "Payable", "Netto", "Payout"] {
+    for header in [
+        "AmountEUR",
+        "Amount in euros",
+        "Payment",
+        "Payable",
+        "Netto",
+        "Payout",
+        "amountInEur",
+        "NetIncome",
+    ] {
         assert_eq!(read_header(header, &options), Ok(vec![2500]), "{header}");
     }
     let without_decimals = FileOptions::new(Currency { decimals: 0 });
@@ -121,10 +137,19 @@ fn a_header_or_a_note_that_names_another_unit_is_refused() {
         "All figures in Swiss Francs",
         "Amounts in cents",
         "EUR in thousands",
+        "Unit: cent",
+        "All amounts are cents",
+        "EUR thousands",
     ] {
         assert!(read_note(note).expect_err(note).contains("--skip-line 1"), "{note}");
     }
-    for note in ["Amounts in euros", "Prepared by Yen Tran", "Staff in Ron's team", "Paid in May"] {
+    for note in [
+        "Amounts in euros",
+        "Prepared by Yen Tran",
+        "Staff in Ron's team",
+        "Paid in May",
+        "Approved by M Pence",
+    ] {
         assert_eq!(read_note(note), Ok(vec![2500]), "{note}");
     }
 }

@@ -54,6 +54,7 @@ fn no_total_confirms_a_payee_that_ends_the_file() {
         ("reference,amount,account\nE1,1,998\nE2,2,999\nE3,3,", "1000"),
         ("reference,amount,external_id\nE1,1,bo\nE2,2,cy\nE3,3,", "anna"),
         ("reference,amount,external_id,account\nE1,1,bo,\nE2,2,cy,\nE3,3,", "anna,"),
+        ("reference,amount,external_id,account\nE1,1,bo,\nE2,2,cy,\nE3,3,cash,", "12"),
     ];
     for (start, payee) in files {
         for length in 1..=payee.len() {
@@ -63,7 +64,7 @@ fn no_total_confirms_a_payee_that_ends_the_file() {
         }
         assert_eq!(read_amounts(format!("{start}{payee}\n"), &options), Ok(vec![100, 200, 300]));
     }
-    for row in ["E1,6,,\"12\"", "E1,6,anna,12"] {
+    for row in ["E1,6,,\"12\"", "E1,6,anna,12\n"] {
         let text = format!("reference,amount,external_id,account\n{row}");
         assert_eq!(read_amounts(text, &OPTIONS), Ok(vec![600]));
     }
