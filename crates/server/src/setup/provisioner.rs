@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bursa_client::ClientConfig;
 use bursa_protocol::{ClusterMap, NodeInfo, NodeState};
 use rcgen::KeyPair;
@@ -55,8 +55,7 @@ impl NodeProvisioner {
             _lock,
             data_directory: data_directory.into(),
             authority: load_authority(data_directory)?,
-            // `ClientConfig::load` would resolve `ca_file`, which must be written back unchanged.
-            config: toml::from_str(&read_text(&get_client_config_path(data_directory))?)?,
+            config: read_client_config(&get_client_config_path(data_directory))?,
         })
     }
 
@@ -228,7 +227,7 @@ pub(super) fn load_authority(data_directory: &Path) -> anyhow::Result<Authority>
 /// Lists the removed nodes of `map` in the client configuration at `config_path`.
 pub fn record_removed_nodes(config_path: &Path, map: &ClusterMap) -> anyhow::Result<()> {
     let _lock = lock_config_directory(config_path)?;
-    let mut config: ClientConfig = toml::from_str(&read_text(config_path)?)?;
+    let mut config = read_client_config(config_path)?;
     // Nothing is dropped, since a concurrent removal may have recorded a newer map.
     config.removed_nodes.extend((0..map.nodes.len() as NodeId).filter(|&it| !map.is_member(it)));
     config.removed_nodes.sort_unstable();
@@ -244,9 +243,15 @@ pub fn clear_node_removal(config_path: &Path, node: NodeId) -> anyhow::Result<bo
         return Ok(false);
     }
     let _lock = lock_config_directory(config_path)?;
-    let mut config: ClientConfig = toml::from_str(&read_text(config_path)?)?;
+    let mut config = read_client_config(config_path)?;
     config.removed_nodes.retain(|&it| it != node);
     replace_file(config_path, &toml::to_string(&config)?, SECRET_MODE).map(|()| true)
+}
+
+/// `ClientConfig::load` would resolve `ca_file`, which must be written back unchanged.
+fn read_client_config(path: &Path) -> anyhow::Result<ClientConfig> {
+    ClientConfig::parse(&read_text(path)?)
+        .map_err(|cause| anyhow!("cannot load {}: {cause}", path.display()))
 }
 
 /// The lock is on the directory, because every change replaces the file.
