@@ -11,7 +11,7 @@ mod webhook;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, anyhow};
 use bursa_api::{EventKind, create_feed_events};
@@ -20,12 +20,13 @@ use bursa_client::{
 };
 use bursa_protocol::{Event, RequestError, ShardId};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use strum::VariantNames;
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 
 use self::signer::Signer;
-use self::state::{OmittedShards, Progress, StateDirectory};
+use self::state::{Progress, StateDirectory};
 use self::webhook::{Gone, Webhook};
 use crate::client_reload::{ReloadedClient, run_with_reloads};
 use crate::context::{ClientOptions, parse_duration};
@@ -36,6 +37,9 @@ use crate::exit::Exit;
 const PAGE_DURATION: Duration = Duration::from_millis(500);
 const PAGE_LENGTH_MAX: u32 = 32_768;
 const FEED_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// The longest that a dead shard outside of `--shards` delays the first start.
+const UNSELECTED_SHARD_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -95,11 +99,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let webhook = Webhook::new(url, Signer::load(&secret_file)?, arguments.request_timeout)?;
     let progress = match (state.load_cursor()?, state.load_progress()?) {
         (Some(accepted), previous) => {
-            let sent = previous.map(|it| it.sent).unwrap_or_default();
-            start_added_shards(&client, &shards, &state, Progress { accepted, sent }).await?
+            Progress { accepted, sent: previous.map(|it| it.sent).unwrap_or_default() }
         }
         (None, previous) => {
-            let accepted = find_start_cursor(&client, &arguments, &state, previous).await?;
+            let accepted = find_start_cursor(&client, &arguments, previous).await?;
             let progress = Progress { sent: accepted.clone(), accepted };
             state.store_progress(&progress)?;
             progress
@@ -120,63 +123,50 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     Ok(Exit::Failed)
 }
 
-/// Also records the shards in which the cursor has no position yet.
 async fn find_start_cursor(
     client: &Client,
     arguments: &Arguments,
-    state: &StateDirectory,
     previous: Option<Progress>,
 ) -> anyhow::Result<String> {
-    let print_warning = |shard| eprintln!("warning: shard {shard} is unavailable; retrying");
+    let Some(since) = arguments.since else { return Ok(String::new()) };
     let all_shards = 0..client.get_shard_count();
-    let is_selected = |&shard: &_| arguments.shards.as_ref().is_none_or(|it| it.contains(shard));
-    let (selected, shards): (Vec<_>, Vec<_>) = all_shards.clone().partition(is_selected);
-    let (cursor, omitted) = match (arguments.since, previous) {
-        (None, _) => (String::new(), OmittedShards::default()),
-        (Some(Start::Latest), _) => {
-            let since_unix_ms = UNIX_EPOCH.elapsed()?.as_millis() as u64;
-            let cursor = client.wait_for_latest_feed_cursor(selected, print_warning).await?;
-            (cursor, OmittedShards { since_unix_ms, shards })
-        }
-        (Some(Start::Time(time)), None) => {
-            let since_unix_ms = time.ceil_to_unix_ms();
-            let cursor = client.find_feed_cursor_at(selected, since_unix_ms).await;
-            (cursor.context("--since")?, OmittedShards { since_unix_ms, shards })
-        }
-        // The earlier run may have been behind that time in the shards that lost nothing.
-        (Some(Start::Time(time)), Some(previous)) => {
-            let cursor = client.find_feed_cursor_at(all_shards, time.ceil_to_unix_ms()).await;
-            let cursor =
-                client.get_min_feed_cursor(&cursor.context("--since")?, &previous.accepted);
-            return cursor.with_context(|| {
-                let path = arguments.state_dir.join(state::PROGRESS_FILE);
-                format!("cannot use {}; delete it to start every shard at --since", path.display())
-            });
-        }
-    };
-    state.store_omitted_shards(&omitted)?;
-    Ok(cursor)
-}
-
-/// Moves `progress` to the time of `--since` in the shards that are selected for the first time.
-async fn start_added_shards(
-    client: &Client,
-    selection: &ShardSelection,
-    state: &StateDirectory,
-    Progress { accepted, sent }: Progress,
-) -> anyhow::Result<Progress> {
-    let mut omitted = state.load_omitted_shards()?;
-    let added = Vec::from_iter(omitted.shards.extract_if(.., |shard| selection.contains(*shard)));
-    if added.is_empty() {
-        return Ok(Progress { accepted, sent });
+    // The earlier run may have been behind that time in the shards that lost nothing.
+    if let (Start::Time(time), Some(previous)) = (since, previous) {
+        let cursor = client.find_feed_cursor_at(all_shards, time.ceil_to_unix_ms()).await;
+        let cursor = client.get_min_feed_cursor(&cursor.context("--since")?, &previous.accepted);
+        return cursor.with_context(|| {
+            let path = arguments.state_dir.join(state::PROGRESS_FILE);
+            format!("cannot use {}; delete it to start every shard at --since", path.display())
+        });
     }
-    let start = client.find_feed_cursor_at(added, omitted.since_unix_ms).await?;
-    let accepted = client.get_max_feed_cursor(&accepted, &start)?;
-    let progress = Progress { accepted, sent: client.get_max_feed_cursor(&sent, &start)? };
-    state.store_progress(&progress)?;
-    state.store_cursor(&progress.accepted)?;
-    state.store_omitted_shards(&omitted)?;
-    Ok(progress)
+    let find_cursor = async |shards: Vec<ShardId>, report_timeout: fn(ShardId)| match since {
+        Start::Latest => client.wait_for_latest_feed_cursor(shards, report_timeout).await,
+        Start::Time(time) => client.find_feed_cursor_at(shards, time.ceil_to_unix_ms()).await,
+    };
+    // A later run may select it. Without a position it starts at its first event, and so skips none.
+    let find_optional_cursor = async |shard| {
+        let result = timeout(UNSELECTED_SHARD_TIMEOUT, find_cursor(vec![shard], drop)).await;
+        result.ok().and_then(Result::ok).or_else(|| {
+            eprintln!(
+                "warning: --since is not applied to shard {shard}, which gave no answer. If \
+                 --shards selects it later, it starts at its first event"
+            );
+            None
+        })
+    };
+    let is_selected = |&shard: &_| arguments.shards.as_ref().is_none_or(|it| it.contains(shard));
+    let (selected, unselected): (Vec<_>, Vec<_>) = all_shards.partition(is_selected);
+    let print_warning = |shard| eprintln!("warning: shard {shard} is unavailable; retrying");
+    let (cursor, optional_cursors) = tokio::join!(
+        find_cursor(selected, print_warning),
+        join_all(unselected.into_iter().map(&find_optional_cursor))
+    );
+    let merge_cursors =
+        |merged: String, cursor: String| client.get_max_feed_cursor(&merged, &cursor);
+    Ok(optional_cursors
+        .into_iter()
+        .flatten()
+        .try_fold(cursor.context("--since")?, merge_cursors)?)
 }
 
 struct Relay {

@@ -5,14 +5,11 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, bail};
-use bursa_protocol::ShardId;
-use serde::{Deserialize, Serialize};
 
 use super::signer::generate_secret;
 
 pub const CURSOR_FILE: &str = "cursor";
 pub const PROGRESS_FILE: &str = "progress";
-const OMITTED_FILE: &str = "omitted";
 const SECRET_FILE: &str = "secret";
 
 /// Two feed cursors. They outlive the file `cursor`, which the operator deletes after a recovery.
@@ -21,14 +18,6 @@ pub struct Progress {
     pub accepted: String,
     /// No event after it has been sent.
     pub sent: String,
-}
-
-/// The shards that `--shards` has omitted ever since the start with `--since`. The cursors have no
-/// position in them yet.
-#[derive(Default, Serialize, Deserialize)]
-pub struct OmittedShards {
-    pub since_unix_ms: u64,
-    pub shards: Vec<ShardId>,
 }
 
 pub struct StateDirectory {
@@ -75,16 +64,6 @@ impl StateDirectory {
 
     pub fn store_progress(&self, Progress { accepted, sent }: &Progress) -> anyhow::Result<()> {
         self.replace_file(PROGRESS_FILE, &format!("{accepted}\n{sent}"))
-    }
-
-    pub fn load_omitted_shards(&self) -> anyhow::Result<OmittedShards> {
-        let Some(text) = self.read_file(OMITTED_FILE)? else { return Ok(OmittedShards::default()) };
-        let path = self.path.join(OMITTED_FILE);
-        serde_json::from_str(&text).with_context(|| format!("{} is damaged", path.display()))
-    }
-
-    pub fn store_omitted_shards(&self, omitted: &OmittedShards) -> anyhow::Result<()> {
-        self.replace_file(OMITTED_FILE, &serde_json::to_string(omitted)?)
     }
 
     fn read_file(&self, name: &str) -> anyhow::Result<Option<String>> {

@@ -128,11 +128,16 @@ fn a_relay_selects_its_start_its_shards_and_its_kinds() {
 fn a_new_relay_of_a_live_shard_does_not_wait_for_a_dead_one() {
     let (cluster, _, [_, alive, dead]) = start_cluster_with_dead_shard(|_, _| {});
     let (receiver, flags) = (Receiver::start(), format!("--since latest --shards {alive}"));
-    let _relay = Relay::start(&cluster, &receiver.get_url(), &flags);
+    let relay = Relay::start(&cluster, &receiver.get_url(), &flags);
     let is_logged = |text: &str| cluster.directory.read_file(LOG_FILE).contains(text);
     let warning = format!("shard {dead} is unavailable");
     wait_until("the relay starts or warns", || is_logged("relaying") || is_logged(&warning));
     assert!(is_logged("relaying"), "the relay waits for a shard that --shards omits");
+
+    drop(relay);
+    let _relay = Relay::start(&cluster, &receiver.get_url(), &format!("{flags},{dead}"));
+    let count_starts = || cluster.directory.read_file(LOG_FILE).matches("relaying").count();
+    wait_until("the relay starts although the added shard is dead", || count_starts() == 2);
 }
 
 #[test]
@@ -147,6 +152,27 @@ fn a_shard_that_is_added_to_the_selection_starts_at_the_time_of_since() {
     let _relay = Relay::start(&cluster, &receiver.get_url(), &format!("{flags} 1-2"));
     receiver.wait_for_events(1);
     assert_eq!(get_amounts(&receiver), json!(["2"]));
+}
+
+#[test]
+fn a_shard_that_is_added_with_an_earlier_since_keeps_its_position_through_a_restart() {
+    let (cluster, receiver) = (TestCluster::start(FLAGS), Receiver::start());
+    (1..=3).for_each(|amount| pay_account(&cluster, 2, amount));
+    let credit = read_feed(&cluster).into_iter().find(|it| it["shard"] == 2 && it["amount"] == "2");
+    let since = bursa_client::format_time(credit.unwrap()["unix_ms"].as_u64().unwrap());
+    let relay = Relay::start(&cluster, &receiver.get_url(), "--since latest --shards 1");
+    wait_until("the relay starts", || cluster.directory.read_file(LOG_FILE).contains("relaying"));
+    drop(relay);
+
+    std::fs::remove_file(cluster.directory.get_path().join("bursa-relay/cursor")).unwrap();
+    receiver.lock_recording().scripted_replies.push_back(Reply::Hang);
+    let flags = format!("--since {since} --shards 1-2 --request-timeout 1h");
+    let relay = Relay::start(&cluster, &receiver.get_url(), &flags);
+    wait_until("the request hangs", || receiver.lock_recording().requests.len() == 1);
+    drop(relay);
+    let _relay = Relay::start(&cluster, &receiver.get_url(), &flags);
+    receiver.wait_for_events(2);
+    assert_eq!(get_amounts(&receiver), json!(["2", "3"]));
 }
 
 #[test]
