@@ -62,7 +62,10 @@ fn find_best_move(layout: &Layout, shard: ShardId, emptiest_nodes: &[NodeId]) ->
             let count_gain = source_count as isize - layout.get_replica_count(target) as isize - 1;
             let may_gain =
                 count_gain > 0 || source_costs > [0, 0] || layout.is_in_leader_zone(target);
-            if !may_gain || members.contains(&target) || layout.avoided_nodes.contains(&target) {
+            if !may_gain
+                || members.contains(&target)
+                || !layout.is_fit_target(shard, Some(source), target)
+            {
                 continue;
             }
             let [zone_cost, copyset_cost] = get_costs(target);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use bursa_protocol::{ClusterMap, NodeId, ShardId};
+use bursa_protocol::{ClusterMap, NodeId, ShardId, get_link_key};
 
 use crate::Placement;
 use crate::ring::Ring;
@@ -17,6 +17,9 @@ pub struct Layout {
     pub eligible_nodes: Vec<NodeId>,
     /// These could not finish a copy now, so they receive a replica only if no other node can.
     pub avoided_nodes: BTreeSet<NodeId>,
+    /// These may be down, so they receive no replica.
+    pub absent_nodes: BTreeSet<NodeId>,
+    pub blocked_links: BTreeSet<[NodeId; 2]>,
     /// The replicas that each shard should have.
     pub replicas_per_shard: usize,
     /// Absent if any nodes may share a shard.
@@ -62,6 +65,8 @@ impl Layout {
                 .flatten(),
             eligible_nodes,
             avoided_nodes,
+            absent_nodes: BTreeSet::new(),
+            blocked_links: BTreeSet::new(),
             replicas_per_shard,
             leader_zone: map.get_leader_zone().and_then(|zone| zone_ids.get(&*zone).copied()),
             zones,
@@ -115,6 +120,22 @@ impl Layout {
         members.map(|member| ring.get_excess_distance(member, node) as isize).sum()
     }
 
+    /// Counts the members of `shard`, other than `source`, that `node` cannot reach.
+    pub fn count_blocked_links(
+        &self,
+        shard: ShardId,
+        source: Option<NodeId>,
+        node: NodeId,
+    ) -> usize {
+        let members = self.get_other_members(shard, source);
+        members.filter(|&member| self.blocked_links.contains(&get_link_key(member, node))).count()
+    }
+
+    /// Whether nothing is known to keep `node` from finishing a copy of `shard` that replaces `source`.
+    pub fn is_fit_target(&self, shard: ShardId, source: Option<NodeId>, node: NodeId) -> bool {
+        !self.avoided_nodes.contains(&node) && self.count_blocked_links(shard, source, node) == 0
+    }
+
     /// Returns the best node for a replica of `shard` that replaces `source`, or is additional.
     pub fn find_target(&self, shard: ShardId, source: Option<NodeId>) -> Option<NodeId> {
         let mut shared_shard_counts = BTreeMap::<NodeId, usize>::new();
@@ -126,18 +147,19 @@ impl Layout {
             }
         }
         let members = self.get_members(shard);
-        self.eligible_nodes.iter().copied().filter(|node| !members.contains(node)).min_by_key(
-            |&node| {
-                (
-                    self.avoided_nodes.contains(&node),
-                    self.get_zone_cost(shard, source, node),
-                    self.get_copyset_cost(shard, source, node),
-                    self.get_replica_count(node),
-                    shared_shard_counts.get(&node).copied(),
-                    hash_replica(shard, node),
-                )
-            },
-        )
+        let is_candidate =
+            |node: &NodeId| !members.contains(node) && !self.absent_nodes.contains(node);
+        self.eligible_nodes.iter().copied().filter(is_candidate).min_by_key(|&node| {
+            (
+                self.avoided_nodes.contains(&node),
+                self.count_blocked_links(shard, source, node),
+                self.get_zone_cost(shard, source, node),
+                self.get_copyset_cost(shard, source, node),
+                self.get_replica_count(node),
+                shared_shard_counts.get(&node).copied(),
+                hash_replica(shard, node),
+            )
+        })
     }
 
     /// Puts a replica of `shard` on `target`: at the index of `source`, or else at the end.

@@ -6,9 +6,9 @@ mod leaders;
 mod replicas;
 mod ring;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bursa_protocol::{ClusterMap, NodeId, PLACEMENT_POLICY_VERSION, ShardId};
+use bursa_protocol::{ClusterMap, MemberStatus, NodeId, PLACEMENT_POLICY_VERSION, ShardId};
 
 use crate::layout::Layout;
 
@@ -18,10 +18,14 @@ pub type Placement = Vec<Vec<NodeId>>;
 /// What the planner knows about the running cluster.
 #[derive(Clone, Debug, Default)]
 pub struct Observation {
-    /// Nodes that have been silent for long enough to lose their replicas.
+    /// Nodes that have been silent or stalled for long enough to lose their replicas.
     pub dead_nodes: BTreeSet<NodeId>,
     /// Nodes that have missed their last reports, so that others lead their shards.
     pub silent_nodes: BTreeSet<NodeId>,
+    /// Nodes that have yet to report to this observer. They may have been dead for long.
+    pub unreported_nodes: BTreeSet<NodeId>,
+    /// Pairs of running nodes that cannot reach each other, by [`bursa_protocol::get_link_key`].
+    pub blocked_links: BTreeSet<[NodeId; 2]>,
     /// Nodes whose free space is below the reserve.
     pub full_nodes: BTreeSet<NodeId>,
     pub stalled_nodes: BTreeSet<NodeId>,
@@ -35,6 +39,8 @@ pub struct Observation {
     pub are_cold_leaders_pinned: bool,
     /// Per shard: its voters equal its placement and are caught up.
     pub is_converged: Vec<bool>,
+    /// By shard, the members that its leader last reported, if it reports them.
+    pub members: BTreeMap<ShardId, Vec<MemberStatus>>,
     /// Per shard: smoothed records per second.
     pub load: Vec<u64>,
     /// Shards whose load has just jumped. Other nodes may not have reported the same burst yet.
@@ -85,9 +91,13 @@ pub fn create_placement(map: &ClusterMap) -> Placement {
 pub fn plan_placement(map: &ClusterMap, observation: &Observation) -> Option<Placement> {
     let Observation { dead_nodes, silent_nodes, full_nodes, stalled_nodes, slow_nodes, .. } =
         observation;
-    let avoided_nodes = [silent_nodes, full_nodes, stalled_nodes, slow_nodes].into_iter().flatten();
+    let absent_nodes = silent_nodes | &observation.unreported_nodes;
+    let avoided_nodes =
+        [&absent_nodes, full_nodes, stalled_nodes, slow_nodes].into_iter().flatten();
     let mut layout =
         Layout::new(map, map.placement.clone(), dead_nodes, avoided_nodes.copied().collect());
+    layout.absent_nodes = absent_nodes;
+    layout.blocked_links = observation.blocked_links.clone();
     replicas::plan_moves(&mut layout, observation);
     leaders::prefer_leader_zone(&mut layout);
     if layout.placement == map.placement {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use bursa_protocol::{NodeId, ShardId};
+use bursa_protocol::{MemberStatus, NodeId, ShardId};
 
 use crate::Observation;
 use crate::balance::improve_balance;
@@ -11,13 +11,23 @@ use crate::layout::{Layout, hash_replica};
 /// Copies in progress are limited to one per two nodes, but at least this many.
 const MOVE_LIMIT_MIN: usize = 4;
 
+/// What a shard that has not converged is doing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Activity {
+    Copying,
+    /// It has a new replica, which a fault keeps from finishing.
+    Blocked,
+    /// Every placed node is a voter, and one of them lags.
+    Lagging,
+}
+
 /// Restores redundancy first, then empties draining nodes and relieves full ones, then improves the balance.
 pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
     let is_dead = |node: &NodeId| observation.dead_nodes.contains(node);
     let mut converged_shards = BTreeSet::new();
-    let mut rebuilds = Vec::new();
+    let (mut rebuilds, mut required_moves) = (Vec::new(), Vec::new());
     let move_limit = MOVE_LIMIT_MIN.max(layout.eligible_nodes.len() / 2);
-    let (mut copying_count, mut blocked_count) = (0, 0);
+    let (mut copying_count, mut blocked_count, mut lagging_count) = (0, 0, 0);
     for shard in layout.get_shards() {
         let members = layout.get_members(shard);
         if members.len() > layout.replicas_per_shard {
@@ -32,14 +42,26 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
             }
         } else if observation.is_converged[shard as usize] {
             converged_shards.insert(shard);
-        } else if members.iter().any(|node| layout.avoided_nodes.contains(node)) {
-            blocked_count += 1;
+            let draining_node = members.iter().copied().find(|&node| !layout.is_eligible(node));
+            if members.len() < layout.replicas_per_shard.min(layout.eligible_nodes.len()) {
+                required_moves.push((shard, None));
+            } else if let Some(source) =
+                draining_node.or_else(|| find_full_node_to_leave(layout, observation, shard))
+            {
+                required_moves.push((shard, Some(source)));
+            }
+        } else if let Some(source) = find_replica_to_replace(layout, observation, shard) {
+            required_moves.push((shard, Some(source)));
         } else {
-            copying_count += 1;
+            match find_activity(layout, observation, shard) {
+                Activity::Copying => copying_count += 1,
+                Activity::Blocked => blocked_count += 1,
+                Activity::Lagging => lagging_count += 1,
+            }
         }
     }
 
-    // A shard that waits for a node copies nothing, so it must not delay a rebuild.
+    // A shard that waits for a node or a link copies nothing, so it must not delay a repair.
     for (shard, dead_node) in rebuilds {
         if copying_count < move_limit
             && let Some(target) = layout.find_target(shard, Some(dead_node))
@@ -48,32 +70,72 @@ pub fn plan_moves(layout: &mut Layout, observation: &Observation) {
             copying_count += 1;
         }
     }
-
-    let mut required_moves = Vec::new();
-    for &shard in &converged_shards {
-        let members = layout.get_members(shard);
-        let draining_node = members.iter().copied().find(|&node| !layout.is_eligible(node));
-        if members.len() < layout.replicas_per_shard.min(layout.eligible_nodes.len()) {
-            required_moves.push((shard, None));
-        } else if draining_node.is_some() {
-            required_moves.push((shard, draining_node));
-        } else if let Some(full_node) = find_full_node_to_leave(layout, observation, shard) {
-            required_moves.push((shard, Some(full_node)));
-        }
-    }
-
-    let mut free_count = move_limit.saturating_sub(copying_count + blocked_count);
     for (shard, source) in required_moves {
-        if free_count > 0
+        if copying_count < move_limit
             && let Some(target) = layout.find_target(shard, source)
         {
+            let count = match layout.is_fit_target(shard, source, target) {
+                true => &mut copying_count,
+                false if copying_count + blocked_count < move_limit => &mut blocked_count,
+                false => continue,
+            };
+            *count += 1;
             layout.assign_replica(shard, source, target);
             converged_shards.remove(&shard);
-            free_count -= 1;
         }
     }
+    let free_count = move_limit.saturating_sub(copying_count + blocked_count + lagging_count);
     if free_count > 0 {
         improve_balance(layout, converged_shards, free_count);
+    }
+}
+
+/// Returns the members of `shard`, if its leader has reported them and can commit a change to them.
+fn get_working_members(observation: &Observation, shard: ShardId) -> Option<&[MemberStatus]> {
+    let members = observation.members.get(&shard)?;
+    let voters = members.iter().filter(|member| member.voter);
+    let has_majority = 2 * voters.clone().filter(|it| it.caught_up).count() > voters.count();
+    (has_majority && !observation.silent_shards.contains(&shard)).then_some(members)
+}
+
+fn has_voter(members: &[MemberStatus], node: NodeId) -> bool {
+    members.iter().any(|member| member.node == node && member.voter)
+}
+
+/// Returns a node that must leave `shard` although the shard has not converged, perhaps because of it:
+/// a draining node, or the target of a copy that a blocked link would cut off.
+fn find_replica_to_replace(
+    layout: &Layout,
+    observation: &Observation,
+    shard: ShardId,
+) -> Option<NodeId> {
+    let members = get_working_members(observation, shard)?;
+    let mut nodes = layout.get_members(shard).iter().copied();
+    let mut targets = nodes.clone().filter(|&node| !has_voter(members, node)).peekable();
+    if targets.peek().is_none() {
+        return nodes.find(|&node| !layout.is_eligible(node));
+    }
+    targets.find(|&node| {
+        let is_fit = |other| layout.is_fit_target(shard, Some(node), other);
+        !layout.is_eligible(node)
+            || layout.count_blocked_links(shard, Some(node), node) > 0
+                && layout.find_target(shard, Some(node)).is_some_and(is_fit)
+    })
+}
+
+fn find_activity(layout: &Layout, observation: &Observation, shard: ShardId) -> Activity {
+    let nodes = layout.get_members(shard).iter().copied();
+    let is_fit = |node| layout.is_fit_target(shard, Some(node), node);
+    let Some(members) = get_working_members(observation, shard) else {
+        return if nodes.clone().all(is_fit) { Activity::Copying } else { Activity::Blocked };
+    };
+    // A node that has lost its disk has a learner beside its former voter.
+    let has_learner = |node| members.iter().any(|member| member.node == node && !member.voter);
+    let targets = nodes.filter(|&it| !has_voter(members, it) || has_learner(it));
+    match targets.clone().next() {
+        None => Activity::Lagging,
+        Some(_) if targets.clone().any(is_fit) => Activity::Copying,
+        Some(_) => Activity::Blocked,
     }
 }
 

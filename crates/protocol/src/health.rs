@@ -1,14 +1,14 @@
 //! The one definition of a healthy cluster: every kind of transfer can be paid now, and still can
 //! after any one node fails or loses its disk, or any two with five replicas.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
 
 use crate::{
     ClusterMap, IdIndexState, NodeId, NodeStatus, RecoveryPhase, ReplicaCount, ReplicaStatus, Role,
-    ShardSummary,
+    ShardSummary, get_link_key,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub struct ClusterHealth {
     /// The zones whose failure would now stop shards, each with the number of those shards. Absent
     /// if no member has a zone.
     pub critical_zones: Option<BTreeMap<String, usize>>,
+    /// The pairs of nodes that answered and are placed in one shard, but cannot reach each other.
+    pub blocked_links: BTreeSet<[NodeId; 2]>,
 }
 
 /// Ordered from worst to best.
@@ -37,8 +39,8 @@ pub enum HealthVerdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShardHealth {
-    /// Its members are exactly the placed nodes, all are caught-up voters that have their id index,
-    /// and each knows that.
+    /// It has the configured number of replicas. Its members are exactly the placed nodes, all are
+    /// caught-up voters that have their id index, and each knows that and reaches all others.
     Healthy,
     /// The same, in a cluster of one or two nodes.
     NoRedundancy,
@@ -63,7 +65,9 @@ impl ClusterHealth {
     pub fn new<'a>(map: &ClusterMap, statuses: impl IntoIterator<Item = &'a NodeStatus>) -> Self {
         let mut groups = vec![Group::default(); map.placement.len()];
         let (mut fit_node_count, mut witness_waits) = (0, Vec::new());
+        let mut unreachable_peers = BTreeMap::new();
         for status in statuses.into_iter().filter(|status| map.is_member(status.node)) {
+            unreachable_peers.insert(status.node, status.list_unreachable_peers());
             // Without the archive, an id that is as old as archived history cannot be checked.
             fit_node_count +=
                 usize::from(status.is_fit() && status.history.archive_error.is_none());
@@ -74,10 +78,10 @@ impl ClusterHealth {
                 }
             }
         }
-        let replica_count = map.get_replica_count().get();
-        let replica_counts = replica_count.min(map.list_active_nodes().count())..=replica_count;
+        let blocked_links = find_blocked_links(map, &unreachable_peers);
+        let replica_counts = map.get_replica_count_min()..=map.get_replica_count().get();
         let mut shards: Vec<_> = (groups.iter().zip(&map.placement))
-            .map(|(group, placement)| group.get_health(placement, &replica_counts))
+            .map(|(group, placement)| group.get_health(placement, &replica_counts, &blocked_links))
             .collect();
         for (node, shard) in witness_waits {
             let leader = groups.get(shard as usize).and_then(Group::get_leader);
@@ -92,13 +96,25 @@ impl ClusterHealth {
         Self {
             verdict: shards.iter().map(|shard| shard.get_verdict()).fold(node_verdict, Ord::min),
             shards,
-            critical_zones: find_critical_zones(map, &groups),
+            critical_zones: find_critical_zones(map, &groups, &blocked_links),
+            blocked_links,
         }
     }
 
     /// Whether the cluster is as healthy as its number of nodes allows.
     pub fn is_complete(&self) -> bool {
         self.verdict >= HealthVerdict::NoRedundancy
+    }
+}
+
+impl ClusterMap {
+    /// Returns the fewest replicas that a complete shard has. Only the default count yields to a
+    /// cluster of one or two nodes, whose verdict then says that it has no redundancy.
+    pub fn get_replica_count_min(&self) -> usize {
+        match self.get_replica_count() {
+            count @ ReplicaCount::Three => count.get().min(self.list_active_nodes().count()),
+            count @ ReplicaCount::Five => count.get(),
+        }
     }
 }
 
@@ -194,6 +210,7 @@ impl<'a> Group<'a> {
         &self,
         placement: &[NodeId],
         replica_counts: &RangeInclusive<usize>,
+        blocked_links: &BTreeSet<[NodeId; 2]>,
     ) -> ShardHealth {
         let Some((_, leader)) = self.get_leader() else {
             return match self.0.iter().any(|(_, replica)| replica.role == Role::Diverged) {
@@ -228,6 +245,8 @@ impl<'a> Group<'a> {
             && leader.members.len() == placement.len()
             && leader.voter_ids.len() == placement.len()
             && replica_counts.contains(&placement.len())
+            // The leader may be the only node that reaches a majority.
+            && are_connected(placement, blocked_links)
             && placement.iter().all(|&node| is_live(node) && is_confirmed_by(node));
         match is_complete {
             false => ShardHealth::Degraded,
@@ -237,8 +256,45 @@ impl<'a> Group<'a> {
     }
 }
 
-/// Counts, for each zone, the shards that have no majority of caught-up voters outside it.
-fn find_critical_zones(map: &ClusterMap, groups: &[Group]) -> Option<BTreeMap<String, usize>> {
+/// `unreachable_peers` has an entry for each node that answered.
+fn find_blocked_links(
+    map: &ClusterMap,
+    unreachable_peers: &BTreeMap<NodeId, Vec<NodeId>>,
+) -> BTreeSet<[NodeId; 2]> {
+    let mut links = BTreeSet::new();
+    for nodes in &map.placement {
+        for &node in nodes {
+            let peers = unreachable_peers.get(&node).into_iter().flatten();
+            let peers = peers.filter(|it| nodes.contains(it) && unreachable_peers.contains_key(it));
+            links.extend(peers.map(|&peer| get_link_key(node, peer)));
+        }
+    }
+    links
+}
+
+fn are_connected(nodes: &[NodeId], blocked_links: &BTreeSet<[NodeId; 2]>) -> bool {
+    let is_blocked = |node, peer| blocked_links.contains(&get_link_key(node, peer));
+    !nodes.iter().any(|&node| nodes.iter().any(|&peer| is_blocked(node, peer)))
+}
+
+/// Returns the size of the largest subset of `nodes` whose members all reach each other.
+fn count_connected_nodes(nodes: &[NodeId], blocked_links: &BTreeSet<[NodeId; 2]>) -> usize {
+    let Some((&first, others)) = nodes.split_first() else { return 0 };
+    let is_reached = |&peer: &NodeId| !blocked_links.contains(&get_link_key(first, peer));
+    let peers = Vec::from_iter(others.iter().copied().filter(is_reached));
+    let count_with_first = 1 + count_connected_nodes(&peers, blocked_links);
+    match peers.len() == others.len() {
+        true => count_with_first,
+        false => count_with_first.max(count_connected_nodes(others, blocked_links)),
+    }
+}
+
+/// Counts, for each zone, the shards that have no connected majority of caught-up voters outside it.
+fn find_critical_zones(
+    map: &ClusterMap,
+    groups: &[Group],
+    blocked_links: &BTreeSet<[NodeId; 2]>,
+) -> Option<BTreeMap<String, usize>> {
     map.get_members().find(|(_, info)| info.zone.is_some())?;
     let get_zone = |node: NodeId| map.nodes.get(node as usize)?.zone.as_ref();
     let mut shard_counts = BTreeMap::new();
@@ -251,11 +307,10 @@ fn find_critical_zones(map: &ClusterMap, groups: &[Group]) -> Option<BTreeMap<St
             ),
             None => (placement.len(), placement.clone()),
         };
-        let mut zones: Vec<_> = live_voters.iter().filter_map(|&node| get_zone(node)).collect();
-        zones.sort_unstable();
-        for zone in zones.chunk_by(|first, second| first == second) {
-            if 2 * (live_voters.len() - zone.len()) <= voter_count {
-                *shard_counts.entry(zone[0].clone()).or_default() += 1;
+        for zone in BTreeSet::from_iter(live_voters.iter().filter_map(|&node| get_zone(node))) {
+            let survivors = live_voters.iter().copied().filter(|&it| get_zone(it) != Some(zone));
+            if 2 * count_connected_nodes(&Vec::from_iter(survivors), blocked_links) <= voter_count {
+                *shard_counts.entry(zone.clone()).or_default() += 1;
             }
         }
     }

@@ -44,6 +44,7 @@ mod shard_status;
 mod spending_limits;
 mod survey;
 mod transfer;
+mod unreachable_peers;
 pub mod wire;
 mod witness_waits;
 
@@ -86,6 +87,7 @@ pub use shard_status::*;
 pub use spending_limits::*;
 pub use survey::*;
 pub use transfer::*;
+pub use unreachable_peers::*;
 pub use witness_waits::*;
 
 /// Index of a shard, in `0..shard_count`.

@@ -6,10 +6,13 @@ use std::time::Duration;
 
 use bursa_ledger::{InjectedBug, is_injected};
 use bursa_placement::{Observation, plan_placement};
-use bursa_protocol::{ClusterMap, NodeId, NodeState, NodeVersions, ReplicaCount, RequestError};
+use bursa_protocol::{
+    ClusterMap, MemberStatus, NodeId, NodeState, NodeVersions, ReplicaCount, RequestError, ShardId,
+    get_link_key,
+};
 
 use crate::context::NodeContext;
-use crate::message::{Report, ShardReport};
+use crate::message::{Report, ReportDetails, ShardReport};
 
 /// A node or a shard whose last report is older than this is silent.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -23,10 +26,17 @@ const SETTLING_DURATION: Duration = Duration::from_secs(5);
 /// Reports of congestion belong to one episode unless they are this far apart.
 const CONGESTION_GAP_MAX: Duration = Duration::from_secs(10);
 
-/// Lives for one leadership term. It starts out assuming that every node is alive.
+/// Nodes report a link only while they share a shard, so the move that avoids it also ends its reports.
+const BLOCKED_LINK_LIFETIME: Duration = Duration::from_secs(30);
+
+/// Lives for one leadership term. At first it takes no node for dead, and none for a target.
 pub struct Controller {
     nodes: BTreeMap<NodeId, NodeObservation>,
     shards: Vec<Option<ShardObservation>>,
+    /// By shard, the members in its last report. A cluster below version 9 reports none.
+    members: BTreeMap<ShardId, Vec<MemberStatus>>,
+    /// The links that both ends have reported as blocked, each with the time at which it is forgotten.
+    blocked_links: BTreeMap<[NodeId; 2], Duration>,
     /// Per shard: its placement, and the first map version that was seen with it. The map's version
     /// also rises with every token, which outdates no report.
     placements: Vec<(Vec<NodeId>, u64)>,
@@ -45,7 +55,9 @@ struct NodeObservation {
     /// From the first report of an episode until it ends without a further one.
     congestion_episode: Range<Duration>,
     disk_full: bool,
-    disk_stalled: bool,
+    /// Present while every report says that its WAL has stalled.
+    stalled_since: Option<Duration>,
+    blocked_peers: Vec<NodeId>,
     is_avoided: bool,
     /// Absent before the first report.
     has_state: Option<bool>,
@@ -104,6 +116,8 @@ impl Controller {
         Self {
             nodes: BTreeMap::new(),
             shards: vec![None; map.placement.len()],
+            members: BTreeMap::new(),
+            blocked_links: BTreeMap::new(),
             placements: map.placement.iter().map(|nodes| (nodes.clone(), map.version)).collect(),
             replica_count: (map.get_replica_count(), map.version),
             settled_at: None,
@@ -116,14 +130,26 @@ impl Controller {
         self.highest_map_version
     }
 
-    pub fn record_report(&mut self, report: &Report, now: Duration) {
+    pub fn record_report(&mut self, report: &Report, details: &ReportDetails, now: Duration) {
+        for &peer in &details.blocked_peers {
+            if self.nodes.get(&peer).is_some_and(|it| {
+                now < it.received + REPORT_TIMEOUT && it.blocked_peers.contains(&report.node)
+            }) {
+                let link = get_link_key(report.node, peer);
+                self.blocked_links.insert(link, now + BLOCKED_LINK_LIFETIME);
+            }
+        }
+        let shards = report.shards.iter().map(|shard| shard.shard);
+        self.members.extend(shards.zip(details.members.iter().cloned()));
         self.highest_map_version = self.highest_map_version.max(report.map_version);
         let node = self.nodes.entry(report.node).or_default();
         (node.has_state, node.versions) = (Some(report.has_state), Some(report.versions));
         node.retaining_nodes.clone_from(&report.retaining_nodes);
         (node.received, node.map_version) = (now, report.map_version);
         node.record_congestion(report.is_congested, now);
-        (node.disk_full, node.disk_stalled) = (report.disk_full, report.disk_stalled);
+        node.disk_full = report.disk_full;
+        node.stalled_since = report.disk_stalled.then(|| node.stalled_since.unwrap_or(now));
+        node.blocked_peers.clone_from(&details.blocked_peers);
         node.is_avoided = report.is_avoided;
         for &shard_report in &report.shards {
             let Some(observation) = self.shards.get_mut(shard_report.shard as usize) else {
@@ -191,7 +217,8 @@ impl Controller {
                 .entry(node)
                 .or_insert(NodeObservation { received: now, ..Default::default() });
         }
-        let find_nodes = |is_match: &dyn Fn(&NodeObservation) -> bool| {
+        self.blocked_links.retain(|_, expiry| now < *expiry);
+        let find_nodes = |is_match: &dyn Fn(&NodeObservation) -> bool| -> BTreeSet<_> {
             self.nodes.iter().filter_map(|(&id, node)| is_match(node).then_some(id)).collect()
         };
         let find_silent_nodes = |timeout| find_nodes(&|node| now >= node.received + timeout);
@@ -216,8 +243,13 @@ impl Controller {
                     .is_some_and(|shard| shard.report.is_converged && shard.map_version >= *version)
                     && (nodes.len() <= replica_count.get() || nodes.iter().all(has_seen_count))
             };
-        let silent_nodes: BTreeSet<_> = find_silent_nodes(REPORT_TIMEOUT);
+        let silent_nodes = find_silent_nodes(REPORT_TIMEOUT);
         let mut dead_nodes = find_silent_nodes(context.options.dead_node_timeout);
+        // A replica whose disk hangs is as lost as one on a silent node.
+        dead_nodes.extend(find_nodes(&|node| {
+            let deadline = node.stalled_since.map(|time| time + context.options.dead_node_timeout);
+            !node.disk_full && deadline.is_some_and(|time| node.received >= time)
+        }));
         // A node that was removed once will not return.
         dead_nodes
             .extend(silent_nodes.iter().filter(|&&it| map.nodes[it as usize].state.has_removal()));
@@ -225,7 +257,10 @@ impl Controller {
             dead_nodes,
             silent_nodes,
             full_nodes: find_nodes(&|node| node.disk_full),
-            stalled_nodes: find_nodes(&|node| node.disk_stalled),
+            unreported_nodes: find_nodes(&|node| node.has_state.is_none()),
+            stalled_nodes: find_nodes(&|node| node.stalled_since.is_some()),
+            blocked_links: self.blocked_links.keys().copied().collect(),
+            members: self.members.clone(),
             silent_shards: (0..)
                 .zip(recent_reports.clone())
                 .filter_map(|(shard, report)| report.is_none().then_some(shard))

@@ -222,7 +222,7 @@ impl ShardExecutor {
             }
             ShardInput::Report(report) => {
                 if let Some(pipeline) = &mut self.replica.pipeline {
-                    pipeline.record_report(&report, context.get_time());
+                    pipeline.record_report(&report.0, &report.1, context.get_time());
                 }
             }
             ShardInput::PlanPlacement => {

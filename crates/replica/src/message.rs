@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{PairMessage, StateSize};
-use bursa_protocol::{ClusterMap, IdIndexState, NodeId, NodeVersions, ShardId};
+use bursa_protocol::{
+    ClusterMap, ClusterVersion, IdIndexState, MemberStatus, NodeId, NodeVersions, ShardId,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +26,9 @@ use crate::verification::{IncarnationNotice, VerificationReply, VerificationRequ
 /// The protocol of every cluster version from 7 on. Those only append messages, which a node sends once
 /// that version is active.
 pub const PEER_PROTOCOL_VERSION: u32 = 5;
+
+/// From this version on, nodes tell each other which peers they cannot reach.
+pub const LINK_VIEW_VERSION: ClusterVersion = ClusterVersion(9);
 
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
 
@@ -89,6 +94,8 @@ pub enum Message {
     Clock(ClockReport),
     /// How much more state the sender's replicas may take. Needs [`StateSize::REPORT_VERSION`].
     FreeState(StateSize),
+    /// Follows each health message while the sender cannot reach some peer. Needs [`LINK_VIEW_VERSION`].
+    UnreachablePeers(Vec<NodeId>),
     /// Answers the health message of a node that shares no shard with the sender: the sender has a
     /// ready replica, and no newer map. Needs [`CONTACT_VERSION`].
     Contact,
@@ -408,6 +415,8 @@ pub enum RoutedMessage {
         destination: ShardId,
         arrived_end: u64,
     },
+    /// Replaces `Report` from [`LINK_VIEW_VERSION`] on.
+    DetailedReport(Box<(Report, ReportDetails)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -447,6 +456,14 @@ pub struct Report {
     pub shards: Vec<ShardReport>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReportDetails {
+    /// The peers that the node has not reached for seconds.
+    pub blocked_peers: Vec<NodeId>,
+    /// For each of [`Report::shards`].
+    pub members: Vec<Vec<MemberStatus>>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ShardReport {
     pub shard: ShardId,
@@ -465,9 +482,10 @@ impl RoutedMessage {
     pub fn get_direction(&self) -> Direction {
         match self {
             Self::Pair(envelope) if envelope.message.expects_answer() => Direction::Request,
-            Self::FindLeader { .. } | Self::Report(_) | Self::PathProbe { .. } => {
-                Direction::Request
-            }
+            Self::FindLeader { .. }
+            | Self::Report(_)
+            | Self::DetailedReport(_)
+            | Self::PathProbe { .. } => Direction::Request,
             Self::Pair(_)
             | Self::Arrival { .. }
             | Self::Leader { .. }
@@ -484,6 +502,7 @@ impl RoutedMessage {
             }
             Self::FindLeader { origin, .. } => Some(*origin),
             Self::Report(report) => Some(report.node),
+            Self::DetailedReport(report) => Some(report.0.node),
             Self::Pair(_) | Self::Leader { .. } | Self::Arrival { .. } | Self::ReportReceived => {
                 None
             }

@@ -25,7 +25,7 @@ use std::time::Duration;
 use bursa_ledger::{Ledger, RequestId};
 use bursa_protocol::{
     BackupProgress, ClusterMap, Extensions, NodeId, NodeStatus, ProcessUsage, Request,
-    RequestError, Response, ShardId, Time, WitnessWaits,
+    RequestError, Response, ShardId, Time, UnreachablePeers, WitnessWaits,
 };
 use bursa_storage::{HistoryView, StorageError};
 
@@ -389,6 +389,7 @@ impl Node {
         let waits = waiting_leaders.map(|it| (it.status.shard, it.awaited_witnesses.clone()));
         let mut extensions = Extensions::default();
         extensions.insert(&WitnessWaits(waits.collect()));
+        extensions.insert(&UnreachablePeers(services.health.list_unreachable_peers()));
         NodeStatus {
             node,
             ready: can_serve && !services.health.is_unready(now.monotonic),

@@ -72,6 +72,8 @@ pub struct NodeHealth {
     usual_poll_delay: Duration,
     /// With the time at which it ends, unless it is measured again.
     fault: Option<(NodeFault, Duration)>,
+    /// When a measurement last showed it.
+    fault_measured_at: Duration,
     has_healthy_majority: bool,
     isolated_since: Option<Duration>,
     backoff: Duration,
@@ -122,6 +124,16 @@ impl NodeHealth {
 
     pub fn create_link_report(&self, peer: NodeId, context: &NodeContext) -> Option<LinkReport> {
         Some(self.links.get(&peer)?.create_report(&context.peers.get(peer), context.get_time()))
+    }
+
+    /// Returns the peers whose link is down, or has yet to come up.
+    pub fn list_unreachable_peers(&self) -> Vec<NodeId> {
+        self.links.iter().filter_map(|(&node, link)| link.is_down().then_some(node)).collect()
+    }
+
+    /// Returns those of them that have been unreachable for seconds.
+    pub fn list_blocked_peers(&self) -> Vec<NodeId> {
+        self.links.iter().filter_map(|(&node, link)| link.is_blocked().then_some(node)).collect()
     }
 
     pub fn get_reference_delays(&self) -> Delays {
@@ -257,7 +269,9 @@ impl NodeHealth {
             // Packet loss shows in some buckets only, so any delay prolongs a known fault. So does
             // half the usual margin, since the peers now have this node's load.
             let Measurement { sustained, peak } = measurements[index];
-            let is_known = self.get_fault() == Some(fault);
+            // A fault that is only held after a relapse needs a sustained delay again.
+            let is_known =
+                self.get_fault() == Some(fault) && now < self.fault_measured_at + RECOVERY_DURATION;
             let mut delay = if is_known { peak } else { sustained };
             if fault != SlowCpu {
                 // A busy core is late at both ends of an append or a round trip.
@@ -270,9 +284,12 @@ impl NodeHealth {
                 peer_delay.saturating_add(offset).saturating_mul(OUTLIER_FACTOR)
                     < compared_delay + offset
             };
+            // A peer with a fault of its own sets no standard.
+            let is_compared = |node: &&NodeId| is_faster(node) || !self.links[node].peer_has_fault;
+            let compared_peers = Vec::from_iter(peers.iter().filter(is_compared).copied());
             delay > DELAYS_MIN.to_array()[index]
                 && (fault != SlowNetwork || now >= self.busy_until)
-                && is_majority(peers.iter().filter(is_faster).count(), peers)
+                && is_majority(peers.iter().filter(is_faster).count(), &compared_peers)
         };
         let faults = [SlowCpu, SlowDisk, SlowNetwork, SlowNetwork];
         faults.into_iter().enumerate().find(is_outlier).map(|(_, fault)| fault)
@@ -298,6 +315,7 @@ impl NodeHealth {
             if fault == NodeFault::SlowCpu { self.backoff / 2 } else { Duration::ZERO };
         let end = now + RECOVERY_DURATION.max(client_backoff);
         self.fault = Some((fault, self.fault.map_or(end, |(_, old_end)| old_end.max(end))));
+        self.fault_measured_at = now;
         self.avoided_until = Some(now + RECOVERY_DURATION + self.backoff);
     }
 

@@ -22,6 +22,8 @@ pub struct Peers {
     peers: Vec<Peer>,
     /// Has only the nodes with an id index that is not complete.
     id_indexes: BTreeMap<NodeId, Vec<(ShardId, IdIndexState)>>,
+    /// Has only the nodes that cannot reach some peer, this one included.
+    unreachable_peers: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -93,6 +95,19 @@ impl Peers {
             true => self.id_indexes.remove(&node),
             false => self.id_indexes.insert(node, health.id_indexes),
         };
+        self.unreachable_peers.remove(&node);
+    }
+
+    pub fn record_unreachable_peers(&mut self, node: NodeId, peers: Vec<NodeId>) {
+        match peers.is_empty() {
+            true => self.unreachable_peers.remove(&node),
+            false => self.unreachable_peers.insert(node, peers),
+        };
+    }
+
+    /// Whether `node` last reported no problem with its link to `peer`, which shares a shard with it.
+    pub fn can_reach(&self, node: NodeId, peer: NodeId) -> bool {
+        self.unreachable_peers.get(&node).is_none_or(|peers| !peers.contains(&peer))
     }
 
     pub fn get_id_index_state(&self, node: NodeId, shard: ShardId) -> IdIndexState {

@@ -6,7 +6,7 @@ use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPlan, ShardId};
 
 use crate::history_maintainer::ScrubTarget;
-use crate::message::{Report, ShardMessage};
+use crate::message::{Report, ReportDetails, ShardMessage};
 use crate::reads::PendingRead;
 use crate::shard_outcome::ShardOutcome;
 
@@ -78,7 +78,7 @@ pub enum ShardInput {
         size_bytes: usize,
     },
     /// For the placement controller.
-    Report(Report),
+    Report(Box<(Report, ReportDetails)>),
     PlanPlacement,
 }
 

@@ -443,6 +443,9 @@ impl Cluster {
         if !self.run_handshake(sender, receiver) {
             return;
         }
+        if lane == Lane::Control && self.network.rejecting_links.contains(&(sender, receiver)) {
+            self.schedule_input(self.now + POLL_DELAY, sender, Input::PeerDown(receiver));
+        }
         self.counters.add("network/packets", 1);
         let vote_requests = packet.list_vote_requests().map(|(shard, term)| (sender, shard, term));
         self.network.vote_requests.extend(vote_requests);

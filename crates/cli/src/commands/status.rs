@@ -159,6 +159,8 @@ fn list_notes(overview: &Overview) -> Vec<String> {
     notes.extend(describe_missing_id_indexes(overview));
     notes.extend(describe_stalled_disks(overview));
     notes.extend(overview.nodes.iter().flat_map(|node| &node.status).filter_map(describe_fault));
+    notes.extend(describe_blocked_links(overview));
+    notes.extend(describe_missing_nodes(overview));
     notes.extend(describe_stalled_shards(overview));
     notes.extend(describe_overdue_receipts(overview));
     if overview.health.critical_zones.as_ref().is_some_and(|zones| !zones.is_empty()) {
@@ -310,6 +312,26 @@ fn describe_fault(status: &NodeStatus) -> Option<String> {
     ))
 }
 
+fn describe_blocked_links(overview: &Overview) -> Option<String> {
+    let links = overview.health.blocked_links.iter();
+    Some(format!(
+        "These nodes share a shard, but cannot reach each other's peer ports: {}.",
+        format_list(links.map(|[node, peer]| format!("nodes {node} and {peer}")))?
+    ))
+}
+
+fn describe_missing_nodes(overview: &Overview) -> Option<String> {
+    let map = &overview.map;
+    let (replica_count, node_count) =
+        (map.get_replica_count_min(), map.list_active_nodes().count());
+    (node_count < replica_count).then(|| {
+        format!(
+            "The replica count is {replica_count}, but only {node_count} nodes are active. Add a \
+             node, or run `bursa cluster set-replica-count 3`."
+        )
+    })
+}
+
 fn describe_stalled_disks(overview: &Overview) -> Option<String> {
     let statuses = overview.nodes.iter().flat_map(|node| &node.status);
     let nodes = statuses.filter(|it| it.disk_stalled).map(|it| format!("node {}", it.node));
@@ -416,6 +438,7 @@ fn format_summary(overview: &Overview) -> String {
 fn describe_replicas(overview: &Overview) -> String {
     let map = &overview.map;
     let count = map.get_replica_count().get().min(map.get_members().count());
+    let count = count.max(map.get_replica_count_min());
     let mut text = format!("{count} per shard");
     let pending_count = map.placement.iter().filter(|nodes| nodes.len() != count).count();
     if pending_count > 0 {

@@ -1,5 +1,6 @@
 //! Moves the group's voters and its leadership toward the cluster map's placement.
 
+use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
@@ -51,6 +52,8 @@ pub struct Leadership {
     recent_commits: VecDeque<(Duration, u64)>,
     next_handover: Duration,
     handover_deadline: Duration,
+    /// Since when a move has waited, while another voter reaches more placed nodes than the leader.
+    better_connected_since: Option<Duration>,
 }
 
 impl ConsensusReplica {
@@ -70,6 +73,7 @@ impl ConsensusReplica {
             recent_commits: VecDeque::new(),
             next_handover: Duration::ZERO,
             handover_deadline: Duration::ZERO,
+            better_connected_since: None,
         });
 
         let hint = LeaderHint { node: context.node, term };
@@ -207,7 +211,11 @@ impl ConsensusReplica {
                 // A leader that is to be replaced needs a voter to hand over to.
                 let is_successor = |&voter: &ReplicaId| {
                     let peer = context.peers.get(get_node(voter));
-                    voter != self.raft.get_id() && !peer.disk_full && self.is_live(voter)
+                    voter != self.raft.get_id()
+                        && !peer.disk_full
+                        && !peer.has_fault
+                        && self.is_live(voter)
+                        && self.can_reach_quorum(voter, context)
                 };
                 (replaces.is_some() || !is_full || !voters.iter().any(is_successor))
                     .then_some(MembershipChange::Promote { learner, replaces })
@@ -227,13 +235,45 @@ impl ConsensusReplica {
         2 * voters.clone().filter(is_up).count() > voters.count()
     }
 
+    /// A handover skips the pre-vote, so a successor without a quorum would only depose the leader.
+    fn can_reach_quorum(&self, voter: ReplicaId, context: &NodeContext) -> bool {
+        let is_reached = |peer| context.peers.can_reach(get_node(voter), get_node(peer));
+        self.raft.get_membership().is_quorum(is_reached)
+    }
+
+    /// Counts the placed nodes that `voter` could replicate to, its own included.
+    fn count_reached_nodes(&self, voter: ReplicaId, context: &NodeContext) -> usize {
+        let placement = context.map.get_replica_nodes(self.shard);
+        placement.iter().filter(|&&node| context.peers.can_reach(get_node(voter), node)).count()
+    }
+
+    /// Whether the shard has yet to gain or lose a voter, or some voter has yet to learn of that.
+    fn has_pending_move(&self, context: &NodeContext) -> bool {
+        let placement = context.map.get_replica_nodes(self.shard);
+        !self.has_placed_voters(context) || placement.len() != context.map.get_replica_count_min()
+    }
+
+    /// Returns whether a move has long waited for a leader that reaches more placed nodes. The views
+    /// differ for a moment whenever a node stops or starts. A blocked link alone causes no handover.
+    fn observe_links(&mut self, context: &NodeContext) -> bool {
+        let own_count = self.count_reached_nodes(self.raft.get_id(), context);
+        let has_better_voter = (self.raft.get_membership().voters.iter())
+            .any(|&it| self.is_live(it) && self.count_reached_nodes(it, context) > own_count)
+            && self.has_pending_move(context);
+        let Some(Leadership { better_connected_since: since, .. }) = &mut self.leadership else {
+            return false;
+        };
+        *since = has_better_voter.then(|| since.unwrap_or(context.get_time()));
+        since.is_some_and(|time| context.get_time() >= time + SUCCESSOR_FITNESS_DURATION)
+    }
+
     fn hand_over_if_needed(
         &mut self,
         own_id_index: IdIndexState,
         context: &NodeContext,
         output: &mut ReplicaOutput,
     ) {
-        let now = context.get_time();
+        let (now, is_poorly_connected) = (context.get_time(), self.observe_links(context));
         if self.leadership.as_ref().is_none_or(|leadership| now < leadership.next_handover) {
             return;
         }
@@ -249,6 +289,7 @@ impl ConsensusReplica {
         };
         let must_leave = !context.can_lead();
         let get_id_index = |voter| self.get_member_id_index(voter, own_id_index, context);
+        let count_reached_nodes = |voter| self.count_reached_nodes(voter, context);
         let is_better = |voter: ReplicaId| {
             let peer = context.peers.get(get_node(voter));
             if context.is_shutting_down
@@ -261,10 +302,17 @@ impl ConsensusReplica {
             {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
-                get_rank(get_node(voter)) < get_rank(context.node)
-                    && (is_preferred(get_node(voter))
-                        && !peer.is_avoided
-                        && peer.sync_delay < STALL_TIMEOUT
+                let rank = get_rank(get_node(voter));
+                // A node that its leader cannot reach receives no entry, so links count before ranks.
+                let is_improvement = match count_reached_nodes(voter)
+                    .cmp(&count_reached_nodes(self.raft.get_id()))
+                {
+                    Ordering::Less => false,
+                    Ordering::Greater if is_poorly_connected => true,
+                    _ => rank < get_rank(context.node) && is_preferred(get_node(voter)),
+                };
+                rank < placement.len()
+                    && (is_improvement && !peer.is_avoided && peer.sync_delay < STALL_TIMEOUT
                         || !context.is_assigned(self.shard))
                     && get_id_index(voter) <= own_id_index
                     && peer.can_lead_for(SUCCESSOR_FITNESS_DURATION, now)
@@ -275,10 +323,17 @@ impl ConsensusReplica {
             .filter(|&voter| {
                 voter != self.raft.get_id() && is_better(voter) && self.is_caught_up(voter)
             })
+            .filter(|&voter| self.can_reach_quorum(voter, context))
             .min_by_key(|&voter| {
                 let is_avoided = context.peers.get(get_node(voter)).is_avoided;
                 // Proposals wait until the successor has every entry.
-                (!self.is_close(voter), get_id_index(voter), is_avoided, get_rank(get_node(voter)))
+                (
+                    !self.is_close(voter),
+                    get_id_index(voter),
+                    is_avoided,
+                    Reverse(count_reached_nodes(voter)),
+                    get_rank(get_node(voter)),
+                )
             });
         if let (Some(successor), Some(leadership)) = (successor, &mut self.leadership) {
             tracing::debug!(
@@ -350,15 +405,19 @@ impl ConsensusReplica {
                 .all(|&voter| self.raft.is_membership_known_to(voter))
     }
 
-    /// Whether the voters are the placement's, and all caught up.
-    pub fn is_converged(&self, context: &NodeContext) -> bool {
+    /// Whether the voters are the placement's, and each knows that.
+    fn has_placed_voters(&self, context: &NodeContext) -> bool {
         let (voters, placement) =
             (&self.raft.get_membership().voters, context.map.get_replica_nodes(self.shard));
         self.is_membership_final()
             && voters.len() == placement.len()
-            && voters
-                .iter()
-                .all(|&voter| placement.contains(&get_node(voter)) && self.is_caught_up(voter))
+            && voters.iter().all(|&voter| placement.contains(&get_node(voter)))
+    }
+
+    /// Whether the voters are the placement's, and all caught up.
+    pub fn is_converged(&self, context: &NodeContext) -> bool {
+        self.has_placed_voters(context)
+            && self.raft.get_membership().voters.iter().all(|&voter| self.is_caught_up(voter))
     }
 
     pub fn get_member_statuses(&self) -> Vec<MemberStatus> {

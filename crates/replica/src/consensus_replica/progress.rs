@@ -8,7 +8,7 @@ use crate::context::NodeContext;
 use crate::node_health::OUTLIER_FACTOR;
 use crate::output::{Action, ReplicaOutput};
 use crate::peers::Peer;
-use crate::raft_types::get_node;
+use crate::raft_types::{ReplicaId, get_node};
 use crate::timing::TICK_INTERVAL;
 use crate::wal_status::STALL_TIMEOUT;
 
@@ -62,6 +62,21 @@ impl ConsensusReplica {
             && membership.is_quorum(|voter| is_receiving(voter) || has_next_entry(voter))
     }
 
+    /// Whether some fit follower reaches enough others for a majority without this leader. One that only
+    /// the leader cannot reach counts as fit, since nothing else is known of it.
+    fn has_other_majority(&self, is_fit: &dyn Fn(Peer) -> bool, context: &NodeContext) -> bool {
+        let (voters, peers) = (&self.raft.get_membership().voters, &context.peers);
+        let followers = voters.iter().copied().filter(|&voter| voter != self.raft.get_id());
+        let is_known_fit = |voter| self.is_live(voter) && is_fit(peers.get(get_node(voter)));
+        followers.clone().filter(|&voter| is_known_fit(voter)).any(|successor| {
+            let is_usable = |&voter: &ReplicaId| {
+                peers.can_reach(get_node(successor), get_node(voter))
+                    && (is_known_fit(voter) || !peers.can_reach(context.node, get_node(voter)))
+            };
+            followers.clone().filter(is_usable).count() > voters.len() / 2
+        })
+    }
+
     /// A stalled or slow leader steps down if the other voters could serve without it. A handover would need
     /// the replication that may have failed. Returns whether it stepped down.
     #[must_use]
@@ -94,13 +109,8 @@ impl ConsensusReplica {
         {
             output.push(Action::RecordCommit { latency: TICK_INTERVAL * waiting_ticks });
         }
-        let (now, voters) = (context.get_time(), &self.raft.get_membership().voters);
-        let has_majority = |is_fit: &dyn Fn(Peer) -> bool| {
-            let followers =
-                voters.iter().filter(|&&it| it != self.raft.get_id() && self.is_live(it));
-            followers.filter(|&&it| is_fit(context.peers.get(get_node(it)))).count()
-                > voters.len() / 2
-        };
+        let now = context.get_time();
+        let has_majority = |is_fit: &dyn Fn(Peer) -> bool| self.has_other_majority(is_fit, context);
         // Another leader would stall too if its disk is as slow. Behind a slow link, it would have the
         // same load to send, and would start over.
         let is_excused = || {

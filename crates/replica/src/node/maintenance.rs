@@ -12,7 +12,9 @@ use crate::JobClass;
 use crate::clocks::CLOCK_REPORT_VERSION;
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
-use crate::message::{ClockReport, Health, Message, Report, RoutedMessage};
+use crate::message::{
+    ClockReport, Health, LINK_VIEW_VERSION, Message, Report, ReportDetails, RoutedMessage,
+};
 use crate::node_services::NodeServices;
 use crate::shard_input::ShardInput;
 use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
@@ -167,6 +169,13 @@ impl Node {
         if is_probe_due {
             self.next_data_probe = sent_at + DATA_PROBE_INTERVAL;
         }
+        // This node's own view must not be compared with peers that cannot report theirs.
+        let unreachable_peers = match services.context.map.cluster_version >= LINK_VIEW_VERSION {
+            true => services.health.list_unreachable_peers(),
+            false => Vec::new(),
+        };
+        let node = services.context.node;
+        services.context.peers.record_unreachable_peers(node, unreachable_peers.clone());
         for &peer in &self.raft_peers {
             if services.context.map.cluster_version >= CLOCK_REPORT_VERSION {
                 let echo_unix_ms = services.context.peers.get(peer).clock.map(|it| it.unix_ms);
@@ -178,6 +187,9 @@ impl Node {
             }
             let link = services.health.create_link_report(peer, &services.context);
             services.send(peer, Message::Health(Box::new(Health { link, ..health.clone() })));
+            if !unreachable_peers.is_empty() {
+                services.send(peer, Message::UnreachablePeers(unreachable_peers.clone()));
+            }
             if is_probe_due {
                 services.enqueue_message(
                     peer,
@@ -238,7 +250,7 @@ impl Node {
         let (versions, services) = (self.get_versions(), &mut self.services);
         let shards = summaries.iter().filter_map(|summary| summary.report).collect();
         let leaders = summaries.iter().filter(|summary| summary.report.is_some());
-        let retaining_nodes = leaders.flat_map(|summary| &summary.status.retaining_nodes);
+        let retaining_nodes = leaders.clone().flat_map(|summary| &summary.status.retaining_nodes);
         let report = Report {
             node: services.context.node,
             map_version: services.context.map.version,
@@ -251,7 +263,16 @@ impl Node {
             retaining_nodes: retaining_nodes.copied().collect(),
             shards,
         };
-        services.send_to_leader(CLUSTER_MAP_SHARD, true, RoutedMessage::Report(report));
+        let message = if services.context.map.cluster_version >= LINK_VIEW_VERSION {
+            let details = ReportDetails {
+                blocked_peers: services.health.list_blocked_peers(),
+                members: leaders.map(|summary| summary.status.members.clone()).collect(),
+            };
+            RoutedMessage::DetailedReport(Box::new((report, details)))
+        } else {
+            RoutedMessage::Report(report)
+        };
+        services.send_to_leader(CLUSTER_MAP_SHARD, true, message);
         self.dispatch(CLUSTER_MAP_SHARD, ShardInput::PlanPlacement);
     }
 

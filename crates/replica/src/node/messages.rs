@@ -5,7 +5,7 @@ use bursa_protocol::{CLUSTER_MAP_SHARD, NodeId, ShardId};
 use super::Node;
 use crate::context::NodeContext;
 use crate::message::{
-    Health, LeaderHint, Message, PairEnvelope, Report, RoutedMessage, ShardMessage,
+    Health, LeaderHint, Message, PairEnvelope, Report, ReportDetails, RoutedMessage, ShardMessage,
 };
 use crate::raft_types::{get_first_term, get_recovery_epoch};
 use crate::shard_input::ShardInput;
@@ -74,6 +74,9 @@ impl Node {
                 services.context.peers.get_mut(peer).free_state = Some(size)
             }
             Message::Contact => self.contact_end = services.get_time() + CONTACT_DURATION,
+            Message::UnreachablePeers(nodes) => {
+                services.context.peers.record_unreachable_peers(peer, nodes)
+            }
             Message::DataProbe { process_nonce, sent_at } => {
                 services.health.receive_probe(peer, process_nonce, sent_at)
             }
@@ -155,7 +158,8 @@ impl Node {
             RoutedMessage::Arrival { source, destination, arrived_end } if is_valid(source) => {
                 self.dispatch(source, ShardInput::Arrival { destination, arrived_end })
             }
-            RoutedMessage::Report(report) => self.receive_report(report),
+            RoutedMessage::Report(report) => self.receive_report(report, ReportDetails::default()),
+            RoutedMessage::DetailedReport(report) => self.receive_report(report.0, report.1),
             RoutedMessage::ReportReceived => {
                 self.contact_end = self.services.get_time() + CONTACT_DURATION;
                 self.services.context.router.record_answer(CLUSTER_MAP_SHARD)
@@ -203,10 +207,10 @@ impl Node {
         followed.unwrap_or_else(|| self.services.context.router.get_leader(shard))
     }
 
-    fn receive_report(&mut self, report: Report) {
+    fn receive_report(&mut self, report: Report, details: ReportDetails) {
         if self.replicas.get(&CLUSTER_MAP_SHARD).is_some_and(ExecutorSlot::is_leading) {
             self.services.send_routed(report.node, RoutedMessage::ReportReceived);
-            self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(report));
+            self.dispatch(CLUSTER_MAP_SHARD, ShardInput::Report(Box::new((report, details))));
         }
     }
 }

@@ -10,7 +10,7 @@ use bursa_ledger::RequestId;
 use bursa_protocol::{CLUSTER_MAP_SHARD, ClusterMap, RecoveryPhase, RequestError};
 
 use super::{PipelineContext, ShardPipeline};
-use crate::message::Report;
+use crate::message::{Report, ReportDetails};
 use crate::node_map::MapSource;
 use crate::output::Action;
 use crate::stored_map::encode_map;
@@ -27,9 +27,9 @@ impl PipelineContext<'_> {
 }
 
 impl ShardPipeline {
-    pub fn record_report(&mut self, report: &Report, now: Duration) {
+    pub fn record_report(&mut self, report: &Report, details: &ReportDetails, now: Duration) {
         if let Some(controller) = &mut self.controller {
-            controller.record_report(report, now);
+            controller.record_report(report, details, now);
         }
     }
 

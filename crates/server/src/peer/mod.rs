@@ -22,6 +22,7 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
 
 pub use self::handshake::{Dialer, Purpose};
 pub use self::incoming::serve_peers;
@@ -54,6 +55,8 @@ pub struct Network {
     bulk_runtime: Handle,
     arrivals: Mutex<HashMap<NodeId, Arc<Notify>>>,
     processes: Mutex<HashMap<NodeId, Arc<PeerProcesses>>>,
+    /// For each node that refuses the gateway's connections, when a relay may next be asked.
+    next_detours: Mutex<HashMap<NodeId, Instant>>,
 }
 
 impl Network {
@@ -80,6 +83,7 @@ impl Network {
             bulk_runtime,
             arrivals: Mutex::default(),
             processes: Mutex::default(),
+            next_detours: Mutex::default(),
         }
     }
 

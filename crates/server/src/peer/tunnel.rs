@@ -7,8 +7,9 @@ use std::io;
 use std::time::Duration;
 
 use bursa_protocol::{NodeId, NodeInfo};
-use futures::FutureExt;
-use futures::future::select_ok;
+use futures::future::{BoxFuture, ready, select_ok};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rand::seq::IteratorRandom;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -25,13 +26,13 @@ const RELAY_COUNT: usize = 2;
 const TUNNEL_LIFETIME: Duration = Duration::from_secs(60);
 
 impl Network {
-    /// Opens a gateway connection to `target`, through a random member if `info` does not answer.
+    /// Opens a gateway connection to `target`, through a random member if the link to `info` is blocked.
     pub async fn dial_gateway(
         &self,
         target: NodeId,
         info: &NodeInfo,
     ) -> io::Result<OutgoingStream> {
-        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
+        use io::ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, TimedOut};
         let detour_time = Instant::now() + DETOUR_DELAY;
         let dial_directly = || self.dial_peer(target, info, Purpose::Gateway).boxed();
         let mut direct = dial_directly();
@@ -41,18 +42,50 @@ impl Network {
                     sleep_until(detour_time).await;
                     direct = dial_directly();
                 }
-                // A process that is down or refuses this node does so on every path.
-                result => return result,
+                Err(error) if error.kind() == ConnectionRefused => {
+                    return self.dial_after_refusal(target).await.ok_or(error);
+                }
+                // A process that refuses this node does so on every path.
+                result => {
+                    self.next_detours.lock().remove(&target);
+                    return result;
+                }
             },
             () = sleep_until(detour_time) => {}
         }
+        Ok(select_ok(self.open_tunnels(target).chain([direct])).await?.0)
+    }
+
+    /// Both a firewall and a machine without the process refuse connections. A failover depends on that
+    /// error being prompt, so only one dial per [`DETOUR_DELAY`] asks relays, until one of them succeeds.
+    async fn dial_after_refusal(&self, target: NodeId) -> Option<OutgoingStream> {
+        let now = Instant::now();
+        {
+            let mut next_detours = self.next_detours.lock();
+            let next_detour = next_detours.entry(target).or_insert(now + DETOUR_DELAY);
+            if now < *next_detour {
+                return None;
+            }
+            *next_detour = now + DETOUR_DELAY;
+        }
+        let tunnels = FuturesUnordered::from_iter(self.open_tunnels(target));
+        let stream = tunnels.filter_map(|result| ready(result.ok())).next().await?;
+        self.next_detours.lock().insert(target, now);
+        Some(stream)
+    }
+
+    fn open_tunnels(
+        &self,
+        target: NodeId,
+    ) -> impl Iterator<Item = BoxFuture<'_, io::Result<OutgoingStream>>> {
         let map = self.map.borrow().clone();
         let relays =
             map.get_members().filter(|&(node, _)| node != target && node != self.dialer.node);
-        let relays = relays.choose_multiple(&mut rand::rng(), RELAY_COUNT);
-        let tunnels =
-            relays.into_iter().map(|(relay, info)| self.open_tunnel(relay, info, target).boxed());
-        Ok(select_ok(tunnels.chain([direct])).await?.0)
+        let relays = relays.map(|(node, info)| (node, info.clone()));
+        let relays = relays.choose_multiple(&mut rand::rng(), RELAY_COUNT).into_iter();
+        relays.map(move |(relay, info)| {
+            async move { self.open_tunnel(relay, &info, target).await }.boxed()
+        })
     }
 
     async fn open_tunnel(
@@ -97,7 +130,7 @@ mod tests {
     use std::sync::Arc;
 
     use bursa_protocol::NodeState;
-    use tokio::net::TcpListener;
+    use tokio::net::{TcpListener, TcpSocket};
 
     use super::*;
     use crate::peer::test_network::{TestCluster, serve_handshakes};
@@ -109,6 +142,38 @@ mod tests {
         let socket = listener.accept().await.unwrap().0;
         let (peer, _, purpose, stream) = network.accept_peer(socket).await.unwrap();
         (peer, purpose, stream)
+    }
+
+    #[tokio::test]
+    async fn a_gateway_reports_a_refusal_at_first_and_then_reaches_the_node_through_another() {
+        let (cluster, [gateway_listener, relay_listener, target_listener]) =
+            TestCluster::create().await;
+        let [gateway, relay, target] = [0, 1, 2].map(|node| cluster.create_network(node));
+        serve_handshakes(&gateway, gateway_listener);
+        serve_handshakes(&target, target_listener);
+        tokio::spawn(async move {
+            loop {
+                let (socket, relay) = (relay_listener.accept().await.unwrap().0, relay.clone());
+                tokio::spawn(async move {
+                    if let Ok((peer, _, Purpose::Tunnel, stream)) = relay.accept_peer(socket).await
+                    {
+                        drop(relay.serve_tunnel(peer, stream).await);
+                    }
+                });
+            }
+        });
+        // A port that is bound without listening refuses connections, as a firewall can.
+        let rejecting_socket = TcpSocket::new_v4().unwrap();
+        rejecting_socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let peer_port = rejecting_socket.local_addr().unwrap().port();
+        let rejected_info = NodeInfo { peer_port, ..cluster.map.borrow().nodes[2].clone() };
+
+        let error = gateway.dial_gateway(2, &rejected_info).await.map(drop).unwrap_err();
+        assert_eq!(error.kind(), io::ErrorKind::ConnectionRefused);
+        tokio::time::sleep(DETOUR_DELAY).await;
+        for _ in 0..2 {
+            gateway.dial_gateway(2, &rejected_info).await.unwrap();
+        }
     }
 
     #[tokio::test]

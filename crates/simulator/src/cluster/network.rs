@@ -41,6 +41,8 @@ pub struct Network {
     pub slow_links: BTreeMap<NodeId, SlowLink>,
     /// The sender, shard and term of every vote request so far.
     pub vote_requests: BTreeSet<(NodeId, ShardId, u64)>,
+    /// The blocked links whose sender's connections are refused, as (sender, receiver).
+    pub rejecting_links: BTreeSet<(NodeId, NodeId)>,
     /// Directed, as (sender, receiver).
     blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// The last arrival on each connection, which delivers in order.
@@ -85,6 +87,7 @@ impl Network {
             link_delays: BTreeMap::new(),
             slow_links: BTreeMap::new(),
             vote_requests: BTreeSet::new(),
+            rejecting_links: BTreeSet::new(),
             blocked_links: BTreeSet::new(),
             last_arrivals: BTreeMap::new(),
             transmitters: BTreeMap::new(),
@@ -109,6 +112,7 @@ impl Network {
         self.control_only_receiver = None;
         self.control_only_links.clear();
         self.blocked_links.clear();
+        self.rejecting_links.clear();
         self.slow_links.clear();
         self.faults = PacketFaults::default();
         self.drops_pair_messages = false;

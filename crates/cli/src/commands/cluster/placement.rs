@@ -65,6 +65,13 @@ async fn wait_for_replica_count(context: &Context, count: ReplicaCount) -> anyho
             overview.map.get_replica_count() == count,
             Refusal(format!("another command has changed the replica count from {count}"))
         );
+        let node_count = overview.map.list_active_nodes().count();
+        ensure!(
+            node_count >= overview.map.get_replica_count_min(),
+            Refusal(format!(
+                "the replica count is {count}, but only {node_count} nodes are active; add a node"
+            ))
+        );
         let Some(progress) = describe_pending_shards(&overview) else { return Ok(()) };
         if progress != last_progress && !context.is_json {
             eprintln!("{progress}");

@@ -28,6 +28,11 @@ pub enum CheckError {
          pass --accept-data-loss"
     )]
     LoggedRetention { node: NodeId, shard: ShardId },
+    #[error(
+        "the replica count is {replica_count}, but only {node_count} active nodes would remain; add \
+         a node or lower the count first"
+    )]
+    TooFewNodes { replica_count: usize, node_count: usize },
     #[error(transparent)]
     NoTarget(#[from] NoTargetError),
 }
@@ -63,6 +68,12 @@ pub fn apply_drain(
     let (mut drained_map, down_nodes) = (map.clone(), find_down_nodes(overview));
     for (other, _) in map.get_members().filter(|(_, info)| info.state != NodeState::Active) {
         drained_map.placement = evacuate_node(&drained_map, other, &down_nodes, &BTreeSet::new())?;
+    }
+    // The shards may have yet to grow to the replica count.
+    let (replica_count, node_count) =
+        (map.get_replica_count_min(), map.list_active_nodes().count());
+    if node_count < replica_count {
+        return Err(CheckError::TooFewNodes { replica_count, node_count });
     }
     Ok(())
 }

@@ -85,6 +85,18 @@ fn a_drain_does_not_take_the_only_target_of_another() {
     }
 }
 
+#[test]
+fn a_drain_leaves_enough_nodes_for_a_replica_count_that_the_shards_have_yet_to_reach() {
+    for (node_count, is_refusal_expected) in [(5, true), (6, false)] {
+        let overview = create_overview(node_count, &[]);
+        let mut map = ClusterMap::clone(&overview.map);
+        map.set_replica_count(bursa_protocol::ReplicaCount::Five).unwrap();
+        let result = apply_drain(&mut map, &overview, 4);
+        let is_refused = matches!(result, Err(CheckError::TooFewNodes { .. }));
+        assert_eq!((is_refused, result.is_err()), (is_refusal_expected, is_refusal_expected));
+    }
+}
+
 #[tokio::test]
 async fn a_drain_waits_until_a_new_leader_has_heard_from_its_followers() {
     let mut new_leader = create_overview(4, &[]);
