@@ -18,7 +18,7 @@ use crate::transfers::decide::cancel_transfer;
 use crate::transfers::resend::validate_resend;
 
 /// Bounds the step of one audit, so that no request can exhaust the epochs.
-const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 24;
+const AUDIT_EPOCH_STEP_MAX: u64 = 1 << 40;
 
 /// An operation whose writes are in the log, and that is answered from the applied state.
 #[derive(Clone, Debug)]

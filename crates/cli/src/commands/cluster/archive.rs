@@ -384,6 +384,13 @@ impl<'a> ProbedStore<'a> {
 pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> anyhow::Result<()> {
     let source = open_store(&arguments.from)?;
     let overview = fetch_overview(context).await?;
+    // This process writes to the store, so no node would refuse it. Only an admin sees the tokens.
+    if overview.map.tokens.is_empty() {
+        let required = bursa_protocol::Scope::Admin;
+        bail!(bursa_client::ClientError::Request(bursa_protocol::RequestError::Forbidden {
+            required
+        }));
+    }
     let config = overview.map.archive.as_ref();
     let config = config.ok_or_else(|| Refusal("the cluster has no archive".into()))?;
     let archive = Archive::new(open_store(&config.url)?, config.id.as_u128());

@@ -126,3 +126,17 @@ fn the_log_names_a_token_that_lists_tokens_or_is_refused_an_admin_action() {
         });
     }
 }
+
+#[test]
+fn repair_archive_refuses_a_token_without_the_admin_scope() {
+    let archive = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", archive.path().display());
+    let cluster = TestCluster::start(&format!("{INIT_FLAGS} --archive {url}"));
+    create_token(&cluster, "monitor", "--scope metrics");
+    let repair = format!("cluster repair-archive --from {url}");
+    cluster
+        .run_command(&format!("{repair} --config monitor.toml"))
+        .assert_code(2)
+        .assert_contains("admin");
+    cluster.run_command(&repair).assert_code(0);
+}
