@@ -1,7 +1,7 @@
 //! The queue of one shard: the transfers that were admitted and that no log entry has covered yet.
 //!
-//! A flow may hold a multiple of what the queue has free, and a payer as much as its flow
-//! has free. Heavy users therefore stop at equal shares, and always leave room for light ones.
+//! A flow and its token may on average hold a multiple of what the queue has free, and a payer as much as
+//! its flow has free. Heavy users therefore stop at equal shares, and always leave room for light ones.
 
 #[cfg(test)]
 mod tests;
@@ -19,7 +19,7 @@ use crate::payer_counts::PayerCounts;
 use crate::statistics::Statistics;
 use crate::{IndexMap, NodeQueue, Ticket};
 
-/// One flow can fill 80% of the queue, and one payer 67%.
+/// One token can fill 89% of the queue, one flow 80%, and one payer 67%.
 const SHARE_RATIO: u32 = 4;
 
 /// Payers are counted only once the queue holds this fraction of its capacity.
@@ -27,7 +27,18 @@ const CONTENTION_DIVISOR: u32 = 4;
 
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(10);
 
-/// `Flow` identifies a client's connection.
+/// Identifies a client's connection.
+pub trait TokenFlow: Copy + Ord {
+    fn get_token(&self) -> u64;
+}
+
+/// The only flow.
+impl TokenFlow for () {
+    fn get_token(&self) -> u64 {
+        0
+    }
+}
+
 pub struct AdmissionController<Flow> {
     estimator: CapacityEstimator,
     node_queue: Arc<NodeQueue>,
@@ -35,6 +46,7 @@ pub struct AdmissionController<Flow> {
     recent_capacity: u32,
     queued_count: u32,
     flow_counts: BTreeMap<Flow, u32>,
+    token_counts: BTreeMap<u64, u32>,
     /// Allocated at the first contention, which most shards never have.
     payer_counts: Option<PayerCounts>,
     seed: u64,
@@ -49,7 +61,7 @@ pub struct AdmittedRequest<Flow> {
     pub shed: Option<TransferUpdates>,
 }
 
-impl<Flow: Copy + Ord> AdmissionController<Flow> {
+impl<Flow: TokenFlow> AdmissionController<Flow> {
     /// `seed` decides which payers share a counter.
     pub fn new(seed: u64) -> Self {
         Self::with_node_queue(seed, Arc::default())
@@ -63,6 +75,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
             node_queue,
             queued_count: 0,
             flow_counts: BTreeMap::new(),
+            token_counts: BTreeMap::new(),
             payer_counts: None,
             seed,
             statistics: Statistics::default(),
@@ -138,6 +151,7 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
         self.queued_count += ticket.transfer_count;
         ticket.queued_count = self.queued_count;
         *self.flow_counts.entry(flow).or_default() += ticket.transfer_count;
+        *self.token_counts.entry(flow.get_token()).or_default() += ticket.transfer_count;
         let shed = (!shed_indexes.is_empty()).then(|| self.create_shed_updates(shed_indexes));
         Ok(AdmittedRequest { ticket, indexes: IndexMap(indexes), shed })
     }
@@ -157,11 +171,8 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
     pub fn release_request(&mut self, ticket: Ticket<Flow>) {
         self.queued_count -= ticket.transfer_count;
         self.node_queue.remove_transfers(ticket.transfer_count, self.queued_count == 0);
-        let flow_count = self.flow_counts.get_mut(&ticket.flow).expect("a ticket is counted");
-        *flow_count -= ticket.transfer_count;
-        if *flow_count == 0 {
-            self.flow_counts.remove(&ticket.flow);
-        }
+        subtract_count(&mut self.flow_counts, ticket.flow, ticket.transfer_count);
+        subtract_count(&mut self.token_counts, ticket.flow.get_token(), ticket.transfer_count);
         if let Some(counts) = &mut self.payer_counts {
             ticket.payers.into_iter().for_each(|key| counts.decrement(key));
         }
@@ -190,8 +201,9 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
     /// `1 + SHARE_RATIO`.
     fn get_flow_room(&self, flow: Flow) -> u32 {
         let flow_count = self.flow_counts.get(&flow).copied().unwrap_or(0);
+        let token_count = self.token_counts.get(&flow.get_token()).copied().unwrap_or(0);
         let free_count = self.get_capacity().saturating_sub(self.queued_count);
-        (SHARE_RATIO * free_count).saturating_sub(flow_count)
+        (SHARE_RATIO * free_count).saturating_sub(flow_count.midpoint(token_count))
     }
 
     fn predict_delay(&self) -> Duration {
@@ -210,5 +222,13 @@ impl<Flow: Copy + Ord> AdmissionController<Flow> {
             retry_after_ms: self.get_retry_after_ms(),
             ..TransferUpdates::default()
         }
+    }
+}
+
+fn subtract_count<Key: Ord>(counts: &mut BTreeMap<Key, u32>, key: Key, count: u32) {
+    let total = counts.get_mut(&key).expect("a ticket is counted");
+    *total -= count;
+    if *total == 0 {
+        counts.remove(&key);
     }
 }

@@ -77,6 +77,7 @@ impl<const REQUIRED: usize, const ADMITS_MINT: bool> Access<REQUIRED, ADMITS_MIN
         {
             token.require_scope(required)?;
         }
+        let memory = memory.bind_client();
         let connection_id = memory.get_id();
         let caller = Caller { token_digest: digest, map_version: map.version, connection_id };
         Ok(Self { client: gateway.node_client.with_caller(caller), memory, map, digest })

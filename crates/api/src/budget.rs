@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::http::{Extensions, Method};
 use axum::response::{IntoResponse, Response};
 use bursa_budget::{ConnectionMemory, Encoders, MemoryClass, Reservation};
+use bursa_client::Client;
 use bursa_protocol::{Event, RecordKind, Reference};
 use bytes::Bytes;
 use http_body::Body as _;
@@ -85,7 +86,7 @@ pub(crate) async fn reserve_memory(
     memory.reserve(class, bytes).await.ok_or_else(create_shortage_problem)
 }
 
-fn create_shortage_problem() -> Problem {
+pub(crate) fn create_shortage_problem() -> Problem {
     Problem::unavailable("the node has no memory free for a request of this size")
 }
 
@@ -103,6 +104,21 @@ pub(crate) fn measure_events<'a>(events: impl IntoIterator<Item = &'a Event>) ->
         }
     }
     size
+}
+
+/// Returns the client for the reads of [`read_page`], which charges their memory to a stalled shard.
+pub(crate) fn create_page_client(client: &Client, limit: u32) -> Client {
+    create_planned_page_client(client, limit.min(SHORT_PAGE_LENGTH))
+}
+
+/// The same for [`read_planned_page`].
+pub(crate) fn create_planned_page_client(client: &Client, length: u32) -> Client {
+    client.with_held_memory(MemoryClass::Page, length as usize * RECORD_BYTES)
+}
+
+/// The same for a request whose body has `reservation`.
+pub(crate) fn create_body_client(client: &Client, reservation: &Reservation) -> Client {
+    client.with_held_memory(MemoryClass::Request, reservation.get_bytes())
 }
 
 /// Calls `read` with a limit of at most `limit`.

@@ -1,7 +1,9 @@
 //! Extractors whose rejections are problem documents that name the field.
 
 use std::fmt::Display;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -11,13 +13,14 @@ use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use bursa_budget::{ConnectionMemory, MemoryClass, Reservation};
-use futures::StreamExt;
+use futures::future::join;
+use futures::{FutureExt, StreamExt};
 use http_body::Body as _;
 use percent_encoding::percent_decode_str;
 use serde::de::DeserializeOwned;
 
 use crate::Problem;
-use crate::budget::{get_memory, reserve_memory};
+use crate::budget::{create_shortage_problem, get_memory, reserve_memory};
 use crate::json::Object;
 
 /// Leaves 256 bytes for each transfer of a full batch.
@@ -33,6 +36,10 @@ const VALUE_BYTES: usize = 128;
 
 /// No valid body has more values, and parsing stops at the first excess.
 const VALUE_COUNT_MAX: usize = 8 * bursa_protocol::BATCH_LENGTH_MAX;
+
+/// A longer buffer must leave room for the parsing of one body. Otherwise concurrent uploads could take
+/// all memory, and none could finish and free it.
+const SMALL_BUFFER_BYTES_MAX: usize = 64 << 10;
 
 /// A longer body is parsed on another thread, since it would delay this one's other connections.
 const INLINE_PARSE_BYTES_MAX: usize = 256 << 10;
@@ -99,6 +106,26 @@ pub(crate) async fn read_body(
     })?
 }
 
+/// Returns the output of `wait`. If that takes time, reads `body` into memory meanwhile, where it would
+/// otherwise block the other bodies of its connection.
+pub(crate) async fn buffer_body_during<T>(
+    wait: impl Future<Output = T>,
+    body: &mut Body,
+    memory: &Arc<ConnectionMemory>,
+) -> Result<T, Problem> {
+    let mut wait = pin!(wait);
+    if !memory.is_multiplexed.load(Relaxed) {
+        return Ok(wait.await);
+    }
+    if let Some(output) = wait.as_mut().now_or_never() {
+        return Ok(output);
+    }
+    let (output, buffered) = join(wait, read_body(std::mem::take(body), memory)).await;
+    // The next read of `body` reserves it again.
+    *body = buffered?.0.into();
+    Ok(output)
+}
+
 /// Reserves memory as the bytes arrive, since a declared length costs its sender nothing.
 async fn read_chunks(
     body: Body,
@@ -121,15 +148,33 @@ async fn read_chunks(
         if length > bytes.capacity() {
             let capacity = length_max.min(GROWTH_FACTOR * length);
             memory.upload.stop_waiting();
-            reservation.merge(
-                reserve_memory(memory, MemoryClass::Request, capacity - bytes.capacity()).await?,
-            );
+            reservation.merge(reserve_buffer(memory, bytes.capacity(), capacity).await?);
             bytes.reserve_exact(capacity - bytes.len());
         }
         bytes.extend_from_slice(&chunk);
         memory.upload.start_waiting();
     }
     Ok((bytes, reservation))
+}
+
+/// Reserves the growth of a body's buffer from `old_capacity` to `capacity`.
+async fn reserve_buffer(
+    memory: &Arc<ConnectionMemory>,
+    old_capacity: usize,
+    capacity: usize,
+) -> Result<Reservation, Problem> {
+    let is_large = capacity > SMALL_BUFFER_BYTES_MAX;
+    let parse_bytes = if is_large { capacity.min(VALUE_COUNT_MAX) * VALUE_BYTES } else { 0 };
+    let bytes = capacity - old_capacity + parse_bytes;
+    let mut reservation = match memory.is_multiplexed.load(Relaxed) {
+        // While a body waits unread, the others of its connection cannot finish and free their memory.
+        true => {
+            memory.try_reserve(MemoryClass::Request, bytes).ok_or_else(create_shortage_problem)?
+        }
+        false => reserve_memory(memory, MemoryClass::Request, bytes).await?,
+    };
+    reservation.resize(capacity - old_capacity);
+    Ok(reservation)
 }
 
 /// No request type is recursive or skips unknown values, so parsing stops at the first level of

@@ -35,11 +35,13 @@ use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use bursa_budget::{ConnectionMemory, Encoders};
 use bursa_client::Client;
+use bursa_gateway::RequestClass;
 use bursa_protocol::NodeId;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tower_service::Service;
 
+use crate::auth::AnyAccess;
 pub use crate::authenticator::Authenticator;
 pub use crate::budget::CHARGED_RESPONSE_BYTES_MIN;
 pub use crate::extract::{BODY_BYTES_MAX, BODY_TIMEOUT};
@@ -166,12 +168,27 @@ impl Api {
     ) -> ResponseFuture {
         let route = DirectRoute::find(&request);
         let response = route.and_then(|it| it.start_request(&self.gateway, &mut request, memory));
-        response.unwrap_or_else(|| {
-            let method = request.method().clone();
-            request.extensions_mut().insert(Arc::clone(memory));
-            // A router is always ready.
-            finish_response(self.router.clone().call(request), method, memory, ())
-        })
+        response.unwrap_or_else(|| self.route_request(request, memory))
+    }
+
+    fn route_request(
+        &self,
+        mut request: Request,
+        memory: &Arc<ConnectionMemory>,
+    ) -> ResponseFuture {
+        let method = request.method().clone();
+        let access = AnyAccess::try_authorize(&self.gateway, request.headers(), memory);
+        let memory = access.as_ref().map_or(memory, |access| &access.memory);
+        // Their latency is not recorded, since an audit or a long poll is slow on an idle node too.
+        if access.is_some()
+            && routes::is_sheddable_read(&request)
+            && let Err(cause) = self.gateway.shedder.admit_request(RequestClass::Read, memory)
+        {
+            return routes::refuse_read(cause, method, memory);
+        }
+        request.extensions_mut().insert(Arc::clone(memory));
+        // A router is always ready.
+        finish_response(self.router.clone().call(request), method, memory, ())
     }
 }
 

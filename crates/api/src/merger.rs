@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_budget::Reservation;
+use bursa_budget::{MemoryClass, Reservation};
 use bursa_client::{Client, ClientError, TransferOutcomes};
 use bursa_protocol::{
     BATCH_LENGTH_MAX, HoldAction, RequestError, ShardId, Transfer, TransferResult, TransferUpdates,
@@ -182,7 +182,11 @@ async fn send_group(client: Client, batches: Vec<(Vec<Transfer>, Member)>, key: 
         }
         members.push(state);
     }
-    let (client, members) = (&client, &Mutex::new(members));
+    // Any shard can keep every batch waiting.
+    let handlers = members.iter().filter_map(|member| member.handler.as_ref());
+    let held_bytes = handlers.map(|(_, reservation)| reservation.get_bytes()).sum();
+    let client = &client.with_held_memory(MemoryClass::Request, held_bytes);
+    let members = &Mutex::new(members);
     let send_request = |(shard, (transfers, mut origins)): (_, (_, Vec<Origin>))| async move {
         let on_updates = |updates| record_updates(&mut members.lock(), &mut origins, updates, wait);
         let result = match action {

@@ -37,10 +37,14 @@ pub struct MemoryBudget {
 /// The arrays are indexed by `MemoryClass`.
 struct BudgetState {
     pools: [Pool; CLASS_COUNT],
-    /// By client, and then by arrival. No queue is empty.
-    waiters: [BTreeMap<u64, BTreeMap<u64, Waiter>>; CLASS_COUNT],
+    /// By client. No queue is empty.
+    waiters: [BTreeMap<u64, BTreeMap<Rank, Waiter>>; CLASS_COUNT],
     arrival_count: u64,
 }
+
+/// The size of a request, or zero in any other class, and then the number of arrival. Requests wait
+/// with part of their memory, so a large one at the head could block those that would free it.
+type Rank = (usize, u64);
 
 struct Waiter {
     connection: Arc<ConnectionMemory>,
@@ -53,7 +57,7 @@ struct QueueEntry<'a> {
     budget: &'a MemoryBudget,
     class: MemoryClass,
     client: u64,
-    arrival: u64,
+    rank: Rank,
 }
 
 /// Each class has its own capacity, so that readers and writers cannot starve each other.
@@ -189,8 +193,8 @@ impl BudgetState {
     fn serve_waiters(mut state: MutexGuard<Self>) {
         let mut grants = Vec::new();
         for class in MemoryClass::ALL {
-            while let Some((client, arrival)) = state.find_next_waiter(class) {
-                let waiter = state.remove_waiter(class, client, arrival).expect("it was found");
+            while let Some((client, rank)) = state.find_next_waiter(class) {
+                let waiter = state.remove_waiter(class, client, rank).expect("it was found");
                 let reservation =
                     waiter.connection.take_bytes(&mut state, client, class, waiter.bytes);
                 grants.push((waiter.sender, reservation));
@@ -218,19 +222,19 @@ impl BudgetState {
                 && self.waiters[class as usize].keys().any(is_lighter))
     }
 
-    fn find_next_waiter(&self, class: MemoryClass) -> Option<(u64, u64)> {
+    fn find_next_waiter(&self, class: MemoryClass) -> Option<(u64, Rank)> {
         let pool = &self.pools[class as usize];
         let candidates = self.waiters[class as usize].iter().filter_map(|(&client, queue)| {
-            let (&arrival, Waiter { connection, bytes, .. }) = queue.first_key_value()?;
-            self.has_room(class, client, connection, *bytes).then_some((client, arrival))
+            let (&rank, Waiter { connection, bytes, .. }) = queue.first_key_value()?;
+            self.has_room(class, client, connection, *bytes).then_some((client, rank))
         });
-        candidates.min_by_key(|&(client, arrival)| (pool.get_token_bytes(client), arrival))
+        candidates.min_by_key(|&(client, rank)| (pool.get_token_bytes(client), rank))
     }
 
-    fn remove_waiter(&mut self, class: MemoryClass, client: u64, arrival: u64) -> Option<Waiter> {
+    fn remove_waiter(&mut self, class: MemoryClass, client: u64, rank: Rank) -> Option<Waiter> {
         let queues = &mut self.waiters[class as usize];
         let queue = queues.get_mut(&client)?;
-        let waiter = queue.remove(&arrival);
+        let waiter = queue.remove(&rank);
         if queue.is_empty() {
             queues.remove(&client);
         }
@@ -241,7 +245,7 @@ impl BudgetState {
 impl Drop for QueueEntry<'_> {
     fn drop(&mut self) {
         let mut state = self.budget.state.lock();
-        if state.remove_waiter(self.class, self.client, self.arrival).is_some() {
+        if state.remove_waiter(self.class, self.client, self.rank).is_some() {
             BudgetState::serve_waiters(state);
         }
     }
@@ -281,6 +285,11 @@ impl ConnectionState {
         }
     }
 
+    /// Whether the connection has presented more than one token, as that of a proxy does.
+    pub fn has_several_clients(&self) -> bool {
+        self.has_several_clients.load(Relaxed)
+    }
+
     pub fn get_held_bytes(&self) -> usize {
         self.held_bytes.load(Relaxed)
     }
@@ -307,14 +316,13 @@ impl ConnectionMemory {
     /// Whether the connection is stalled, and may hold memory of one of `heavy_clients`.
     pub fn is_evictable(&self, heavy_clients: &HashSet<u64>) -> bool {
         self.is_stalled()
-            && (self.has_several_clients.load(Relaxed)
-                || heavy_clients.contains(&self.get_client_key()))
+            && (self.has_several_clients() || heavy_clients.contains(&self.get_client_key()))
     }
 
     /// Returns a handle for one request, which keeps charging the current token. The connection of a
     /// proxy presents other tokens while the request is open.
     pub fn bind_client(self: Arc<Self>) -> Arc<Self> {
-        if !self.has_several_clients.load(Relaxed) {
+        if !self.has_several_clients() || matches!(self.0, Handle::Token { .. }) {
             return self;
         }
         Arc::new(Self(Handle::Token { client: self.get_client_key(), connection: self }))
@@ -349,14 +357,15 @@ impl ConnectionMemory {
     fn add_waiter(&self, class: MemoryClass, waiter: Waiter) -> Option<QueueEntry<'_>> {
         let (client, mut state) = (self.get_client_key(), self.budget.state.lock());
         state.arrival_count += 1;
-        let arrival = state.arrival_count;
+        let size_bytes = if class == MemoryClass::Request { waiter.bytes } else { 0 };
+        let rank = (size_bytes, state.arrival_count);
         let queue = state.waiters[class as usize].entry(client).or_default();
         if queue.len() == WAITERS_PER_TOKEN_MAX {
             return None;
         }
-        queue.insert(arrival, waiter);
+        queue.insert(rank, waiter);
         BudgetState::serve_waiters(state);
-        Some(QueueEntry { budget: &self.budget, class, client, arrival })
+        Some(QueueEntry { budget: &self.budget, class, client, rank })
     }
 
     /// Accounts for a request's memory that is allocated already, even beyond the capacity.

@@ -1,7 +1,7 @@
 //! What the scheduler of a client thread and its request handlers tell each other about a connection.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 /// What a connection transfers in two turns at least: one for a window update, and one for the data.
@@ -15,6 +15,8 @@ pub struct TurnState {
     has_excess: AtomicBool,
     has_refusal: AtomicBool,
     batch_turn_count: AtomicU64,
+    /// The open streams that wait for events, and so show no queue.
+    pub long_poll_count: AtomicUsize,
 }
 
 impl TurnState {

@@ -254,6 +254,11 @@ impl Call {
         self.defer_transfers(indexes, deferral, now);
     }
 
+    /// Moves the deadline to the past, so that no further attempt is scheduled.
+    pub fn stop_resending(&mut self) {
+        self.options.deadline = Duration::ZERO;
+    }
+
     /// Ends the call early. Saved transfers stay so, and those without a result become `Unknown`.
     pub fn abandon_transfers(&mut self) {
         let indexes = (0..self.transfers.len() as u32).filter(|&index| self.is_open(index));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_budget::{StallCharge, get_client_key};
 use bursa_protocol::{
     Caller, ClusterVersion, NodeId, Operation, Request, RequestError, Response, ShardId,
     UnknownReason,
@@ -24,6 +25,9 @@ const RETRY_DELAY_MAX: Duration = Duration::from_millis(250);
 /// A refusal that is older at the deadline is not reported, since the shard has had another fault.
 const REFUSAL_LIFETIME: Duration = Duration::from_secs(3);
 
+/// A leader answers the transfers that it admits much sooner, unless they wait for a destination.
+const STALLED_TRANSFER_AGE: Duration = Duration::from_secs(2);
+
 pub struct Attempts<'a> {
     client: &'a Client,
     router: &'a Arc<Router>,
@@ -42,6 +46,10 @@ pub struct Attempts<'a> {
     unknown_reason: UnknownReason,
     /// The time and the text of the latest `RequestError::Unavailable`.
     refusal: Option<(Instant, String)>,
+    /// The start of the first attempt.
+    started_at: Option<Instant>,
+    has_transfers: bool,
+    stall_charge: Option<StallCharge>,
     /// How long a healthy leader may hold the request. It is not probed meanwhile.
     pub hold_time: Duration,
 }
@@ -82,6 +90,9 @@ impl<'a> Attempts<'a> {
             redirect_count: 0,
             unknown_reason: UnknownReason::Timeout,
             refusal: None,
+            started_at: None,
+            has_transfers: false,
+            stall_charge: None,
             hold_time: Duration::ZERO,
         })
     }
@@ -100,6 +111,8 @@ impl<'a> Attempts<'a> {
         if !is_known_to_all_nodes(&operation, self.router) {
             self.client.with_deadline(self.deadline).check_version(&operation).await?;
         }
+        self.has_transfers =
+            matches!(&operation, Operation::Ledger(it) if it.get_transfers().is_some());
         let node = self.wait_for_leader().await?;
 
         let Self { router, shard, caller, deadline, write_logs, .. } = *self;
@@ -187,7 +200,7 @@ impl<'a> Attempts<'a> {
     }
 
     async fn wait_for_leader(&mut self) -> Result<NodeId, ClientError> {
-        while Instant::now() < self.deadline {
+        while self.may_wait(Instant::now()) {
             if let Some(node) = *self.leader.borrow_and_update() {
                 return Ok(node);
             }
@@ -209,12 +222,30 @@ impl<'a> Attempts<'a> {
             if timeout_at(next_check, replacement).await.is_ok() {
                 return Ok(());
             }
-            if next_check == self.deadline {
+            if !self.may_wait(next_check) {
                 return Err(self.create_timeout_error());
             }
             self.unknown_reason = UnknownReason::Timeout;
             self.router.start_search(self.shard);
         }
+    }
+
+    /// Returns false at the deadline, or if the shard is stalled and has no room in the gateway's budget.
+    /// Each request first waits for one check, since the shard's search needs a subscriber.
+    fn may_wait(&mut self, now: Instant) -> bool {
+        let age = now - *self.started_at.get_or_insert(now);
+        if age >= STALL_INTERVAL
+            && self.stall_charge.is_none()
+            && let (Some(budget), Some(caller)) = (&self.client.budget, &self.caller)
+            // Otherwise no other shard could use the memory.
+            && self.router.get_shard_count() > 1
+            && (self.router.is_stalled(self.shard) || self.has_transfers && age >= STALLED_TRANSFER_AGE)
+        {
+            let token = get_client_key(&caller.token_digest);
+            self.stall_charge = budget.charge_stall(token, self.shard, self.client.held_memory);
+            return self.stall_charge.is_some() && now < self.deadline;
+        }
+        now < self.deadline
     }
 
     fn get_next_check(&self) -> Instant {

@@ -229,6 +229,8 @@ impl<OnUpdates: FnMut(CallUpdates)> CallDriver<'_, OnUpdates> {
                 }
                 Ok(end) => end == RequestEnd::Abandoned,
                 Err(ClientError::Timeout { reason, .. }) => {
+                    // A gateway can give a stalled shard up before the deadline.
+                    self.update_call(Call::stop_resending);
                     return Ok(AttemptEnd::TimedOut(reason));
                 }
                 Err(error) => return Err(error),

@@ -2,6 +2,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_budget::{MemoryBudget, MemoryClass, OPEN_REQUEST_BYTES};
 use bursa_client_core::{Admission, FlowPolicy};
 use bursa_gateway::is_batchable;
 use bursa_protocol::{
@@ -36,6 +37,8 @@ pub struct Client {
     timeout: Duration,
     pub(crate) overload_timeout: Duration,
     pub(crate) caller: Option<Caller>,
+    /// What each call keeps in use of `SharedState::budget` until it returns.
+    pub(crate) held_memory: (MemoryClass, usize),
     pub(crate) write_log: Option<Arc<WriteLog>>,
     pub(crate) early_results: Option<UnboundedSender<(u32, TransferResult)>>,
 }
@@ -46,6 +49,8 @@ pub struct SharedState {
     pub(crate) router: Arc<Router>,
     /// Present in the gateway of a node.
     pub(crate) replica_reader: Option<Arc<ReplicaReader>>,
+    /// That of a gateway's callers.
+    pub(crate) budget: Option<Arc<MemoryBudget>>,
     pub(crate) cancel_cache: Arc<CancelCache>,
     /// Indexed by shard.
     flows: Arc<[Flow]>,
@@ -75,6 +80,7 @@ impl Client {
             feed_heads: Arc::new(FeedHeads::new(map.placement.len())),
             router: Arc::new(Router::new(Pool::new(map, connector))),
             replica_reader: None,
+            budget: None,
             cancel_cache: Arc::default(),
             token_write_lock: Arc::default(),
         };
@@ -83,6 +89,7 @@ impl Client {
             timeout: DEFAULT_TIMEOUT,
             overload_timeout: TIMEOUT_MAX,
             caller: None,
+            held_memory: (MemoryClass::Stream, OPEN_REQUEST_BYTES),
             write_log: None,
             early_results: None,
         }
@@ -100,6 +107,18 @@ impl Client {
         let replica_reader = Some(Arc::new(ReplicaReader::new(node, Arc::clone(&router), pacer)));
         let shared = SharedState { router, replica_reader, ..SharedState::clone(self) };
         Self { shared: Arc::new(shared), ..self.clone() }
+    }
+
+    /// Returns a clone whose callers hold memory of `budget`. Their requests to a stalled shard time out
+    /// early once that shard has its share.
+    pub fn with_budget(&self, budget: Arc<MemoryBudget>) -> Self {
+        let shared = SharedState { budget: Some(budget), ..SharedState::clone(self) };
+        Self { shared: Arc::new(shared), ..self.clone() }
+    }
+
+    /// Returns a clone for a caller that holds `bytes` of `class` while it waits. See [`Self::with_budget`].
+    pub fn with_held_memory(&self, class: MemoryClass, bytes: usize) -> Self {
+        Self { held_memory: (class, bytes), ..self.clone() }
     }
 
     /// Returns a clone whose calls give up after `timeout`, resends included.

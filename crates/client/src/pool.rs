@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_protocol::{
-    Asset, ClusterMap, LedgerOperation, NodeId, NodeInfo, Operation, Request, RequestError,
-    Response,
+    Asset, ClusterMap, LedgerOperation, NodeId, NodeInfo, Operation, READ_CANCEL_VERSION, Request,
+    RequestError, Response,
 };
 use foldhash::HashMap;
 use futures::FutureExt;
@@ -82,7 +82,12 @@ impl Pool {
         deadline: Option<Instant>,
     ) -> Result<ResponseStream, ClientError> {
         let session = self.open_session((node, get_link_index(&request))).await?;
-        session.send_request(request, deadline).await.ok_or_else(|| create_closed_error(node))
+        let is_cancellable = request.is_cancellable()
+            && self.get_map().target_cluster_version >= READ_CANCEL_VERSION;
+        let responses = session.send_request(request, deadline).await;
+        let mut responses = responses.ok_or_else(|| create_closed_error(node))?;
+        responses.is_cancellable = is_cancellable;
+        Ok(responses)
     }
 
     /// Sends `request` once, with no timeout, and returns its first response.

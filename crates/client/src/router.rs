@@ -38,6 +38,9 @@ const PROBE_DELAY_MAX: Duration = Duration::from_millis(250);
 /// An unanswered probe is repeated, so that one lost request cannot stall a search for good.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A leader that has not answered a search's probe for this long may be dead.
+const STALLED_SEARCH_AGE: Duration = Duration::from_millis(500);
+
 const MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Router {
@@ -60,7 +63,7 @@ type Probe = BoxFuture<'static, (NodeId, Option<Result<Response, ClientError>>)>
 
 #[derive(Clone, Copy)]
 enum SearchState {
-    Running,
+    Running { started_at: Instant },
     Idle { next_verification: Instant },
 }
 
@@ -91,6 +94,13 @@ impl Router {
         *self.routes[shard as usize].leader.borrow()
     }
 
+    /// Whether `shard` has no known leader, or one that answers no probe.
+    pub fn is_stalled(&self, shard: ShardId) -> bool {
+        self.get_leader(shard).is_none()
+            || matches!(*self.routes[shard as usize].search.lock(),
+                SearchState::Running { started_at } if started_at.elapsed() >= STALLED_SEARCH_AGE)
+    }
+
     /// A search runs only while the shard has a subscriber.
     pub fn subscribe_to_leader(&self, shard: ShardId) -> watch::Receiver<Option<NodeId>> {
         self.routes[shard as usize].leader.subscribe()
@@ -114,7 +124,7 @@ impl Router {
         if let SearchState::Idle { next_verification } = *search
             && (route.leader.borrow().is_none() || Instant::now() >= next_verification)
         {
-            *search = SearchState::Running;
+            *search = SearchState::Running { started_at: Instant::now() };
             tokio::spawn(Arc::clone(self).run_search(shard));
         }
     }

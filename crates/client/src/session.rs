@@ -47,6 +47,8 @@ pub struct ResponseStream {
     tag: u64,
     /// `None` once `tag` is known to have left the table.
     receiver: Option<oneshot::Receiver<Delivery>>,
+    /// Whether dropping it before the last response sends `Request::CancelRead`.
+    pub is_cancellable: bool,
 }
 
 /// An element of a linked list of responses, of which a request has at most two per transfer.
@@ -96,7 +98,7 @@ impl Session {
             frame.timeout_ms = timeout.as_millis().try_into().unwrap_or(frame.timeout_ms);
         }
         permit.send(frame);
-        Some(ResponseStream { session: self, tag, receiver: Some(receiver) })
+        Some(ResponseStream { session: self, tag, receiver: Some(receiver), is_cancellable: false })
     }
 }
 
@@ -179,8 +181,13 @@ impl ResponseStream {
 
 impl Drop for ResponseStream {
     fn drop(&mut self) {
-        if self.receiver.is_some() {
-            self.session.table.lock().senders.remove(&self.tag);
+        if self.receiver.is_some()
+            && self.session.table.lock().senders.remove(&self.tag).is_some()
+            && self.is_cancellable
+        {
+            // If the queue is full, the read ends at its timeout.
+            let frame = RequestFrame::without_timeout(self.tag, Request::CancelRead);
+            let _ = self.session.requests.try_send(frame);
         }
     }
 }

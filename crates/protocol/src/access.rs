@@ -118,7 +118,7 @@ impl TokenInfo {
             Request::Shard { operation, .. } => self.authorize_operation(operation),
             // Only nodes may speak for another caller.
             Request::Forwarded { .. } | Request::Reads(_) => Err(RequestError::Unauthorized),
-            Request::GetClusterMap => Ok(()),
+            Request::GetClusterMap | Request::CancelRead => Ok(()),
             Request::ConfirmRevocation { .. }
             | Request::Delegate(Query::ShardRevocation { .. } | Query::NodeRevocation { .. }) => {
                 self.require_scope(Scope::Admin)

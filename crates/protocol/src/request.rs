@@ -8,6 +8,11 @@ use crate::account_group::with_groups;
 use crate::audit::with_later_assets;
 use crate::*;
 
+pub const READ_CANCEL_VERSION: ClusterVersion = ClusterVersion(9);
+
+/// The response to a read of up to this size is reserved like a request, so it never waits.
+pub const SMALL_PAGE_BYTES_MAX: usize = 4 << 10;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
     /// For the leader of `shard`. Every answer is linearizable.
@@ -39,6 +44,9 @@ pub enum Request {
     FenceShard { shard: ShardId, fence: Fence },
     /// Only nodes may send it. Answered with one or more `Reads`.
     Reads(ReadBatch),
+    /// Ends the read that has this frame's tag, if it is cancellable. Has no response of its own.
+    /// Needs [`READ_CANCEL_VERSION`].
+    CancelRead,
 }
 
 /// A read that a node can run for a client: one of a set for every node or every shard, or one that
@@ -321,6 +329,14 @@ impl Request {
             Some((_, operation)) => operation.is_replica_read(),
             None => matches!(self, Self::Reads(_)),
         }
+    }
+
+    /// Whether it is a read that may wait for memory and scan, and so is worth a [`Self::CancelRead`].
+    pub fn is_cancellable(&self) -> bool {
+        self.get_shard_operation().is_some_and(|(_, operation)| {
+            operation.is_replica_read()
+                && operation.estimate_cost().page_bytes > SMALL_PAGE_BYTES_MAX
+        })
     }
 
     pub const fn get_shard_operation(&self) -> Option<(ShardId, &Operation)> {

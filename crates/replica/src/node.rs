@@ -268,8 +268,8 @@ impl Node {
                     (self.get_map().ledger.shard_count, self.services.get_time());
                 self.services.reads.submit_batch(id, batch, shard_count, now)
             }
-            Request::Delegate(_) => {
-                return Err(RequestError::Invalid("only the server runs delegated queries".into()));
+            Request::Delegate(_) | Request::CancelRead => {
+                return Err(RequestError::Invalid("only a session runs this request".into()));
             }
             Request::Backup { shard, .. } if !self.replicas.contains_key(&shard) => {
                 let progress = BackupProgress::Failed("the node has no such replica".into());

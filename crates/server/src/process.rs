@@ -34,12 +34,13 @@ use crate::supervisor::{self, SUPERVISED_VARIABLE};
 use crate::tls::{Tls, verify_cluster};
 use crate::usage::{UsageMonitor, measure_memory_limit};
 
-/// The memory for requests, and as much for pages. HTTP and the binary protocol each have both.
+/// The memory for requests, and as much for pages. HTTP and the binary protocol each have both, and
+/// HTTP/2 has as much for open streams.
 const CLIENT_BUDGET_BYTES: usize = 192 << 20;
 
 /// Admitted transfers may use this fraction of the node's memory if that is more. Those that
 /// wait for a congested shard hold part of it, in proportion to the rate that the machine serves.
-const TRANSFER_MEMORY_DIVISOR: u64 = 32;
+const TRANSFER_MEMORY_DIVISOR: u64 = 24;
 
 /// Each holds a page in several forms at once, which no budget covers.
 const ENCODER_COUNT_MAX: usize = 3;

@@ -8,6 +8,20 @@ use crate::capacity::CAPACITY_MIN;
 const STEP: Duration = Duration::from_millis(10);
 const HEAVY_PAYER: AccountId = 1;
 
+/// Each flow has a token of its own.
+impl TokenFlow for u8 {
+    fn get_token(&self) -> u64 {
+        (*self).into()
+    }
+}
+
+/// A token and a connection.
+impl TokenFlow for (u64, u32) {
+    fn get_token(&self) -> u64 {
+        self.0
+    }
+}
+
 fn create_transfers(payers: impl IntoIterator<Item = AccountId>) -> Vec<Transfer> {
     let create = |from| Transfer { id: TransferId::nil(), from, to: 0, amount: 1, max_fee: 0 };
     payers.into_iter().map(create).collect()
@@ -173,4 +187,19 @@ fn results_refer_to_the_request_as_it_was_sent() {
 
     shard.queue.into_iter().chain([ticket]).for_each(|it| shard.controller.release_request(it));
     assert_eq!((shard.controller.queued_count, shard.controller.flow_counts.len()), (0, 0));
+}
+
+#[test]
+fn a_token_with_thousands_of_connections_leaves_room_for_another() {
+    let mut controller = AdmissionController::new(7);
+    let capacity = controller.get_capacity();
+    let mut admit_batch = |flow: (u64, u32), length: u64| {
+        let payers = (0..length).map(|index| u64::from(flow.1) * length + index);
+        let mut transfers = create_transfers(payers);
+        let admitted = controller.admit_transfers(flow, &mut transfers, Duration::MAX, STEP);
+        admitted.map_or(0, |admitted| admitted.ticket.transfer_count)
+    };
+    let heavy_count: u32 = (0..4096).map(|connection| admit_batch((1, connection), 64)).sum();
+    assert!(heavy_count <= capacity / 10 * 9, "the token holds {heavy_count} transfers");
+    assert_eq!(admit_batch((2, 4096), 64), 64);
 }

@@ -13,9 +13,12 @@ use super::accounts::{AccountView, KeyView, create_account_views};
 use super::assets::resolve_asset;
 use crate::Problem;
 use crate::auth::{ReadAccess, TransferAccess};
+use crate::budget::create_body_client;
 use crate::extract::{Json, Query};
 use crate::json::Batch;
 use crate::schemas::AccountStatusName;
+
+pub(super) const LOOKUP_PATH: &str = "/v1/accounts/lookup";
 
 /// The caller's own key for an account or a group: 1 to 128 bytes of UTF-8.
 #[derive(Deserialize, ToSchema)]
@@ -161,7 +164,7 @@ pub(super) async fn create_account(
     responses((status = OK, description = "The new or existing accounts.", body = CreatedAccounts)))]
 pub(super) async fn create_accounts(
     access: TransferAccess,
-    Json(body, _reservation): Json<NewAccounts>,
+    Json(body, reservation): Json<NewAccounts>,
 ) -> Result<axum::Json<CreatedAccounts>, Problem> {
     let create_input =
         |external_id| AccountInput { external_id, group: None, shard: None, asset: None };
@@ -170,7 +173,8 @@ pub(super) async fn create_accounts(
         (None, Some(inputs)) => ("accounts", inputs.0),
         _ => return Err(Problem::invalid("external_ids", "expected either it or accounts")),
     };
-    let (client, mut accounts) = (&access.client, Vec::with_capacity(inputs.len()));
+    let client = &create_body_client(&access.client, &reservation);
+    let mut accounts = Vec::with_capacity(inputs.len());
     let get_field = |index| format!("{list}[{index}]");
     for (index, input) in inputs.into_iter().enumerate() {
         accounts.push(input.resolve(client).await.map_err(|it| it.nest_field(&get_field(index)))?);
@@ -229,15 +233,16 @@ pub(super) async fn find_account(
 }
 
 /// Find many accounts that are in the groups of their own external ids
-#[utoipa::path(post, path = "/v1/accounts/lookup", tag = "accounts", security(("token" = ["read"])),
+#[utoipa::path(post, path = LOOKUP_PATH, tag = "accounts", security(("token" = ["read"])),
     request_body = AccountKeys,
     responses((status = OK, description = "The accounts that exist.", body = FoundAccounts)))]
 pub(super) async fn find_accounts(
     access: ReadAccess,
-    Json(keys, _reservation): Json<AccountKeys>,
+    Json(keys, reservation): Json<AccountKeys>,
 ) -> Result<axum::Json<FoundAccounts>, Problem> {
     let external_ids = keys.external_ids.0.into_iter().map(|id| id.0).collect();
-    let accounts = access.client.find_accounts(external_ids).await?;
-    let accounts = create_account_views(&access.client, accounts).await?.collect();
+    let client = create_body_client(&access.client, &reservation);
+    let accounts = client.find_accounts(external_ids).await?;
+    let accounts = create_account_views(&client, accounts).await?.collect();
     Ok(axum::Json(FoundAccounts { accounts }))
 }

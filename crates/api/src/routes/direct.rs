@@ -97,15 +97,24 @@ fn start_read<Handler: Future<Output: IntoResponse> + Send + 'static>(
 ) -> ResponseFuture {
     match gateway.shedder.admit_read(memory) {
         Ok(permit) => finish_response(create_handler(), Method::GET, memory, permit),
-        Err(cause) => {
-            memory.turns.record_refusal();
-            let mut response = create_read_refusal();
-            if cause == ShedCause::Excess {
-                response.extensions_mut().insert(ShedRead);
-            }
-            finish_response(std::future::ready(response), Method::GET, memory, ())
-        }
+        Err(cause) => refuse_read(cause, Method::GET, memory),
     }
+}
+
+pub(crate) fn refuse_read(
+    cause: ShedCause,
+    method: Method,
+    memory: &Arc<ConnectionMemory>,
+) -> ResponseFuture {
+    memory.turns.record_refusal();
+    let mut response = create_read_refusal();
+    if cause == ShedCause::Excess {
+        response.extensions_mut().insert(ShedRead);
+    }
+    if method == Method::HEAD {
+        *response.body_mut() = Default::default();
+    }
+    finish_response(std::future::ready(response), method, memory, ())
 }
 
 /// An overloaded thread sends more of these than of any other response, so the body is encoded once.

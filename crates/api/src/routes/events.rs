@@ -16,7 +16,7 @@ use uuid::Uuid;
 use super::shards::ShardPath;
 use super::{validate_limit, validate_shard};
 use crate::auth::ReadAccess;
-use crate::budget::{measure_events, read_page};
+use crate::budget::{create_page_client, measure_events, read_page};
 use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
@@ -223,7 +223,7 @@ pub(super) async fn get_events(
 ) -> Result<Response, Problem> {
     let shard = validate_shard(&access.client, "index", index)?;
     let limit = validate_limit(query.limit)?;
-    let (client, cursor) = (&access.client, &query.cursor);
+    let (client, cursor) = (&create_page_client(&access.client, limit), &query.cursor);
     let read = |limit| async move {
         let page = client.get_event_page(shard, cursor, limit).await;
         page.map_err(|error| Problem::from_client_error("cursor", error))

@@ -99,7 +99,8 @@ pub(super) async fn get_feed(
     let to_problem = |error| Problem::from_client_error("cursor", error);
     let received_at = Instant::now();
     let plan = {
-        let permit = (!wait.is_zero()).then(|| gateway.long_polls.acquire_permit(token.digest));
+        let permit = (!wait.is_zero())
+            .then(|| gateway.long_polls.acquire_permit(token.digest, &access.memory.turns));
         let _permit = permit.transpose()?;
         access
             .client

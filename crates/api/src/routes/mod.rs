@@ -22,12 +22,15 @@ mod tokens;
 mod transactions;
 mod transfers;
 
+use axum::extract::Request;
+use axum::http::Method;
 use bursa_client::Client;
+use bursa_protocol::wire::UPGRADE_PATH;
 use bursa_protocol::{PAGE_LENGTH_MAX, ShardId};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub(crate) use self::direct::DirectRoute;
+pub(crate) use self::direct::{DirectRoute, refuse_read};
 pub use self::events::{EventId, EventKind};
 pub use self::feed::{FeedEvent, FeedView, create_feed_events};
 pub(crate) use self::transfers::validate_ordinary_account;
@@ -82,6 +85,15 @@ pub(crate) fn create_routes() -> OpenApiRouter<Gateway> {
         .routes(routes!(service::check_readiness))
         .routes(routes!(service::get_metrics))
         .routes(routes!(service::get_openapi))
+}
+
+/// Whether `request` only reads, and so can be shed. The probes and the metrics are never shed.
+pub(crate) fn is_sheddable_read(request: &Request) -> bool {
+    let path = request.uri().path();
+    match *request.method() {
+        Method::GET | Method::HEAD => path.starts_with("/v1/") && path != UPGRADE_PATH,
+        _ => path == account_keys::LOOKUP_PATH,
+    }
 }
 
 fn validate_shard(client: &Client, field: &str, shard: ShardId) -> Result<ShardId, Problem> {

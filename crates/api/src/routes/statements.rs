@@ -30,7 +30,10 @@ use super::events::EventId;
 use super::validate_limit;
 use crate::account_input::AccountParameter;
 use crate::auth::ReadAccess;
-use crate::budget::{ReservedPage, measure_events, read_page, read_planned_page};
+use crate::budget::{
+    ReservedPage, create_page_client, create_planned_page_client, measure_events, read_page,
+    read_planned_page,
+};
 use crate::details_view::DetailsView;
 use crate::extract::{Path, Query};
 use crate::json::Decimal;
@@ -206,8 +209,13 @@ pub(super) async fn get_statement(
     require_statement(&access.client, id).await?;
     let period =
         create_period(query.from, query.to).map_err(|error| Problem::invalid("to", error))?;
-    let (client, order, cursor) = (&access.client, query.order, &query.cursor);
+    let (order, cursor) = (query.order, &query.cursor);
     let memo = validate_filter(query.reference.as_deref(), query.code)?;
+    let search_length = limit.max(SEARCH_PAGE_LENGTH);
+    let client = &match memo.is_empty() {
+        true => create_page_client(&access.client, limit),
+        false => create_planned_page_client(&access.client, search_length),
+    };
     let search = StatementSearch { account: id, period, order, memo };
     let read = |limit| async move {
         let page = client.search_statement(&search, cursor, limit).await;
@@ -220,8 +228,7 @@ pub(super) async fn get_statement(
         if memo.is_empty() {
             return read_page(memory, limit, read, measure_page).await;
         }
-        let length = limit.max(SEARCH_PAGE_LENGTH);
-        Box::pin(read_planned_page(memory, length, || read(limit), measure_page)).await
+        Box::pin(read_planned_page(memory, search_length, || read(limit), measure_page)).await
     };
     let page = match query.wait_ms {
         0 => read_once().await?,
@@ -264,7 +271,8 @@ async fn wait_for_lines<Read: Future<Output = Result<ReservedPage<Page<FoundLine
     let deadline = Instant::now() + validate_wait(wait_ms)?;
     // A forbidden account must start no watch.
     access.get_token().require_account(Scope::Read, account)?;
-    let _permit = gateway.long_polls.acquire_permit(access.get_token().digest)?;
+    let _permit =
+        gateway.long_polls.acquire_permit(access.get_token().digest, &access.memory.turns)?;
     let mut watch = access.client.watch_account(account);
     loop {
         let is_last = Instant::now() >= deadline;
@@ -352,9 +360,9 @@ impl Export {
     async fn read_rows(&self, cursor: &str) -> Result<(Bytes, Option<String>), Problem> {
         let Self { ref access, ref gateway, search, end_index } = *self;
         let StatementSearch { account, period, order, .. } = search;
+        let client = &create_page_client(&access.client, EXPORT_PAGE_LENGTH);
         let read = |limit| async move {
-            let page =
-                access.client.get_ordered_statement_page(account, period, order, cursor, limit);
+            let page = client.get_ordered_statement_page(account, period, order, cursor, limit);
             require_account(account, page.await?)
         };
         let page = read_page(&access.memory, EXPORT_PAGE_LENGTH, read, |page| {

@@ -23,8 +23,9 @@ use super::early_results::{self, OpenBatch};
 use crate::account_input::AccountParameter;
 use crate::auth::{CancelAccess, LookupAccess, ReadAccess, TransferAccess};
 use crate::batch_gate::GATED_BODY_BYTES_MIN;
+use crate::budget::create_body_client;
 use crate::details_view::DetailsView;
-use crate::extract::{BODY_BYTES_MAX, Json, Path, Query};
+use crate::extract::{BODY_BYTES_MAX, Json, Path, Query, buffer_body_during};
 use crate::json::{Decimal, JsonResponse, create_json_response};
 use crate::merger::submit_alone;
 use crate::schemas::{AnyAccount, HoldState, TransferStatus, WaitStage};
@@ -207,7 +208,7 @@ pub(super) async fn submit_batch<
     gateway: &Gateway,
     action: Option<HoldAction>,
     wait: Wait,
-    request: BatchRequest,
+    mut request: BatchRequest,
     validate: impl FnOnce(Body) -> Result<Rows, Problem>,
 ) -> Result<Response, Problem> {
     let is_saturated = || gateway.shedder.has_standing_queue(&access.memory);
@@ -221,7 +222,9 @@ pub(super) async fn submit_batch<
     let mut permit = None;
     if !is_small {
         let token = access.get_token().digest;
-        let acquired = gateway.batch_gate.acquire_permit(token, &is_saturated).await;
+        let acquire = gateway.batch_gate.acquire_permit(token, &is_saturated);
+        let acquired =
+            Box::pin(buffer_body_during(acquire, &mut request.body, &access.memory)).await?;
         permit = Some(acquired.ok_or_else(|| {
             Problem::unavailable("the node is overloaded by batches that their clients resend")
         })?);
@@ -275,7 +278,10 @@ async fn settle_batch<Body: DeserializeOwned + Send + 'static, Rows: Into<ValidB
     );
     let reservation = Arc::new(reservation);
     let ids = batch.get_ids();
-    let client = access.client.with_overload_timeout(OVERLOAD_TIMEOUT);
+    let mut client = access.client.with_overload_timeout(OVERLOAD_TIMEOUT);
+    if payments.len() > 1 {
+        client = create_body_client(&client, &reservation);
+    }
     let key = (token.digest, action, wait);
     let outcomes = match batch {
         batch if request.accepts_early_results && ids.len() > 1 => {

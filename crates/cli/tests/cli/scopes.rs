@@ -99,7 +99,7 @@ fn get_variant<T: Debug>(value: &T) -> String {
 }
 
 /// Returns the variant that `request` has of each nested enum.
-fn get_variants(request: &Request) -> Vec<String> {
+pub fn get_variants(request: &Request) -> Vec<String> {
     let mut variants = vec![get_variant(request)];
     if let Request::Delegate(query) = request {
         variants.push(get_variant(query));
@@ -426,7 +426,7 @@ fn list_history_cases() -> Vec<(HistoryQuery, &'static str)> {
 }
 
 /// An allowed request that would change the cluster names a shard or a version that is invalid.
-fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
+pub fn list_requests(cluster: &TestCluster) -> Vec<(Request, &'static str)> {
     let map = cluster.client.get_map();
     let caller = Caller { token_digest: map.tokens[0].digest, map_version: 0, connection_id: 0 };
     let config = ArchiveConfig::new(String::new(), uuid::Uuid::nil(), 1);
@@ -490,7 +490,10 @@ fn each_binary_request_is_allowed_to_exactly_the_tokens_of_its_row() {
         list_variants::<PayrollAction>(),
         list_variants::<RunAction>(),
     ];
-    let covered = BTreeSet::from_iter(cases.iter().flat_map(|(request, _)| get_variants(request)));
+    let mut covered =
+        BTreeSet::from_iter(cases.iter().flat_map(|(request, _)| get_variants(request)));
+    // It has no response, and can end only a read of its own connection.
+    covered.insert(get_variant(&Request::CancelRead));
     let missing = Vec::from_iter(variants.iter().flatten().filter(|name| !covered.contains(*name)));
     assert!(missing.is_empty(), "these requests have no row: {missing:?}");
 
@@ -513,7 +516,7 @@ fn each_binary_request_is_allowed_to_exactly_the_tokens_of_its_row() {
 }
 
 /// Each row has a route of the OpenAPI document, with its query, the value of `{id}` and the body.
-fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
+pub fn list_routes() -> Vec<(&'static str, &'static str, Value, &'static str)> {
     let create_transfer = |fields: Value| {
         let mut transfer = json!({"id": create_transfer_id(), "amount": 1});
         transfer.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());

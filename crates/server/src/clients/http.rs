@@ -85,6 +85,8 @@ impl HttpServer {
         let authenticator = Arc::new(Authenticator::new(&api.client));
         let state = UpgradeState { authenticator, sessions };
         let upgrade = get(upgrade_connection).with_state(state);
+        let add_budget = |client: &Client| client.with_budget(Arc::clone(&limits.http_budget));
+        let clients = clients.iter().map(add_budget).collect();
         let apis = Api::create_instances(api, clients, &Router::new().route(UPGRADE_PATH, upgrade));
         let runtimes = threads.get_runtimes().iter().cloned();
         let threads =

@@ -63,7 +63,7 @@ pub async fn serve_http(
     let builder = create_builder(executor.clone(), head_bytes_max);
     let [has_request, has_recent_request] = &<[AtomicBool; 2]>::default();
     let memory = connection.get_memory();
-    let stream_budget = StreamBudget::new(Arc::clone(&memory));
+    let stream_budget = &StreamBudget::new(Arc::clone(&memory));
     let service = service_fn(move |request: Request<_>| {
         has_request.store(true, Ordering::Relaxed);
         has_recent_request.store(true, Ordering::Relaxed);
@@ -71,12 +71,23 @@ pub async fn serve_http(
             connection.resets_unless_shut_down.store(true, Ordering::Relaxed);
         }
         let body_headers = BodyHeaders::new(&request);
-        let budget = (request.version() == Version::HTTP_2).then(|| Arc::clone(&stream_budget));
+        let budget = (request.version() == Version::HTTP_2).then(|| Arc::clone(stream_budget));
+        memory.is_multiplexed.store(budget.is_some(), Ordering::Relaxed);
         let mut request = request.map(|body| RequestBody::wrap(body, connection, budget.as_ref()));
         if request.uri().path() == UPGRADE_PATH {
             request.extensions_mut().insert(Arc::clone(connection));
         }
         let response = match admit_head(&request, head_bytes_max, &memory) {
+            Ok(_)
+                if budget
+                    .as_ref()
+                    .is_some_and(|it| !it.admit_request(executor.get_task_count())) =>
+            {
+                memory.turns.record_refusal();
+                let detail = "the node has no memory free for another open request of this token";
+                future::ready(Problem::new(StatusCode::SERVICE_UNAVAILABLE, detail).into_response())
+                    .boxed()
+            }
             Ok(None) => api.serve_request(request, &memory),
             Ok(reservation) => {
                 api.serve_request(request, &memory).inspect(|_| drop(reservation)).boxed()
@@ -104,8 +115,12 @@ pub async fn serve_http(
     let memory = connection.get_memory();
     let serve_and_count = poll_fn(|context| {
         let result = serve.as_mut().poll(context);
+        stream_budget.release_requests(executor.get_task_count());
         if let Some(count) = executor.finish_poll() {
-            memory.turns.set_crowded(count >= CROWDED_STREAM_COUNT_MIN);
+            let poll_count = memory.turns.long_poll_count.load(Ordering::Relaxed);
+            // The streams of a proxy do not show which token has the queue.
+            let is_crowded = count >= poll_count + CROWDED_STREAM_COUNT_MIN;
+            memory.turns.set_crowded(is_crowded && !memory.has_several_clients());
         }
         result
     });

@@ -5,6 +5,7 @@ mod gateway;
 mod handshake_queue;
 mod http;
 mod http_connection;
+mod open_reads;
 mod read_pause;
 mod reply_writer;
 mod request_body;

@@ -6,17 +6,23 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bursa_api::TokenLease;
-use bursa_budget::{ConnectionMemory, Encoders, MemoryBudget, MemoryClass, Reservation};
+use bursa_budget::{
+    ANONYMOUS_CLIENT, ConnectionMemory, Encoders, MemoryBudget, MemoryClass, Reservation,
+    get_client_key,
+};
 use bursa_client::{Client, ClientError, Connection};
 use bursa_protocol::wire::{REQUEST_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
 use bursa_protocol::{
     ArchiveStep, BATCH_LENGTH_MAX, BackupStep, Caller, ClusterMap, ClusterVersion, NodeId,
-    ProcessUsage, Query, Request, RequestError, Response, Scope, ShardId, VersionRange,
+    ProcessUsage, Query, Request, RequestError, Response, SMALL_PAGE_BYTES_MAX, Scope, ShardId,
+    VersionRange,
 };
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::frame_header::{ShardHeader, peek_unknown_request};
+use super::open_reads::OpenReads;
 use super::reply_writer::write_replies;
 use super::request_reader::RequestReader;
 use crate::driver::{
@@ -27,11 +33,8 @@ use crate::frames::decode_payload;
 use crate::peer::is_removed;
 use crate::usage::UsageMonitor;
 
-/// The open requests and unsent replies of one connection. At the limit it is not read.
+/// The open requests and unsent replies of a token's connection. At the limit it is not read.
 const OPEN_REQUESTS_MAX: usize = 1 << 16;
-
-/// The response to a read of up to this size is reserved like a request, so it never waits.
-const SMALL_PAGE_BYTES_MAX: usize = 4 << 10;
 
 const RESERVATION_RETRY_DELAY: Duration = Duration::from_millis(10);
 
@@ -71,7 +74,9 @@ struct Session {
     connection_id: u64,
     principal: Principal,
     memory: Arc<ConnectionMemory>,
-    request_slots: Arc<Semaphore>,
+    /// Absent for a gateway, where one token could take them all. The budget limits each token instead.
+    request_slots: Option<Arc<Semaphore>>,
+    open_reads: Mutex<OpenReads>,
     replies: mpsc::UnboundedSender<Reply>,
 }
 
@@ -165,7 +170,9 @@ impl Sessions {
             connection_id: self.next_connection_id.fetch_add(1, Ordering::Relaxed),
             principal,
             memory,
-            request_slots: Arc::new(Semaphore::new(OPEN_REQUESTS_MAX)),
+            request_slots: matches!(principal, Principal::Token(_))
+                .then(|| Arc::new(Semaphore::new(OPEN_REQUESTS_MAX))),
+            open_reads: Mutex::default(),
             replies,
         };
         (session, receiver)
@@ -183,7 +190,11 @@ impl Sessions {
             gateway = gateway.with_caller(Caller { token_digest, map_version, connection_id: 0 });
         }
         tokio::spawn(async move {
-            responder.send_last(match gateway.run_query(query).await {
+            let result = tokio::select! {
+                result = gateway.run_query(query) => result,
+                () = responder.wait_for_abandonment() => return,
+            };
+            responder.send_last(match result {
                 Ok(response) => response,
                 Err(ClientError::Request(error)) => Response::Failed(error),
                 Err(error) => Response::Failed(RequestError::Unavailable(error.to_string())),
@@ -278,19 +289,23 @@ impl Session {
     }
 
     async fn submit_request(&self, RequestFrame { tag, timeout_ms, request }: RequestFrame) {
+        if matches!(request, Request::CancelRead) {
+            return self.open_reads.lock().cancel_read(tag);
+        }
         let mut request = match self.authorize_request(request) {
             Ok(request) => request,
             Err(error) => return self.refuse_request(tag, error).await,
         };
         let memory = self.get_request_memory();
-        let flow = match &request {
-            Request::Shard { shard, .. } => self.get_flow(*shard, None),
-            Request::Forwarded { shard, caller, .. } => {
-                memory.set_client(&caller.token_digest);
-                self.get_flow(*shard, Some(caller))
-            }
-            _ => self.get_flow(0, None),
+        let (shard, caller) = match &request {
+            Request::Shard { shard, .. } => (*shard, None),
+            Request::Forwarded { shard, caller, .. } => (*shard, Some(caller)),
+            // The small reads of several tokens count as the gateway's own.
+            Request::Reads(batch) if batch.callers.len() == 1 => (0, batch.callers.first()),
+            _ => (0, None),
         };
+        caller.inspect(|caller| memory.set_client(&caller.token_digest));
+        let flow = self.get_flow(shard, caller);
         let timeout = Duration::from_millis(timeout_ms.into());
         let (transfer_permit, shed) =
             match self.sessions.shard_queues.admit_request(flow, &mut request, timeout) {
@@ -316,11 +331,17 @@ impl Session {
         };
         let responder = self.create_responder(tag, flow, reservation).await;
         let read_deadline = request.is_replica_read().then(|| Instant::now() + timeout);
-        let mut responder = Responder { transfer_permit, read_deadline, ..responder };
+        let cancellation =
+            (is_large && request.is_cancellable()).then(|| self.open_reads.lock().add_read(tag));
+        let mut responder = Responder { transfer_permit, read_deadline, cancellation, ..responder };
         if let Some(updates) = shed {
             responder.send_shed_updates(updates);
         }
         if let Request::Delegate(query) = request {
+            let Some(reservation) = memory.try_reserve(MemoryClass::Page, cost.page_bytes) else {
+                return responder.send_last(OVERLOADED);
+            };
+            responder.permit.reservation.merge(reservation);
             return self.sessions.spawn_query(query, self.principal, responder);
         }
         let mut request = QueuedRequest { request, cost, responder };
@@ -336,7 +357,7 @@ impl Session {
         tokio::spawn(async move {
             let reservation = tokio::select! {
                 reservation = memory.reserve(MemoryClass::Page, cost.page_bytes) => reservation,
-                () = request.responder.replies.closed() => None,
+                () = request.responder.wait_for_abandonment() => None,
             };
             let Some(reservation) = reservation else {
                 return request.responder.send_last(OVERLOADED);
@@ -356,7 +377,13 @@ impl Session {
 
     fn get_flow(&self, shard: ShardId, caller: Option<&Caller>) -> Flow {
         let origin_id = caller.map_or(0, |caller| caller.connection_id);
-        Flow { connection_id: self.connection_id, origin_id, shard }
+        let token = match &self.principal {
+            Principal::Token(digest) => get_client_key(digest),
+            Principal::Node(_) => {
+                caller.map_or(ANONYMOUS_CLIENT, |it| get_client_key(&it.token_digest))
+            }
+        };
+        Flow { token, connection_id: self.connection_id, origin_id, shard }
     }
 
     /// Checks `request` against the node's current map, and names its caller for the shard.
@@ -419,9 +446,20 @@ impl Session {
     }
 
     async fn create_responder(&self, tag: u64, flow: Flow, reservation: Reservation) -> Responder {
-        let _slot = Arc::clone(&self.request_slots).acquire_owned().await.ok();
+        let _slot = match &self.request_slots {
+            Some(slots) => Arc::clone(slots).acquire_owned().await.ok(),
+            None => None,
+        };
         let (permit, replies) = (RequestPermit { reservation, _slot }, self.replies.clone());
-        Responder { tag, flow, replies, permit, transfer_permit: None, read_deadline: None }
+        Responder {
+            tag,
+            flow,
+            replies,
+            permit,
+            transfer_permit: None,
+            read_deadline: None,
+            cancellation: None,
+        }
     }
 }
 

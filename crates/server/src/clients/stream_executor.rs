@@ -30,6 +30,11 @@ impl StreamExecutor {
         self.0.has_new_stream.swap(false, Relaxed).then_some(open_count)
     }
 
+    /// Returns the streams that have begun, and have yet to pass their whole response to the connection.
+    pub fn get_task_count(&self) -> usize {
+        self.0.task_count.load(Relaxed)
+    }
+
     /// The next stream has its response already. Without a task, that leaves in the connection's
     /// current turn, and while the request's memory is in the cache.
     pub fn finish_next_inline(&self) {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bursa_admission::{AdmissionController, AdmittedRequest, IndexMap, NodeQueue, Ticket};
+use bursa_admission::{
+    AdmissionController, AdmittedRequest, IndexMap, NodeQueue, Ticket, TokenFlow,
+};
 use bursa_protocol::{NodeStatus, Operation, Request, RequestError, ShardId, TransferUpdates};
 use parking_lot::Mutex;
 
@@ -23,6 +25,14 @@ pub struct TransferPermit {
     origin: Instant,
     ticket: Option<Ticket<Flow>>,
     indexes: IndexMap,
+    /// The request has passed the backlog of another token, so its delay says nothing about the queue.
+    pub is_overtaking: bool,
+}
+
+impl TokenFlow for Flow {
+    fn get_token(&self) -> u64 {
+        self.token
+    }
 }
 
 impl ShardQueues {
@@ -71,7 +81,16 @@ impl ShardQueues {
         transfers.shrink_to_fit();
         indexes.retain_details(operation);
         let (controller, origin) = (Arc::clone(controller), self.origin);
-        Ok((Some(TransferPermit { controller, origin, ticket: Some(ticket), indexes }), shed))
+        Ok((
+            Some(TransferPermit {
+                controller,
+                origin,
+                ticket: Some(ticket),
+                indexes,
+                is_overtaking: false,
+            }),
+            shed,
+        ))
     }
 
     /// Adds the state of each queue to its leader's status.
@@ -106,8 +125,10 @@ impl TransferPermit {
     /// Must see each of the shard's `updates` before it is sent.
     pub fn record_updates(&mut self, updates: &mut TransferUpdates) {
         self.indexes.restore_indexes(updates);
-        if let Some(ticket) = self.ticket.take() {
-            self.controller.lock().complete_request(ticket, self.origin.elapsed());
+        match self.ticket.take() {
+            Some(ticket) if self.is_overtaking => self.controller.lock().release_request(ticket),
+            Some(ticket) => self.controller.lock().complete_request(ticket, self.origin.elapsed()),
+            None => {}
         }
     }
 }

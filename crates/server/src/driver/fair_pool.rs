@@ -1,10 +1,10 @@
-//! Threads that run clients' reads of the history, fairly between flows.
+//! Threads that run clients' reads of the history, fairly between tokens and their flows.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use bursa_budget::{FairQueue, lower_thread_priority};
+use bursa_budget::{TokenQueue, lower_thread_priority};
 use bursa_replica::{Input, Job};
 use parking_lot::{Condvar, Mutex};
 
@@ -16,7 +16,7 @@ const MINIMUM_COST: u64 = 50;
 
 #[derive(Default)]
 pub struct FairPool {
-    queue: Mutex<FairQueue<Flow, (Flow, Job)>>,
+    queue: Mutex<TokenQueue<Flow, (Flow, Job)>>,
     wake: Condvar,
 }
 
@@ -41,7 +41,7 @@ impl FairPool {
     }
 
     pub fn submit_job(&self, flow: Flow, job: Job) {
-        self.queue.lock().push_item(flow, MINIMUM_COST, (flow, job));
+        self.queue.lock().push_item(flow.token, flow, MINIMUM_COST, (flow, job));
         self.wake.notify_one();
     }
 
@@ -53,7 +53,11 @@ impl FairPool {
             drop(queue);
             let started_at = Instant::now();
             let completion = job.run();
-            self.queue.lock().charge_flow(flow, started_at.elapsed().as_micros() as u64);
+            self.queue.lock().charge_flow(
+                flow.token,
+                flow,
+                started_at.elapsed().as_micros() as u64,
+            );
             inbox.push_event(Event::Input(Input::Completion(completion)));
         }
     }

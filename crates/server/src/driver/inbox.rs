@@ -3,12 +3,11 @@
 //! A batch holds every waiting event but only a bounded amount of client work, so a heartbeat or
 //! a WAL completion never waits for more than one batch.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bursa_admission::NodeQueue;
-use bursa_budget::FairQueue;
+use bursa_budget::TokenQueue;
 use bursa_protocol::UnsupportedVersion;
 use bursa_protocol::{RequestError, Response};
 use bursa_replica::Input;
@@ -17,6 +16,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 use tokio::task::yield_now;
 use tokio::time::timeout_at;
 
+use super::write_queue::WriteQueue;
 use super::{Flow, QueuedRequest};
 
 /// The limits on requests are in the units of `RequestCost::work`.
@@ -24,6 +24,9 @@ const QUEUED_WRITE_WORK_MAX: u32 = 1 << 21;
 const QUEUED_READ_WORK_MAX: u32 = 1 << 19;
 const BATCH_WRITE_WORK_MAX: u32 = 1 << 16;
 const BATCH_READ_WORK_MAX: u32 = 1 << 12;
+
+/// A token may queue this many times the work that its queue has free, which is 80% of it.
+const TOKEN_SHARE_RATIO: u32 = 4;
 
 /// A read of more work has another queue, so that its pause does not delay the light ones.
 const LIGHT_READ_WORK_MAX: u32 = 1 << 8;
@@ -68,8 +71,7 @@ pub struct NextRounds {
 
 struct Queues {
     events: Vec<Event>,
-    writes: VecDeque<QueuedRequest>,
-    write_work: u32,
+    writes: WriteQueue,
     /// The light reads, then the heavy ones.
     reads: [ReadQueue; 2],
     pace_reads_until: Instant,
@@ -79,7 +81,7 @@ struct Queues {
 }
 
 struct ReadQueue {
-    requests: FairQueue<Flow, QueuedRequest>,
+    requests: TokenQueue<Flow, QueuedRequest>,
     work: u32,
     next_read: Instant,
 }
@@ -89,10 +91,9 @@ impl Inbox {
         let now = Instant::now();
         let queues = Queues {
             events: Vec::new(),
-            writes: VecDeque::new(),
-            write_work: 0,
+            writes: WriteQueue::default(),
             reads: [(); 2].map(|()| ReadQueue {
-                requests: FairQueue::default(),
+                requests: TokenQueue::default(),
                 work: 0,
                 next_read: now,
             }),
@@ -109,7 +110,7 @@ impl Inbox {
         self.wake_driver(queues);
     }
 
-    /// Answers with `Overloaded` if the request's queue is full.
+    /// Answers with `Overloaded` if the request's token has its share of the queue.
     pub fn push_request(&self, request: QueuedRequest) {
         let mut queues = self.queues.lock();
         let next_round = match request.request.is_replica_read() {
@@ -159,27 +160,32 @@ impl Queues {
         self.waiting_until
     }
 
-    /// Returns the request if its queue is full.
+    /// Returns the request if its token has no room.
     fn push_request(&mut self, request: QueuedRequest) -> Option<QueuedRequest> {
-        let work = request.cost.work;
+        let (work, flow) = (request.cost.work, request.responder.flow);
         let reads = &mut self.reads[usize::from(work > LIGHT_READ_WORK_MAX)];
-        if request.cost.has_write_priority && self.write_work < QUEUED_WRITE_WORK_MAX {
-            self.write_work += work;
-            self.writes.push_back(request);
-        } else if !request.cost.has_write_priority && reads.work < QUEUED_READ_WORK_MAX {
-            reads.work += work;
-            reads.requests.push_item(request.responder.flow, work.into(), request);
-        } else {
+        let (work_max, (queued_work, token_work)) = match request.cost.has_write_priority {
+            true => (QUEUED_WRITE_WORK_MAX, self.writes.get_work(flow.token)),
+            false => (
+                QUEUED_READ_WORK_MAX,
+                (reads.work, reads.requests.get_queued_cost(flow.token) as u32),
+            ),
+        };
+        if token_work >= TOKEN_SHARE_RATIO * work_max.saturating_sub(queued_work) {
             return Some(request);
+        }
+        if request.cost.has_write_priority {
+            self.writes.push_request(request);
+        } else {
+            reads.work += work;
+            reads.requests.push_item(flow.token, flow, work.into(), request);
         }
         None
     }
 
     fn fill_batch(&mut self, batch: &mut Batch, now: Instant) {
         std::mem::swap(&mut self.events, &mut batch.events);
-        let work = batch.take_requests(BATCH_WRITE_WORK_MAX, || self.writes.pop_front());
-        self.write_work -= work;
-        if work > 0 {
+        if self.writes.take_requests(BATCH_WRITE_WORK_MAX, &mut batch.requests) > 0 {
             self.pace_reads_until = now + READ_PACING_DURATION;
         }
         for queue in self.reads.iter_mut().filter(|queue| now >= queue.next_read) {
@@ -240,8 +246,15 @@ mod tests {
     ) -> QueuedRequest {
         let reservation = MemoryBudget::new(0).add_connection().force_reserve(0);
         let (flow, permit) = (Flow::default(), RequestPermit { reservation, _slot: None });
-        let responder =
-            Responder { tag: 0, flow, replies, permit, transfer_permit: None, read_deadline: None };
+        let responder = Responder {
+            tag: 0,
+            flow,
+            replies,
+            permit,
+            transfer_permit: None,
+            read_deadline: None,
+            cancellation: None,
+        };
         let cost = RequestCost { has_write_priority, work, request_bytes: 0, page_bytes: 0 };
         QueuedRequest { request, cost, responder }
     }
@@ -276,13 +289,32 @@ mod tests {
     #[test]
     fn an_event_does_not_wait_behind_a_full_queue() {
         let inbox = Inbox::new();
-        let capacity = QUEUED_WRITE_WORK_MAX / BATCH_WRITE_WORK_MAX;
+        let capacity = (QUEUED_WRITE_WORK_MAX / BATCH_WRITE_WORK_MAX * 4).div_ceil(5);
         let mut replies = push_requests(&inbox, true, BATCH_WRITE_WORK_MAX, capacity + 1);
         inbox.push_event(Event::Input(Input::PeerDown(1)));
         assert_eq!(count_batch(&inbox, Instant::now()), (1, 1, 0));
         let refusal = replies.try_recv().unwrap().frame.response;
         assert_eq!(refusal, Response::Failed(RequestError::Overloaded));
         assert!(replies.try_recv().is_err());
+    }
+
+    #[test]
+    fn a_token_that_floods_a_queue_on_many_connections_neither_excludes_nor_delays_another() {
+        for is_write in [false, true] {
+            let (inbox, (replies, mut refusals)) = (Inbox::new(), mpsc::unbounded_channel());
+            let push_request = |token, connection_id| {
+                let mut request =
+                    create_request(Request::GetNodeStatus, is_write, 256, replies.clone());
+                request.responder.flow = Flow { token, connection_id, ..Flow::default() };
+                inbox.push_request(request);
+            };
+            (0..10_000).for_each(|connection_id| push_request(1, connection_id));
+            assert!(std::iter::from_fn(|| refusals.try_recv().ok()).count() > 0);
+            push_request(3, 10_000);
+            let mut batch = Batch::default();
+            inbox.queues.lock().fill_batch(&mut batch, Instant::now());
+            assert!(batch.requests.iter().any(|it| it.responder.flow.token == 3), "{is_write}");
+        }
     }
 
     #[test]

@@ -9,6 +9,7 @@ mod inbox;
 mod jobs;
 mod load;
 mod request;
+mod write_queue;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -173,8 +174,10 @@ impl Driver {
                 }
             }
         }
-        // Writes are queued in order, so the first has waited longest.
-        let permit = batch.requests.iter().find_map(|it| it.responder.transfer_permit.as_ref());
+        // The writes that have not overtaken others are in order, so the first has waited longest.
+        let mut permits =
+            batch.requests.iter().filter_map(|it| it.responder.transfer_permit.as_ref());
+        let permit = permits.find(|permit| !permit.is_overtaking);
         if let Some(delay) = permit.and_then(TransferPermit::get_queue_delay) {
             self.node.handle(Input::QueueDelay(delay), now);
         }
@@ -192,7 +195,10 @@ impl Driver {
             Effect::Respond { id, response } => self.send_response(id, response),
             Effect::Run(job) => self.jobs.submit_job(job, |flow| match flow {
                 ReadFlow::Request(id) => self.responders[&id].flow,
-                ReadFlow::Token(origin_id) => Flow { connection_id: u64::MAX, origin_id, shard: 0 },
+                // The low bit is set as in `get_client_key`.
+                ReadFlow::Token(prefix) => {
+                    Flow { token: prefix | 1, connection_id: u64::MAX, ..Flow::default() }
+                }
             }),
             Effect::MapChanged(map) => {
                 tracing::debug!(version = map.version, "cluster map changed");

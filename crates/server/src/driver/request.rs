@@ -1,5 +1,6 @@
 //! A client request on its way through the core thread.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use bursa_budget::Reservation;
@@ -9,7 +10,10 @@ use bursa_protocol::ops::{
 };
 use bursa_protocol::wire::ResponseFrame;
 use bursa_protocol::{Amount, Event, Request, Response, ShardId, TransferResult, TransferUpdates};
+use futures::future::OptionFuture;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio::time::sleep_until;
+use tokio_util::sync::CancellationToken;
 
 use super::admission::TransferPermit;
 
@@ -24,9 +28,11 @@ pub struct QueuedRequest {
     pub responder: Responder,
 }
 
-/// The requests of one connection to one shard, which is the unit of fairness.
+/// The requests of one connection to one shard. Tokens get equal shares, and so do the flows of each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Flow {
+    /// From `get_client_key`.
+    pub token: u64,
     pub connection_id: u64,
     /// The client's connection to the gateway, for a forwarded request.
     pub origin_id: u64,
@@ -43,6 +49,8 @@ pub struct Responder {
     pub transfer_permit: Option<TransferPermit>,
     /// Present for a read, which is dropped once its sender has stopped waiting.
     pub read_deadline: Option<Instant>,
+    /// Present for a read that its sender can cancel.
+    pub cancellation: Option<Arc<CancellationToken>>,
 }
 
 /// A request's share of the node's memory, and of its connection's open requests.
@@ -61,6 +69,18 @@ impl Responder {
     /// Whether the request is a read whose answer nobody would take.
     pub fn is_abandoned(&self, now: Instant) -> bool {
         self.read_deadline.is_some_and(|deadline| now >= deadline || self.replies.is_closed())
+            || self.cancellation.as_ref().is_some_and(|it| it.is_cancelled())
+    }
+
+    /// Returns once the connection has closed, or the request is a read that [`Self::is_abandoned`].
+    pub async fn wait_for_abandonment(&self) {
+        let deadline = OptionFuture::from(self.read_deadline.map(|it| sleep_until(it.into())));
+        let cancellation = OptionFuture::from(self.cancellation.as_ref().map(|it| it.cancelled()));
+        tokio::select! {
+            () = self.replies.closed() => {}
+            Some(()) = deadline => {}
+            Some(()) = cancellation => {}
+        }
     }
 
     /// The reservation must include the memory of `updates`.

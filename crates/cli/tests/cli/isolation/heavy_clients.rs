@@ -80,7 +80,7 @@ impl Target {
         })
     }
 
-    fn connect_binary(&self) -> io::Result<HttpConnection> {
+    pub fn connect_binary(&self) -> io::Result<HttpConnection> {
         let mut connection = self.connect()?;
         let headers = format!("Connection: upgrade\r\nUpgrade: {}\r\n", wire::UPGRADE_PROTOCOL);
         connection.send_head("GET", wire::UPGRADE_PATH, &headers)?;
@@ -96,6 +96,10 @@ impl Target {
 }
 
 impl HttpConnection {
+    pub fn into_socket(self) -> TcpStream {
+        self.reader.into_inner()
+    }
+
     /// Panics unless every transfer is credited.
     pub fn send_transfers(&mut self, from: u64, to: u64, count: usize) -> io::Result<()> {
         let format_transfer = |_| {
@@ -238,7 +242,7 @@ impl HeavyLoad {
         for _ in 0..count {
             let mut connection = connect()?;
             send(&mut connection)?;
-            self.sockets.push(connection.reader.into_inner());
+            self.sockets.push(connection.into_socket());
         }
         Ok(())
     }

@@ -213,6 +213,29 @@ fn readers_that_grant_no_window_are_evicted_and_take_bounded_memory() {
     assert!(cluster.nodes.get_peak_rss_bytes(0) < PEAK_MEMORY_BYTES_MAX);
 }
 
+/// The bodies exceed the budget, and each needs as much again for its parsing.
+#[test]
+fn concurrent_uploads_on_one_connection_are_all_answered_and_some_are_accepted() {
+    let (cluster, target) = start_node();
+    let ids = Vec::from_iter((0..16_384).map(|index| format!("{index:0120}")));
+    let body = Bytes::from(json!({"external_ids": ids}).to_string());
+    cluster.block_on(async {
+        let connection = Http2Connection::open(&target, &Builder::new()).await;
+        let upload = async |_| {
+            let head = connection.create_head("POST", "/v1/accounts/lookup");
+            let (response, mut stream) =
+                connection.send_head(head.header("content-length", body.len())).await.unwrap();
+            stream.send_data(body.clone(), true).unwrap();
+            timeout(TIMEOUT, response).await.unwrap().unwrap().status().as_u16()
+        };
+        let statuses = join_all((0..150).map(upload)).await;
+        assert!(
+            statuses.contains(&200) && statuses.iter().all(|it| [200, 503].contains(it)),
+            "{statuses:?}"
+        );
+    });
+}
+
 /// Opens 256 streams on each of many connections, none of which can end, until one is evicted.
 fn assert_small_streams_are_evicted(window_bytes: u32, method: &str, path: &str) {
     rlimit::increase_nofile_limit(u64::MAX).unwrap();

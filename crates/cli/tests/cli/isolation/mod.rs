@@ -4,7 +4,7 @@ mod heavy_clients;
 mod http1;
 mod http2;
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
@@ -12,7 +12,8 @@ use std::sync::atomic::Ordering;
 
 use crate::support::{EXECUTABLE, TIMEOUT, TestCluster, TestDirectory, wait_until};
 use bursa_client::{Client, ClientConfig, create_transfer_id};
-use bursa_protocol::{DetailedTransfer, Transfer, Wait};
+use bursa_protocol::wire::{self, RequestFrame};
+use bursa_protocol::{DetailedTransfer, HistoryQuery, Operation, Request, Transfer, Wait};
 use bursa_server::LocalCluster;
 use heavy_clients::{Case, FULL_PAGE_PATH, HeavyLoad, INIT_FLAGS, Target};
 use rustix::process::{Pid, Signal, kill_process};
@@ -93,6 +94,34 @@ fn heavy_readers_take_bounded_memory() {
     for case in [Case::FeedReaders, Case::StatementReaders, Case::BinaryReaders] {
         check_case(case, has_responses(20));
     }
+}
+
+/// The token's share holds about a dozen of these pages, so the others wait for memory.
+#[test]
+fn a_cancelled_read_stops_waiting_and_is_not_run() {
+    const READ_COUNT: u64 = 200;
+    let (_cluster, target) = start_node_with_history();
+    let mut connection = target.connect_binary().unwrap().into_socket();
+    let operation = Operation::History(HistoryQuery::GetEvents { first_index: 0, limit: 65_536 });
+    let mut frames = Vec::new();
+    for request in [Request::Shard { shard: 0, operation }, Request::CancelRead] {
+        for tag in 0..READ_COUNT {
+            wire::encode_frame(&RequestFrame::without_timeout(tag, request.clone()), &mut frames);
+        }
+    }
+    connection.write_all(&frames).unwrap();
+    let (mut page_count, mut refusal_count) = (0, 0);
+    while page_count + refusal_count < READ_COUNT {
+        let mut length = [0; 4];
+        connection.read_exact(&mut length).unwrap();
+        let mut payload = vec![0; u32::from_le_bytes(length) as usize];
+        connection.read_exact(&mut payload).unwrap();
+        match wire::decode_fragment(&payload) {
+            Some((_, is_last)) => page_count += u64::from(is_last),
+            None => refusal_count += 1,
+        }
+    }
+    assert!(page_count < READ_COUNT / 2, "{page_count} pages were read");
 }
 
 #[test]
