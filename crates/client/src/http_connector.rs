@@ -106,6 +106,7 @@ impl Dialer {
     ) -> Result<Arc<ClusterMap>, ClientError> {
         endpoints.shuffle(&mut rand::rng());
         let mut failure = ClientError::Config("endpoints is empty".into());
+        let mut failure_rank = 0;
         let mut fetches = FuturesUnordered::new();
         let (endpoint_count, mut old_maps) = (endpoints.len(), Vec::new());
         while !endpoints.is_empty() || !fetches.is_empty() {
@@ -119,7 +120,8 @@ impl Dialer {
                 }
                 Ok(Some((_, Ok(map)))) => return Ok(map),
                 // One node's refusal is not final: its map may predate the token.
-                Ok(Some((address, Err(error)))) if !matches!(failure, ClientError::Request(_)) => {
+                Ok(Some((address, Err(error)))) if rank_failure(&error) >= failure_rank => {
+                    failure_rank = rank_failure(&error);
                     failure = get_refusal(&error).map_or_else(
                         || ClientError::ClusterUnreachable(format!("{address}: {error}")),
                         ClientError::Request,
@@ -195,6 +197,15 @@ impl Dialer {
             Either::Left((result, _)) => result,
             Either::Right((_, upgrade)) => upgrade.await,
         }
+    }
+}
+
+/// A node that has answered tells more of the cause than one that is down.
+fn rank_failure(error: &io::Error) -> u8 {
+    match error.get_ref() {
+        Some(cause) if cause.is::<RequestError>() => 2,
+        Some(cause) if cause.is::<rustls::Error>() => 1,
+        _ => 0,
     }
 }
 

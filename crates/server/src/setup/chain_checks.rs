@@ -7,7 +7,7 @@
 mod tests;
 
 use anyhow::{Context, ensure};
-use x509_parser::extensions::ParsedExtension;
+use x509_parser::extensions::{GeneralName, GeneralSubtree, NameConstraints, ParsedExtension};
 use x509_parser::x509::X509Version;
 
 use super::pem_chain::Certificate;
@@ -28,18 +28,18 @@ pub(super) fn check_chain(chain: &[Certificate]) -> anyhow::Result<()> {
         "the CA {:?} has no subject key identifier",
         chain[0].common_name
     );
-    (0..).zip(chain).try_for_each(|(below_count, certificate)| {
-        check_authority(certificate, below_count, &chain[0].common_name)
+    chain.iter().enumerate().try_for_each(|(index, certificate)| {
+        check_authority(certificate, &chain[..index], &chain[0].common_name)
             .with_context(|| format!("the CA {:?} is unusable", certificate.common_name))
     })
 }
 
 fn check_authority(
     certificate: &Certificate,
-    below_count: u32,
+    below: &[Certificate],
     cluster_name: &str,
 ) -> anyhow::Result<()> {
-    let decoded = certificate.decode();
+    let (decoded, below_count) = (certificate.decode(), below.len() as u32);
     let validity = decoded.validity();
     let (start, end) = (validity.not_before, validity.not_after);
     ensure!(validity.is_valid(), "it is valid only from {start} to {end}");
@@ -59,8 +59,10 @@ fn check_authority(
             ParsedExtension::ExtendedKeyUsage(usage) => {
                 ensure!(usage.server_auth, "its extended key usage lacks serverAuth");
             }
+            ParsedExtension::NameConstraints(constraints) => {
+                below.iter().try_for_each(|it| check_subject_emails(it, constraints))?;
+            }
             ParsedExtension::BasicConstraints(_)
-            | ParsedExtension::NameConstraints(_)
             | ParsedExtension::SubjectAlternativeName(_)
             | ParsedExtension::CRLDistributionPoints(_)
             | ParsedExtension::CertificatePolicies(_)
@@ -73,6 +75,36 @@ fn check_authority(
                 extension.oid
             ),
         }
+    }
+    Ok(())
+}
+
+/// The TLS library applies name constraints only to alternative names.
+fn check_subject_emails(
+    certificate: &Certificate,
+    constraints: &NameConstraints,
+) -> anyhow::Result<()> {
+    for attribute in certificate.decode().subject().iter_email() {
+        let address = attribute.as_str()?.to_ascii_lowercase();
+        let list_matches =
+            |subtrees: &Option<Vec<GeneralSubtree>>| {
+                Vec::from_iter(subtrees.iter().flatten().filter_map(|subtree| {
+                    let GeneralName::RFC822Name(base) = subtree.base else { return None };
+                    // An address, a host or a domain with a leading dot (RFC 5280, section 4.2.1.10).
+                    let base = base.to_ascii_lowercase();
+                    let prefix = address.strip_suffix(&base);
+                    Some(prefix.is_some_and(|it| {
+                        it.is_empty() || it.ends_with('@') || base.starts_with('.')
+                    }))
+                }))
+            };
+        let permitted = list_matches(&constraints.permitted_subtrees);
+        ensure!(
+            (permitted.is_empty() || permitted.contains(&true))
+                && !list_matches(&constraints.excluded_subtrees).contains(&true),
+            "its name constraints forbid the address {address} of {:?}",
+            certificate.common_name
+        );
     }
     Ok(())
 }

@@ -91,3 +91,13 @@ fn a_relay_follows_a_move_to_other_nodes_while_its_receiver_is_down() {
     receiver.restart();
     assert_whole_feed_arrives(&mut cluster, &receiver);
 }
+
+#[test]
+fn a_silent_node_does_not_hide_a_certificate_error() {
+    let mut cluster = TestCluster::start(&format!("{FLAGS} --tls"));
+    copy_client_files(&cluster);
+    cluster.run_command(ROTATE).assert_code(0);
+    cluster.nodes.pause_node(2).unwrap();
+    let output = cluster.run_command(&format!("events {COPY_FLAG}"));
+    output.assert_code(4).assert_contains("invalid peer certificate");
+}

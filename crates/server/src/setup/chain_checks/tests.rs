@@ -17,13 +17,17 @@ struct Company {
 
 impl Company {
     /// Applies `change` to the CA at `changed_index`.
-    fn create(changed_index: usize, change: Change) -> Self {
+    fn create(changed_index: usize, change: impl Fn(&mut CertificateParams)) -> Self {
         let (mut certificate_pems, mut parent) = (Vec::new(), None::<Issuer<KeyPair>>);
         for (index, name) in ["issuer", "parent", "root"].into_iter().enumerate().rev() {
             let (mut parameters, key) =
                 (CertificateParams::default(), KeyPair::generate().unwrap());
             parameters.distinguished_name.push(DnType::CommonName, name);
             parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+            if name == "parent" {
+                let email_type = DnType::CustomDnType(vec![1, 2, 840, 113_549, 1, 9, 1]);
+                parameters.distinguished_name.push(email_type, "pki@mail.internal.test");
+            }
             if index == changed_index {
                 change(&mut parameters);
             }
@@ -66,7 +70,7 @@ fn a_chain_is_accepted_in_any_order_but_only_with_its_root() {
     }
     for (indexes, missing_name) in [(&[0][..], "parent"), (&[0, 2], "parent"), (&[0, 1], "root")] {
         let error = company.issue_chain(indexes, &[]).unwrap_err();
-        assert!(error.contains(&format!("the certificate of \"CN={missing_name}\"")), "{error}");
+        assert!(error.contains(&format!("the certificate of \"CN={missing_name}")), "{error}");
     }
 }
 
@@ -128,4 +132,27 @@ fn two_chains_with_equal_names_and_no_key_identifiers_cannot_overlap() {
     assert!(format!("{error:#}").contains("tell them apart"), "{error:#}");
     old.check_overlap(&old).unwrap();
     old.check_overlap(&Authority::generate(Uuid::nil(), TlsNames::default()).unwrap()).unwrap();
+}
+
+#[test]
+fn name_constraints_apply_to_the_email_address_of_a_subject() {
+    for (base, is_match) in [
+        ("pki@mail.internal.test", true),
+        ("MAIL.internal.test", true),
+        (".internal.test", true),
+        ("internal.test", false),
+        ("ki@mail.internal.test", false),
+    ] {
+        for is_excluded in [false, true] {
+            let company = Company::create(2, |parameters| {
+                let mut subtrees = [Vec::new(), Vec::new()];
+                subtrees[usize::from(is_excluded)].push(GeneralSubtree::Rfc822Name(base.into()));
+                let [permitted_subtrees, excluded_subtrees] = subtrees;
+                parameters.name_constraints =
+                    Some(NameConstraints { permitted_subtrees, excluded_subtrees });
+            });
+            let result = company.issue_chain(&[0, 1, 2], &[]);
+            assert_eq!(result.is_ok(), is_match != is_excluded, "{base}: {result:?}");
+        }
+    }
 }
