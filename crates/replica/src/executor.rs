@@ -271,6 +271,11 @@ impl ShardExecutor {
             }
             replica.consensus.tick_replication(context);
             replica.tick_leadership(context);
+            // A new voter may lead before the next periodic notice, and would wait for every shard.
+            let raft = &replica.consensus.raft;
+            if raft.is_handing_over() || raft.is_changing_membership() {
+                self.peer_check.announce_completion(replica);
+            }
             replica.catch_up.drop_obsolete_download(&replica.consensus.raft);
             self.follower_delivery.tick(replica, context);
         }

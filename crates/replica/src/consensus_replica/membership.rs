@@ -195,7 +195,10 @@ impl ConsensusReplica {
         // A live voter may be the last one that reaches the archive's real store.
         let may_succeed = |node| {
             surplus_voter.is_none_or(|voter| {
-                context.is_archive_successor(self.shard, get_node(voter), node)
+                let is_successor = |&it: &NodeId| context.is_archive_successor(self.shard, get_node(voter), it);
+                is_successor(&node)
+                    // It cannot ask that node, but another that stays has its store.
+                    || !context.peers.can_reach(get_node(voter), node) && placement.iter().any(is_successor)
                     || !self.is_live(voter)
                         && context.get_time() >= leadership.since + MEMBER_TIMEOUT
             })

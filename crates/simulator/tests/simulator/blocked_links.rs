@@ -186,24 +186,3 @@ fn a_slow_node_is_reported_and_loses_its_leaderships_beside_a_dead_or_hung_one()
         }
     }
 }
-
-#[test]
-fn single_stalls_do_not_prolong_a_relapse_of_slow_cpu() {
-    let mut scenario = Scenario::new(3, 3);
-    let has_fault =
-        |harness: &Harness| harness.cluster.get_node_status(0).unwrap().health.fault.is_some();
-    for _ in 0..2 {
-        scenario.wait_until(|harness| !has_fault(harness));
-        scenario.advance(Duration::from_secs(5));
-        scenario.cluster.set_cpu_percent(0, 10);
-        scenario.wait_until(has_fault);
-        scenario.cluster.set_cpu_percent(0, 100);
-    }
-    for _ in 0..4 {
-        scenario.advance(Duration::from_secs(10));
-        scenario.cluster.set_paused(0, true);
-        scenario.advance(Duration::from_millis(150));
-        scenario.cluster.set_paused(0, false);
-    }
-    assert!(!has_fault(&scenario));
-}

@@ -270,6 +270,23 @@ impl FaultRun {
         !is_complete && nodes.len() >= map.get_replica_count().get()
     }
 
+    /// A node deletes a replica once every voter knows of its replacement, and their leader says so.
+    fn assert_drained_nodes_are_empty(&self) {
+        let cluster = &self.scenario.cluster;
+        let is_lost = |node| self.faults.iter().any(|fault| fault.get_lost_node() == Some(node));
+        for node in cluster.get_node_ids().filter(|&it| self.must_leave(it) && !is_lost(it)) {
+            for replica in cluster.get_node_status(node).unwrap().replicas {
+                let nodes = cluster.get_map().get_replica_nodes(replica.shard);
+                let is_usable = |&it: &NodeId| {
+                    !self.must_leave(it)
+                        && nodes.iter().chain([&node]).all(|&peer| self.is_connected(it, peer))
+                };
+                let description = self.describe_shard(replica.shard);
+                assert!(!nodes.iter().all(is_usable), "node {node} keeps {description}");
+            }
+        }
+    }
+
     /// If the verdict is `healthy`, kills as many nodes as it allows, requires that every shard goes on,
     /// and returns true.
     fn kill_nodes_if_healthy(&mut self, rng: &mut StdRng) -> bool {
@@ -353,6 +370,7 @@ fn run_seed(seed: u64) {
         for &shard in &shards {
             assert!(!run.is_repair_pending(shard), "no repair of {}", run.describe_shard(shard));
         }
+        run.assert_drained_nodes_are_empty();
         // The operator removes what is lost and replaced, so that the verdict can be `healthy` again.
         let is_empty = |node| {
             run.scenario.cluster.get_map().get_assigned_shards(node).next().is_none()
@@ -383,6 +401,8 @@ define_seed_tests! {
     seeds_10_to_19: 10..20,
     seeds_20_to_29: 20..30,
     seeds_30_to_39: 30..40,
+    a_new_replica_serves_at_once_beside_a_dead_shard: [43, 241].into_iter(),
+    a_voter_that_cannot_reach_its_successor_is_replaced_despite_an_archive: [60, 243].into_iter(),
 }
 
 /// Runs the seeds of `BURSA_FAULT_PAIR_SEEDS`, such as `100..2000`, and lists all that fail.

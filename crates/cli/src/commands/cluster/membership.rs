@@ -16,7 +16,7 @@ use serde_json::json;
 
 use self::checks::{
     CheckError, apply_drain, apply_removal, check_member, check_no_logged_retention,
-    check_no_retained_history, find_held_shards, find_unconfirmed_recovery,
+    check_no_retained_history, find_deletion_obstacle, find_held_shards, find_unconfirmed_recovery,
 };
 use super::{Refusal, fetch_overview};
 use crate::commands::status::describe_zones;
@@ -84,7 +84,7 @@ pub async fn drain_node(context: &Context, node: NodeId, should_wait: bool) -> a
     if !should_wait {
         return print_state(context, node, "draining");
     }
-    let mut last_count = 0;
+    let (mut last_count, mut last_unobstructed) = (0, Instant::now());
     loop {
         let overview = fetch_overview(context).await?;
         ensure!(
@@ -107,6 +107,14 @@ pub async fn drain_node(context: &Context, node: NodeId, should_wait: bool) -> a
                 eprintln!("node {node} still holds {count} replicas");
             }
             _ => {}
+        }
+        match find_deletion_obstacle(&overview, node) {
+            Some(obstacle) => ensure!(
+                last_unobstructed.elapsed() < TRANSIENT_STATE_TIMEOUT,
+                "every replica of node {node} has been replaced, but the node cannot delete them, \
+                 because {obstacle}. Repair that, or stop the node and run remove-node"
+            ),
+            None => last_unobstructed = Instant::now(),
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

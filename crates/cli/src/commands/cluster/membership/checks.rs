@@ -174,6 +174,26 @@ pub fn find_held_shards(map: &ClusterMap, overview: &Overview, node: NodeId) -> 
     replicas.chain(groups).chain(map.get_assigned_shards(node)).collect()
 }
 
+/// Returns why `node`, which has been replaced in all its shards, cannot delete its replicas.
+pub fn find_deletion_obstacle(overview: &Overview, node: NodeId) -> Option<String> {
+    let status = overview.nodes.iter().find(|it| it.id == node)?.status.as_ref().ok()?;
+    let is_replaced = |shard| {
+        !overview.map.get_replica_nodes(shard).contains(&node)
+            && get_members(overview, shard).is_ok_and(|it| it.iter().all(|it| it.node != node))
+    };
+    let shards = find_held_shards(&overview.map, overview, node);
+    if !shards.iter().copied().all(is_replaced) {
+        return None;
+    }
+    if status.disk_stalled {
+        return Some("its writes hang or keep failing".into());
+    }
+    let unreachable_peers = status.list_unreachable_peers();
+    let mut leaders = shards.iter().flat_map(|&shard| &overview.leaders[shard as usize]);
+    let leader = leaders.find(|leader| unreachable_peers.contains(&leader.node))?;
+    Some(format!("it cannot reach the leader on node {}", leader.node))
+}
+
 fn get_members(overview: &Overview, shard: ShardId) -> Result<&[MemberStatus], CheckError> {
     let leader = overview.leaders[shard as usize].as_ref();
     let members = leader.map(|leader| leader.replica.members.as_slice());

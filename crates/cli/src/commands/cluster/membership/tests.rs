@@ -97,6 +97,22 @@ fn a_drain_leaves_enough_nodes_for_a_replica_count_that_the_shards_have_yet_to_r
     }
 }
 
+#[test]
+fn a_drain_names_what_keeps_a_replaced_node_from_deleting_its_replicas() {
+    let mut overview = create_overview(4, &[]);
+    let mut change_status = |node: NodeId, change: &dyn Fn(&mut NodeStatus)| {
+        change(overview.nodes[node as usize].status.as_mut().unwrap());
+        find_deletion_obstacle(&overview, node)
+    };
+    assert_eq!(change_status(2, &|status| status.disk_stalled = true), None);
+    assert_eq!(change_status(3, &|status| status.replicas.push(Default::default())), None);
+    let leader = bursa_protocol::UnreachablePeers(vec![0]);
+    let obstacle = change_status(3, &|status| status.extensions.insert(&leader));
+    assert_eq!(obstacle.unwrap(), "it cannot reach the leader on node 0");
+    let obstacle = change_status(3, &|status| status.disk_stalled = true);
+    assert_eq!(obstacle.unwrap(), "its writes hang or keep failing");
+}
+
 #[tokio::test]
 async fn a_drain_waits_until_a_new_leader_has_heard_from_its_followers() {
     let mut new_leader = create_overview(4, &[]);
