@@ -611,3 +611,14 @@ Its thread now serves connections [in turns](client-turns.md) instead of request
 
 The simulator reported "is repeated" for [the double payment that remains before the finalization](bugs/AN2-other-uses-of-a-later-payer.md), but only if both payments were equal. Seeds 199 and 799 reached that with the new pacer.
 It now accepts equal payments of different first payers if no record of the id has a digest. A second model read this. From cluster version 9 on, the source's debits are checked as before.
+
+## The failover of the Python and TypeScript clients
+
+No second model has read these changes.
+
+| Change | Reason |
+|---|---|
+| `test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node` answers `/readyz`, waits for that check, and counts only the hosts of cancels. Its expected failure is an ordinary case | [A probe](bugs/KC24-short-timeout-restarts-cancel-search.md) now tells a slow search from a silent node. The expected counts are the same |
+| The shared suite's HTTP proxy keeps connections alive | Without that, no test could show a client that stays on a failed connection |
+| The proxy of `test_delayed_requests_neither_change_nor_commit_a_corrected_payroll` answers `/readyz` with 503 | On a slow machine, [a copy](client-failover-behind-a-balancer.md) of a write would be recorded as a fourth |
+| Scripted nodes replace the connection instead of the HTTP client | That client is gone |

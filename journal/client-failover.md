@@ -95,8 +95,8 @@ A refused batch was halved only on its first attempt. After a lost response, one
 
 A Python transfer through a paused node took 1.3 s in each of four tries.
 
-Bursts of reads were the worst case. Each client opened a connection per read, and the pool of httpx compares every request with every connection. Both clients now
-have 100 open requests per node, besides long polls and probes. A probe that times out no longer counts if the node has answered meanwhile, since a busy client times out too.
+Bursts of reads were the worst case. Each client opened a connection per read, and the pool of httpx compares every request with every connection. Both clients then
+got 100 open requests per node (now [divided by shard](client-failover-behind-a-balancer.md#slots)), besides long polls and probes. A probe that times out no longer counts if the node has answered meanwhile, since a busy client times out too.
 
 | Concurrent reads over TLS | Python before | Python | TypeScript before | TypeScript |
 |---|---|---|---|---|

@@ -3,17 +3,26 @@
 An operation has the name and the arguments of the TypeScript method, and returns the API's JSON
 with integers for amounts. A client's error is raised as `ApiError` or `UnavailableError`.
 The arguments of a `payroll.` operation begin with those of `selectPayroll`.
+
+Three operations belong to the drivers:
+- `countDescriptors()` counts those of the client's process.
+- `delayLookups(host, delay_ms)` resolves `host` to loopback, after that delay.
+- `readStatementWithin(account, timeout_ms)` is cancelled after that time, where the client allows
+  it, and returns whether it has got a page.
 """
 
 import asyncio
 import inspect
 import json
 import os
+import socket
 import subprocess
 import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import AbstractContextManager, contextmanager
+from contextlib import AbstractContextManager, contextmanager, suppress
+from datetime import datetime
 from itertools import count
 from pathlib import Path
 from typing import Any
@@ -24,6 +33,7 @@ import msgspec
 from bursa import (
     ApiError,
     AsyncClient,
+    Capture,
     Client,
     Hold,
     PayrollRow,
@@ -35,6 +45,32 @@ from bursa import (
 
 Submit = Callable[..., Future[Any]]
 OpenDriver = Callable[[Path, float], AbstractContextManager[Submit]]
+
+THREAD_COUNT = 64
+
+lookup_delays_ms: dict[bytes, int] = {}
+get_addresses = socket.getaddrinfo
+
+
+def get_delayed_addresses(host: Any, *arguments: Any, **options: Any) -> Any:
+    if (delay_ms := lookup_delays_ms.get(host)) is not None:
+        time.sleep(delay_ms / 1000)
+        host = "127.0.0.1"
+    return get_addresses(host, *arguments, **options)
+
+
+def read_statement_within(client: Any, account: int, timeout_ms: int) -> Any:
+    async def read_page() -> bool:
+        with suppress(TimeoutError):
+            return bool(await asyncio.wait_for(client.get_statement(account), timeout_ms / 1000))
+        return False
+
+    return read_page() if isinstance(client, AsyncClient) else bool(client.get_statement(account))
+
+
+def create_transaction(row: dict[str, Any]) -> Transaction:
+    return Transaction(msgspec.convert(row["postings"], list[Posting]), id=UUID(row["id"]))
+
 
 PYTHON_OPERATIONS: dict[str, Callable[..., Any]] = {
     "sendTransfer": lambda client, row, options={}: client.send_transfer(
@@ -52,7 +88,15 @@ PYTHON_OPERATIONS: dict[str, Callable[..., Any]] = {
         UUID(row["id"]), row["to"], row["amount"], **options
     ),
     "sendTransaction": lambda client, row, options: client.send_transaction(
-        Transaction(msgspec.convert(row["postings"], list[Posting]), id=UUID(row["id"])), **options
+        create_transaction(row), **options
+    ),
+    "sendTransactions": lambda client, rows: client.send_transactions(
+        map(create_transaction, rows)
+    ),
+    "createHolds": lambda client, rows: client.create_holds(msgspec.convert(rows, list[Hold])),
+    "captureHolds": lambda client, rows: client.capture_holds(msgspec.convert(rows, list[Capture])),
+    "voidHolds": lambda client, rows: client.void_holds(
+        (it["from"], UUID(it["id"])) for it in rows
     ),
     "iterateHolds": lambda client, payer: client.iterate_holds(payer),
     "payroll.openDraft": lambda client, payer, batch, terms: client.open_payroll(
@@ -83,13 +127,19 @@ PYTHON_OPERATIONS: dict[str, Callable[..., Any]] = {
     "getStatement": lambda client, account, query: client.get_statement(
         account, wait_seconds=query["wait_ms"] / 1000
     ),
-    "iterateStatement": lambda client, account: client.iterate_statement(account),
+    "iterateStatement": lambda client, account, query={}: client.iterate_statement(
+        account, end=datetime.fromisoformat(query["to"]) if query else None
+    ),
     "getFeed": lambda client, query: client.get_feed(
         cursor=query["cursor"], shards=map(int, query["shards"].split(","))
     ),
     "createToken": lambda client, token: client.create_token(**token),
     "revokeToken": lambda client, name: client.revoke_token(name),
     "runAudit": lambda client: client.run_audit(),
+    "close": lambda client: client.close(),
+    "countDescriptors": lambda _: len(os.listdir("/dev/fd")),
+    "delayLookups": lambda _, host, delay_ms: lookup_delays_ms.update({host.encode(): delay_ms}),
+    "readStatementWithin": read_statement_within,
 }
 
 
@@ -99,7 +149,10 @@ def open_blocking_driver(config_path: Path, timeout: float) -> Iterator[Submit]:
         result = PYTHON_OPERATIONS[name](client, *arguments)
         return msgspec.to_builtins(list(result) if inspect.isgenerator(result) else result)
 
-    with Client.from_config(config_path, timeout=timeout) as client, ThreadPoolExecutor(64) as pool:
+    with (
+        Client.from_config(config_path, timeout=timeout) as client,
+        ThreadPoolExecutor(THREAD_COUNT) as pool,
+    ):
         yield lambda *call: pool.submit(run_operation, *call)
 
 
@@ -107,8 +160,9 @@ def open_blocking_driver(config_path: Path, timeout: float) -> Iterator[Submit]:
 def open_async_driver(config_path: Path, timeout: float) -> Iterator[Submit]:
     async def run_operation(name: str, *arguments: object) -> Any:
         result = PYTHON_OPERATIONS[name](client, *arguments)
-        is_iterator = inspect.isasyncgen(result)
-        return msgspec.to_builtins([it async for it in result] if is_iterator else await result)
+        if inspect.isasyncgen(result):
+            result = [it async for it in result]
+        return msgspec.to_builtins(await result if inspect.isawaitable(result) else result)
 
     client, loop = AsyncClient.from_config(config_path, timeout=timeout), asyncio.new_event_loop()
     thread = threading.Thread(target=loop.run_forever)

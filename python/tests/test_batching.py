@@ -18,7 +18,7 @@ Rows = list[dict[str, Any]]
 def create_client(handle_rows: Callable[[Rows], Awaitable[httpx.Response]]) -> AsyncClient:
     client = AsyncClient(["http://a.invalid"], "token")
     mock = httpx.MockTransport(lambda it: handle_rows(json.loads(it.content)["transfers"]))  # type: ignore[arg-type]
-    client._transport._http = httpx.AsyncClient(transport=mock)
+    client._transport._create_connection = lambda: mock
     return client
 
 
@@ -122,11 +122,12 @@ def test_a_truncated_response_is_resent() -> None:
 
 
 def test_a_stalled_resend_delays_no_other_transfer() -> None:
-    is_released = asyncio.Event()
+    # The handler runs on the I/O loop.
+    is_released = threading.Event()
 
     async def handle_rows(rows: Rows) -> httpx.Response:
         if [row["amount"] for row in rows] == [1]:
-            await is_released.wait()
+            await asyncio.to_thread(is_released.wait)
             return create_results(rows)
         return create_results(rows, unknown_amount=1)
 

@@ -1,5 +1,6 @@
 """The client against real clusters."""
 
+import asyncio
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -8,7 +9,15 @@ from pathlib import Path
 import pytest
 from local_cluster import LocalCluster, run_cluster, wait_until
 
-from bursa import ApiError, Client, Token, Transfer, UnavailableError, create_transfer_id
+from bursa import (
+    ApiError,
+    AsyncClient,
+    Client,
+    Token,
+    Transfer,
+    UnavailableError,
+    create_transfer_id,
+)
 
 INITIAL_BALANCE = 1_000_000
 
@@ -218,3 +227,16 @@ def test_a_list_with_a_value_that_cannot_be_encoded_pays_nothing(client: Client)
     with pytest.raises(UnicodeEncodeError):
         client.send_transfers(Transfer(0, 2, 1, reference=it) for it in references)
     assert get_balance(client, 0) == INITIAL_BALANCE
+
+
+def test_an_async_client_serves_successive_and_concurrent_event_loops(
+    cluster: LocalCluster,
+) -> None:
+    client = AsyncClient.from_config(cluster.config_path)
+
+    def run_job(_index: int) -> str:
+        return asyncio.run(client.send_transfer(Transfer(0, 4, 1))).status
+
+    with ThreadPoolExecutor(4) as pool:
+        assert [*map(run_job, range(4)), *pool.map(run_job, range(40))] == ["credited"] * 44
+    asyncio.run(client.close())

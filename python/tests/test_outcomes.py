@@ -7,6 +7,7 @@ from itertools import count
 
 import httpx
 import pytest
+from local_cluster import wait_until
 
 from bursa import ApiError, Client, Transfer, UnavailableError, create_transfer_id
 
@@ -38,8 +39,7 @@ def create_client() -> Iterator[CreateClient]:
 
         def create_mocked_client(handler: Handler) -> Client:
             client = Client(["http://a.invalid", "http://b.invalid"], "token")
-            client.close()
-            client._transport._http = httpx.AsyncClient(transport=httpx.MockTransport(handler))
+            client._transport._create_connection = lambda: httpx.MockTransport(handler)
             return stack.enter_context(client)
 
         yield create_mocked_client
@@ -224,6 +224,7 @@ class SlowFeed:
         self.elapsed_seconds = 0.0
         monkeypatch.setattr("bursa._transport.time", self)
         monkeypatch.setattr("bursa._transport.asyncio", self)
+        monkeypatch.setattr("bursa._nodes.time", self)
         monkeypatch.setattr("bursa._calls.base.time", self)
 
     def monotonic(self) -> float:
@@ -333,13 +334,7 @@ def test_a_cancel_stays_on_the_node_that_has_its_search_checkpoint(
         (15, [10], 1),
         (30, [9, math.inf], 2),
         (5, [math.inf], 2),
-        pytest.param(
-            5,
-            [10],
-            1,
-            id="known_issue_a_short_timeout_leaves_the_node_with_the_checkpoint",
-            marks=pytest.mark.xfail(raises=AssertionError, strict=True),
-        ),
+        (5, [10], 1),
     ],
 )
 def test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node(
@@ -350,10 +345,14 @@ def test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node(
     expected_host_count: int,
 ) -> None:
     clock = SlowFeed(monkeypatch, *latencies)
-    hosts = set()
+    hosts: list[str] = []
 
     def handle_request(request: httpx.Request) -> httpx.Response:
-        hosts.add(request.url.host)
+        if request.url.path == "/readyz":
+            if request.url.host == hosts[0] and latencies[-1] == math.inf:
+                raise httpx.ReadTimeout("silent")
+            return httpx.Response(200)
+        hosts.append(request.url.host)
         clock.handle_request(request)
         return create_problem(503, "as_payer")
 
@@ -362,4 +361,20 @@ def test_the_call_after_a_timed_out_cancel_leaves_only_a_silent_node(
     for _ in range(2):
         with pytest.raises(UnavailableError, match="ReadTimeout"):
             client.cancel_transfer(1, ID)
-    assert len(hosts) == expected_host_count
+        # The check of the node's readiness outlives the call.
+        wait_until(lambda: not any(client._transport.runner._tasks.values()))
+    assert len(set(hosts)) == expected_host_count
+
+
+def test_a_mistyped_row_of_a_later_batch_raises_before_any_request(
+    create_client: CreateClient,
+) -> None:
+    paths = []
+
+    def handle_request(request: httpx.Request) -> httpx.Response:
+        paths.append(request.url.path)
+        return create_results(*["saved"] * 16_384)
+
+    with pytest.raises(AttributeError):
+        create_client(handle_request).send_transfers([*[Transfer(1, 2, 5)] * 16_384, {}])  # type: ignore[list-item]
+    assert paths == []

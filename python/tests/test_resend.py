@@ -7,9 +7,10 @@ from collections.abc import AsyncIterator
 import pytest
 
 from bursa import Client, Status, TransferResult, UnavailableError, create_transfer_id
+from bursa._errors import AttemptError
 from bursa._resend import settle_transfers
 from bursa._runner import Runner
-from bursa._transport import AttemptError, AttemptSchedule, Transport
+from bursa._transport import AttemptSchedule, Transport
 
 NOT_SENT = AttemptError("connection refused", was_sent=False)
 RESPONSE_LOST = AttemptError("connection reset")

@@ -1,10 +1,13 @@
 """What every client must do, against real nodes."""
 
+import gc
 import json
+import random
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count
 from pathlib import Path
@@ -12,11 +15,12 @@ from typing import Any
 
 import httpx
 import pytest
-from client_drivers import DRIVERS, Submit
+from client_drivers import DRIVERS, Submit, get_delayed_addresses
+from faulty_network import Fault, run_haproxy, run_tcp_proxy
 from local_cluster import LocalCluster, run_cluster, wait_until
 
 from bursa import ApiError, UnavailableError, create_transfer_id
-from bursa._transport import ATTEMPT_TIMEOUT_SECONDS
+from bursa._request import ATTEMPT_TIMEOUT_SECONDS
 
 INITIAL_BALANCE = 1_000_000
 CREDITED = {"wait": "credited"}
@@ -46,15 +50,21 @@ def connect(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Connect]
 @contextmanager
 def run_proxy(endpoint: str, intercept: Intercept) -> Iterator[str]:
     class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+        disable_nagle_algorithm = True
+
         def do_POST(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             request = httpx.Request(
                 self.command, endpoint + self.path, headers=dict(self.headers), content=body
             )
-            if (response := intercept(self.path, lambda: session.send(request))) is not None:
-                self.send_response(response.status_code)
-                self.end_headers()
-                self.wfile.write(response.content)
+            if (response := intercept(self.path, lambda: session.send(request))) is None:
+                self.close_connection = True
+                return
+            self.send_response(response.status_code)
+            self.send_header("Content-Length", str(len(response.content)))
+            self.end_headers()
+            self.wfile.write(response.content)
 
         def do_GET(self) -> None:
             self.do_POST()
@@ -66,7 +76,8 @@ def run_proxy(endpoint: str, intercept: Intercept) -> Iterator[str]:
         httpx.Client(trust_env=False) as session,
         ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server,
     ):
-        threading.Thread(target=server.serve_forever).start()
+        server.socket.listen(1024)
+        threading.Thread(target=server.serve_forever, args=[0.05]).start()
         try:
             yield f"http://127.0.0.1:{server.server_port}"
         finally:
@@ -213,7 +224,10 @@ def test_delayed_requests_neither_change_nor_commit_a_corrected_payroll(
 ) -> None:
     forwarders: list[Callable[[], httpx.Response]] = []
 
-    def record_request(_: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+    def record_request(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        if path == "/readyz":
+            # Otherwise a slow write would be hedged, and recorded twice.
+            return httpx.Response(503)
         forwarders.append(forward)
         return forward()
 
@@ -469,3 +483,386 @@ def test_an_outage_gives_unknown_and_a_cancel_settles_it(
     status = submit("cancelTransfer", 0, transfer["id"]).result()["status"]
     assert submit("sendTransfer", transfer).result()["status"] == status
     assert get_balance(submit, 4) == INITIAL_BALANCE + {"credited": 7, "rejected": 0}[status]
+
+
+def test_lists_of_holds_and_transactions(connect: Connect, cluster: LocalCluster) -> None:
+    submit = connect(cluster)
+
+    def list_statuses(name: str, rows: list[dict[str, Any]]) -> list[str]:
+        return [result["status"] for result in submit(name, rows).result()]
+
+    holds = [create_transfer(0, 4, 5) | {"expires_in_ms": 600_000} for _ in range(4)]
+    keys = [{"id": hold["id"], "from": 0} for hold in holds]
+    assert list_statuses("createHolds", holds) == ["held"] * 4
+    assert list_statuses("captureHolds", keys[:2]) == ["credited"] * 2
+    assert list_statuses("voidHolds", keys[2:]) == ["voided"] * 2
+    transactions = [
+        {"id": str(create_transfer_id()), "postings": [{"from": 0, "to": 4, "amount": amount}]}
+        for amount in (1, INITIAL_BALANCE)
+    ]
+    assert list_statuses("sendTransactions", transactions) == ["credited", "rejected"]
+    assert get_balance(submit, 4) == INITIAL_BALANCE + 11
+
+
+def test_an_invalid_token_is_refused_and_not_quoted(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    with pytest.raises((ValueError, OSError), match="token must be printable") as error:
+        connect(cluster, 1, token=cluster.token + "\n")("getAccount", 0).result()
+    assert cluster.token not in str(error.value)
+
+
+@pytest.fixture
+def tls_cluster(data_directory: Path) -> Iterator[LocalCluster]:
+    options = f"--shards 2 --accounts 8 --initial-balance {INITIAL_BALANCE} --tls"
+    with run_cluster(data_directory, options, node_count=1) as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("is_response", [False, True])
+def test_a_corrupt_tls_record_is_resent(
+    connect: Connect, tls_cluster: LocalCluster, is_response: bool
+) -> None:
+    faults: list[Fault] = ["corrupt"]
+    with run_tcp_proxy(tls_cluster.endpoints[0]) as proxy:
+        ca_file = str(tls_cluster.directory / "ca.pem")
+        submit = connect(tls_cluster, endpoints=[proxy.url], ca_file=ca_file)
+        get_balance(submit, 0)
+        proxy.select_fault = lambda it: faults.pop() if faults and it == is_response else None
+        assert submit("sendTransfer", create_transfer(0, 2, 7)).result()["status"] == "credited"
+        assert (faults, get_balance(submit, 2)) == ([], INITIAL_BALANCE + 7)
+
+
+@pytest.fixture
+def without_collector() -> Iterator[None]:
+    """The garbage collector would close a leaked socket."""
+    gc.collect()
+    gc.disable()
+    yield
+    gc.enable()
+
+
+@pytest.mark.usefixtures("without_collector")
+@pytest.mark.parametrize("endpoint_count", [1, 3])
+def test_faults_and_a_close_give_true_results_and_leak_no_descriptor(
+    connect: Connect, tls_cluster: LocalCluster, endpoint_count: int
+) -> None:
+    ca_file, generator = str(tls_cluster.directory / "ca.pem"), random.Random(endpoint_count)
+    faults: list[Fault | None] = ["drop", "reset", "corrupt", "stall", *[None] * 60]
+    transfers = [create_transfer(0, 2, 1) for _ in range(300)]
+    with run_tcp_proxy(tls_cluster.endpoints[0]) as proxy:
+        submit = connect(tls_cluster, endpoints=[proxy.url] * endpoint_count, ca_file=ca_file)
+        descriptor_count = submit("countDescriptors").result()
+        proxy.select_fault = lambda _: generator.choice(faults)
+        calls = []
+        for index, transfer in enumerate(transfers):
+            is_single = index % 2 == 0
+            calls.append(
+                submit(*("sendTransfer", transfer) if is_single else ("sendTransfers", [transfer]))
+            )
+            # Its deadline cancels it at any stage of a request.
+            submit("readStatementWithin", 0, generator.randrange(1, 30))
+            time.sleep(0.01)
+        calls[0].result()
+        submit("close").result()
+        statuses = []
+        for call in calls:
+            try:
+                result = call.result()
+                statuses.append((result[0] if isinstance(result, list) else result)["status"])
+            except UnavailableError as error:
+                statuses.append("unsent" if "closed" in str(error) else str(error))
+        wait_until(lambda: not proxy.connections)
+        wait_until(lambda: submit("countDescriptors").result() <= descriptor_count)
+
+    submit = connect(tls_cluster, ca_file=ca_file)
+    calls = [submit("cancelTransfer", 0, transfer["id"]) for transfer in transfers]
+    outcomes = [call.result()["status"] for call in calls]
+    assert set(zip(statuses, outcomes, strict=True)) <= {
+        ("credited", "credited"),
+        ("unknown", "credited"),
+        ("unknown", "rejected"),
+        ("unsent", "rejected"),
+    }
+    assert get_balance(submit, 2) == INITIAL_BALANCE + outcomes.count("credited")
+
+
+def test_a_close_ends_open_calls_as_their_timeout_would(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    paths, is_released = set(), threading.Event()
+
+    def hold_response(path: str, forward: Callable[[], httpx.Response]) -> None:
+        if path != "/readyz":
+            forward()
+            paths.add(path)
+        is_released.wait(120)
+
+    with run_proxy(cluster.endpoints[0], hold_response) as url:
+        submit = connect(cluster, 3600, endpoints=[url])
+        single = submit("sendTransfer", create_transfer(0, 4, 1), CREDITED)
+        rows = submit("sendTransfers", [create_transfer(0, 4, 1) for _ in range(16_385)])
+        mint = submit("mintMoney", {"id": str(create_transfer_id()), "to": 4, "amount": 1}, {})
+        read = submit("getAccount", 0)
+        wait_until(lambda: len(paths) == 4)
+        submit("close").result()
+        results = [single.result(60), *rows.result(60), mint.result(60)]
+        assert [(it["status"], it["reason"]) for it in results] == [("unknown", "timeout")] * 16_387
+        for call in read, submit("sendTransfer", create_transfer(0, 4, 1)):
+            with pytest.raises(UnavailableError, match="closed"):
+                call.result(60)
+        is_released.set()
+
+
+@pytest.mark.parametrize(
+    ("status", "content"),
+    [
+        (200, b'{"results": []}'),
+        (200, b"null"),
+        (200, b'{"results": [{"id": "\xff"}]}'),
+        (200, b'{"indexes": [7], "results": [{}]}\n'),
+        (300, b""),
+    ],
+    ids=["no_result", "null", "invalid_text", "invalid_early_line", "redirect"],
+)
+def test_a_replaced_response_is_resent(
+    connect: Connect, cluster: LocalCluster, status: int, content: bytes
+) -> None:
+    replacements = [httpx.Response(status, content=content)]
+
+    def replace_response(_: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        response = forward()
+        return replacements.pop() if replacements else response
+
+    with run_proxy(cluster.endpoints[0], replace_response) as url:
+        submit = connect(cluster, endpoints=[url])
+        assert submit("sendTransfer", create_transfer(0, 4, 7)).result()["status"] == "credited"
+        assert get_balance(submit, 4) == INITIAL_BALANCE + 7
+
+
+@pytest.mark.parametrize("is_silent", [True, False], ids=["silent", "unready"])
+def test_a_failed_node_behind_haproxy_is_left(
+    connect: Connect, cluster: LocalCluster, is_silent: bool
+) -> None:
+    used_nodes, failed_nodes, is_released = [], set(), threading.Event()
+
+    def serve_request(node: int, path: str, forward: Callable[[], httpx.Response]) -> Any:
+        if node not in failed_nodes:
+            used_nodes.extend([node] * (path != "/readyz"))
+            return forward()
+        if is_silent or path != "/readyz":
+            is_released.wait(120)
+        return httpx.Response(503)
+
+    with ExitStack() as stack:
+        proxies = [run_proxy(cluster.endpoints[it], partial(serve_request, it)) for it in range(3)]
+        url = stack.enter_context(run_haproxy([stack.enter_context(it) for it in proxies]))
+        stack.callback(is_released.set)
+        submit = connect(cluster, SHORT_TIMEOUT_SECONDS, endpoints=[url])
+        get_balance(submit, 0)
+        failed_nodes.add(used_nodes[-1])
+        assert submit("sendTransfer", create_transfer(0, 4, 7)).result()["status"] == "credited"
+        assert get_balance(submit, 4) == INITIAL_BALANCE + 7
+
+
+def test_a_connection_is_left_after_its_node_has_refused_to_serve(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    # The proxy has a thread for each connection.
+    threads = []
+
+    def fail_first_connection(_: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        threads.append(threading.current_thread())
+        return httpx.Response(503) if threads[-1] is threads[0] else forward()
+
+    with run_proxy(cluster.endpoints[0], fail_first_connection) as url:
+        assert get_balance(connect(cluster, endpoints=[url]), 0) == INITIAL_BALANCE
+
+
+@pytest.mark.parametrize(
+    ("answers", "expected_status"),
+    [
+        (["retry_later", "retry_later"], "retry_later"),
+        (["retry_later", "paid"], "credited"),
+        (["paid", "retry_later"], "credited"),
+        (["refused", "paid"], "credited"),
+        (["paid", "refused"], "credited"),
+        (["lost", "retry_later"], "unknown"),
+        (["retry_later", "lost"], "unknown"),
+    ],
+)
+def test_the_answer_to_a_hedged_transfer_is_true_of_both_copies(
+    connect: Connect, cluster: LocalCluster, answers: list[str], expected_status: str
+) -> None:
+    transfer, indexes, barrier = create_transfer(0, 4, 7), count(), threading.Barrier(2)
+
+    def answer_copy(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response | None:
+        if path == "/readyz":
+            return httpx.Response(200)
+        if (index := next(indexes)) >= len(answers):
+            return httpx.Response(401)
+        barrier.wait(60)
+        if answers[index] == "retry_later":
+            result = {"id": transfer["id"], "status": "retry_later"}
+            return httpx.Response(200, json={"results": [result]})
+        if answers[index] == "refused":
+            return httpx.Response(401)
+        response = forward()
+        return response if answers[index] == "paid" else None
+
+    with run_proxy(cluster.endpoints[0], answer_copy) as url:
+        result = connect(cluster, endpoints=[url])("sendTransfer", transfer).result()
+        assert result["status"] == expected_status
+
+
+@contextmanager
+def run_silent_nodes(node_count: int) -> Iterator[tuple[list[str], list[int]]]:
+    """Yield their URLs, and the node of each request that was no probe."""
+    used_nodes, is_released = list[int](), threading.Event()
+
+    def hold_request(node: int, path: str, _forward: object) -> None:
+        used_nodes.extend([node] * (path != "/readyz"))
+        is_released.wait(120)
+
+    with ExitStack() as stack:
+        proxies = [
+            run_proxy("http://unused", partial(hold_request, it)) for it in range(node_count)
+        ]
+        urls = [stack.enter_context(proxy) for proxy in proxies]
+        stack.callback(is_released.set)
+        yield urls, used_nodes
+
+
+def test_a_silent_zone_is_left_in_one_step(connect: Connect, cluster: LocalCluster) -> None:
+    with run_silent_nodes(8) as (urls, used_nodes):
+        for _ in range(6):
+            used_nodes.clear()
+            submit = connect(cluster, endpoints=[*urls, cluster.endpoints[0]])
+            assert get_balance(submit, 0) == INITIAL_BALANCE
+            assert len(used_nodes) <= 1
+
+
+def test_calls_with_short_deadlines_leave_a_silent_node(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    connect(cluster)("sendTransfer", create_transfer(0, 4, 7)).result()
+    with run_silent_nodes(2) as (urls, used_nodes):
+        while not used_nodes:
+            submit = connect(cluster, endpoints=[*urls, cluster.endpoints[0]])
+            wait_until(lambda submit=submit: submit("readStatementWithin", 0, 400).result())  # type: ignore[misc]
+
+
+def test_a_long_poll_that_fails_at_its_end_is_resent(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    indexes = count()
+
+    def lose_first_poll(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response | None:
+        response = forward()
+        return None if "wait_ms" in path and next(indexes) == 0 else response
+
+    with run_proxy(cluster.endpoints[0], lose_first_poll) as url:
+        submit = connect(cluster, SHORT_TIMEOUT_SECONDS, endpoints=[url])
+        assert submit("getStatement", 0, {"wait_ms": 11_500}).result()["lines"] == []
+
+
+def test_a_period_that_has_not_ended_for_its_shard_is_refused(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    def delay_clock(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        response = forward()
+        is_page = "/statement" in path
+        return (
+            httpx.Response(200, json=response.json() | {"is_final": False}) if is_page else response
+        )
+
+    query = {"to": "2020-01-01T00:00:00Z"}
+    assert connect(cluster)("iterateStatement", 0, query).result() == []
+    with (
+        run_proxy(cluster.endpoints[0], delay_clock) as url,
+        pytest.raises(UnavailableError, match="check both clocks"),
+    ):
+        connect(cluster, endpoints=[url])("iterateStatement", 0, query).result()
+
+
+def test_connections_that_are_no_longer_used_are_closed(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    with run_tcp_proxy(cluster.endpoints[0]) as proxy:
+        submit = connect(cluster, endpoints=[proxy.url])
+        for call in [submit("getAccount", account) for account in range(50)]:
+            call.result()
+        wait_until(lambda: not proxy.connections)
+
+
+@pytest.mark.parametrize("name", ["getAccount", "sendTransfers"])
+def test_a_stopped_shard_holds_only_its_share_of_the_connections(
+    connect: Connect, cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    stalled_paths, cluster_indexes, is_released = [], count(), threading.Event()
+
+    def stall_request(path: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        if path == "/readyz":
+            # Otherwise the stalled requests would be hedged.
+            return httpx.Response(503)
+        if path == "/v1/cluster" and next(cluster_indexes) == 0:
+            # As the last replica of the stopped shard answers.
+            return httpx.Response(503)
+        if path.startswith(("/v1/accounts", "/v1/transfers")) and not is_released.is_set():
+            stalled_paths.append(path)
+            is_released.wait(120)
+        return forward()
+
+    monkeypatch.setattr("client_drivers.THREAD_COUNT", 400)
+    with run_proxy(cluster.endpoints[0], stall_request) as url:
+        submit = connect(cluster, endpoints=[url])
+        # These accounts belong to shard 1.
+        payers = [1 + 4 * (index % 25) for index in range(300)]
+        stalled_calls = [
+            submit(name, payer if name == "getAccount" else [create_transfer(payer, 0, 1)])
+            for payer in payers
+        ]
+        wait_until(lambda: len(stalled_paths) >= 32)
+        holds = [create_transfer(0, 4, 1) | {"expires_in_ms": 600_000}]
+        assert submit("createHolds", holds).result()[0]["status"] == "held"
+        stalled_count = len(stalled_paths)
+        is_released.set()
+        assert all(call.result() for call in stalled_calls)
+        assert stalled_count < 100
+
+
+def test_a_silent_nameserver_delays_only_the_first_connection(
+    connect: Connect, cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("socket.getaddrinfo", get_delayed_addresses)
+    host = f"{create_transfer_id()}.test"
+    with run_tcp_proxy(cluster.endpoints[0]) as proxy:
+        submit = connect(cluster, endpoints=[proxy.url.replace("127.0.0.1", host)])
+        submit("delayLookups", host, 3000).result()
+        assert get_balance(submit, 0) == INITIAL_BALANCE
+        submit("delayLookups", host, 3_600_000).result()
+        faults: list[Fault] = ["reset"]
+        proxy.select_fault = lambda _: faults.pop() if faults else None
+        assert submit("sendTransfer", create_transfer(0, 4, 7)).result()["status"] == "credited"
+        assert not faults
+
+
+def test_a_cancel_with_a_short_timeout_stays_on_the_node_that_searches(
+    connect: Connect, cluster: LocalCluster
+) -> None:
+    used_nodes, is_released = set(), threading.Event()
+
+    def search_slowly(node: int, path: str, _forward: object) -> httpx.Response:
+        if path != "/readyz":
+            used_nodes.add(node)
+            is_released.wait(120)
+        return httpx.Response(200 if path == "/readyz" and node in used_nodes else 503)
+
+    with ExitStack() as stack:
+        proxies = [run_proxy("http://unused", partial(search_slowly, it)) for it in range(3)]
+        submit = connect(cluster, 2, endpoints=[stack.enter_context(it) for it in proxies])
+        stack.callback(is_released.set)
+        for _ in range(2):
+            with pytest.raises(UnavailableError):
+                submit("cancelTransfer", 0, str(create_transfer_id())).result()
+        assert len(used_nodes) == 1

@@ -25,6 +25,8 @@ const ASSET_ID_BITS = 44n;
 /** Selects a group, or the house accounts of a shard. */
 type AccountOwner = Omit<Query<"find_account">, "external_id">;
 
+type Transaction = Body<"submit_transactions">["transactions"][number];
+
 const getPayer = (row: { from: AccountReference }) => row.from;
 
 /**
@@ -64,14 +66,18 @@ export class Client {
   }
 
   /** To the calls below, a transaction is a transfer of its first payer. */
-  async sendTransaction(
-    transaction: Body<"submit_transactions">["transactions"][number],
-    options: WaitOptions = {},
-  ) {
-    const [first] = transaction.postings;
-    const payer = first && ("from" in first ? first.from : first.sources[0]?.account);
-    if (payer === undefined) throw new TypeError("postings must begin with one that has a payer");
-    return this.rows.sendRow("submit_transactions", transaction, payer, options);
+  async sendTransaction(transaction: Transaction, options: WaitOptions = {}) {
+    return this.rows.sendRow(
+      "submit_transactions",
+      transaction,
+      getFirstPayer(transaction),
+      options,
+    );
+  }
+
+  /** Like `sendTransfers`. */
+  sendTransactions(transactions: Iterable<Transaction>, options: WaitOptions = {}) {
+    return this.rows.sendRows("submit_transactions", transactions, getFirstPayer, options);
   }
 
   /** Returns `undefined` if no outcome is committed yet, which is not final. */
@@ -101,14 +107,27 @@ export class Client {
     return this.rows.sendRow("create_holds", hold, hold.from, {});
   }
 
+  createHolds(holds: Iterable<Input<Schemas["NewHold"]>>) {
+    return this.rows.sendRows("create_holds", holds, getPayer, {});
+  }
+
   /** Pays `amount`, or else the whole hold, and releases the rest. */
   captureHold(capture: Input<Schemas["BatchCapture"]>, options: WaitOptions = {}) {
     return this.rows.sendRow("capture_holds", capture, capture.from, options);
   }
 
+  captureHolds(captures: Iterable<Input<Schemas["BatchCapture"]>>, options: WaitOptions = {}) {
+    return this.rows.sendRows("capture_holds", captures, getPayer, options);
+  }
+
   voidHold(payer: AccountId, id: string) {
     const row: Input<Schemas["BatchVoid"]> = { from: payer, id };
     return this.rows.sendRow("void_holds", row, payer, {});
+  }
+
+  /** Releases the holds of these payers and ids. The status of each is then `voided`. */
+  voidHolds(holds: Iterable<Input<Schemas["BatchVoid"]>>) {
+    return this.rows.sendRows("void_holds", holds, getPayer, {});
   }
 
   /** Returns `undefined` if the hold is not created yet, which is not final. */
@@ -149,6 +168,8 @@ export class Client {
   }
 
   async findAccount(externalId: string, owner: AccountOwner = {}) {
+    // Without it, the answer would be a list.
+    if (typeof externalId !== "string") throw new TypeError("externalId must be a string");
     const found = await this.transport.find("find_account", {
       query: { ...owner, external_id: externalId },
     });
@@ -192,10 +213,14 @@ export class Client {
   closeAccount(
     account: AccountId,
     sweepTo: AccountId,
-    { wait = "closed" }: Pick<Query<"close_account">, "wait"> = {},
+    { wait }: Pick<Query<"close_account">, "wait"> = {},
   ) {
     return this.writeAccount(account, ({ path, query }) => {
-      const parts = { path, query: { ...query, wait }, body: { sweep_to: sweepTo } };
+      const parts = {
+        path,
+        query: { ...query, wait: wait ?? "closed" },
+        body: { sweep_to: sweepTo },
+      };
       return this.transport.send("close_account", parts);
     });
   }
@@ -219,7 +244,7 @@ export class Client {
   }
 
   getStatement(account: AccountReference, query: pages.StatementQuery = {}) {
-    return this.transport.send("get_statement", { path: { id: account }, query });
+    return pages.getStatement(this.transport, account, query);
   }
 
   /** Yields the lines that the account has now. */
@@ -325,6 +350,12 @@ export class Client {
       sendWrite({ map_version: version }),
     );
   }
+}
+
+function getFirstPayer({ postings: [first] }: Transaction): AccountReference {
+  const payer = first && ("from" in first ? first.from : first.sources[0]?.account);
+  if (payer === undefined) throw new TypeError("postings must begin with one that has a payer");
+  return payer;
 }
 
 /** Returns the end of the names of the system accounts in the asset of `account`. */

@@ -28,6 +28,8 @@ export class AttemptError extends UnavailableError {
   constructor(
     detail: string,
     readonly wasSent: boolean,
+    /** The node keeps the attempt's progress, so another node would start again. */
+    readonly isResumable = false,
   ) {
     super(detail);
   }

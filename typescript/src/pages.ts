@@ -1,10 +1,9 @@
 /** Iterating over statements and the event feed. */
 
+import { UnavailableError } from "./errors.js";
 import type { Transport } from "./transport.js";
 import type { AccountReference, Query, Schemas } from "./types.js";
 
-/** A longer wait takes several requests, so that a silent node is noticed. */
-const LONG_POLL_MS = 5000;
 const STREAM_PAGE_LENGTH = 16_384;
 const FIRST_DESCENDING_PAGE_LENGTH = 64;
 
@@ -15,6 +14,36 @@ export interface FollowOptions {
 
 export type StatementQuery = Query<"get_statement">;
 export type FeedQuery = Query<"get_feed">;
+
+export async function getStatement(
+  transport: Transport,
+  account: AccountReference,
+  query: StatementQuery,
+  signal?: AbortSignal,
+): Promise<Schemas["Statement"]> {
+  const hasEnded = Date.parse(query.to ?? "") <= Date.now();
+  let page;
+  let msLeft = query.wait_ms ?? 0;
+  do {
+    const waitMs = Math.min(msLeft, transport.longPollMs);
+    const parts = {
+      path: { id: account },
+      query: { ...query, wait_ms: waitMs || undefined },
+      signal,
+    };
+    page = await transport.send("get_statement", parts);
+    msLeft -= waitMs;
+  } while (msLeft > 0 && page.lines.length === 0 && !page.has_more && !page.is_final);
+  // A node whose clock is behind takes the period for an open one. The later pages of "desc" only
+  // repeat the `is_final` of the first.
+  if (hasEnded && !page.is_final && (query.order !== "desc" || !query.cursor)) {
+    throw new UnavailableError(
+      `to is ${query.to ?? ""}, which has passed by the local clock, but not by that of the shard ` +
+        `of account ${account}; retry later, and check both clocks`,
+    );
+  }
+  return page;
+}
 
 export async function* iterateStatement(
   transport: Transport,
@@ -29,10 +58,7 @@ export async function* iterateStatement(
     isDescending ? Infinity : (undefined as bigint | undefined),
   ];
   for (;;) {
-    const page = await transport.send("get_statement", {
-      path,
-      query: { ...query, cursor, limit },
-    });
+    const page = await getStatement(transport, account, { ...query, cursor, limit });
     if (page.lines.length === 0 && !page.has_more) return;
     // An account that is being paid never has an empty page.
     lastHeight ??= ((await transport.send("get_account", { path })) as Schemas["Account"]).height;
@@ -50,8 +76,12 @@ export async function* followStatement(
   { signal, ...query }: Omit<StatementQuery, "order" | "to" | "wait_ms"> & FollowOptions,
 ): AsyncGenerator<Schemas["Statement"], void> {
   for (;;) {
-    const parts = { path: { id: account }, query: { ...query, wait_ms: LONG_POLL_MS }, signal };
-    const page = await transport.send("get_statement", parts);
+    const page = await getStatement(
+      transport,
+      account,
+      { ...query, wait_ms: transport.longPollMs },
+      signal,
+    );
     if (page.lines.length > 0) yield page;
     query = { ...query, cursor: page.next_cursor };
   }
@@ -62,18 +92,21 @@ export async function getFeed(
   query: FeedQuery,
   signal?: AbortSignal,
 ): Promise<Schemas["FeedPage"]> {
-  if (query.cursor === "latest" && query.wait_ms) {
-    // A resend resolves it again, which would skip the events of a failed long poll.
-    const page = await getFeed(transport, { ...query, wait_ms: 0 }, signal);
-    if (page.events.length > 0) return page;
-    query = { ...query, cursor: page.next_cursor };
-  }
   // Another node may reach more shards.
-  return transport.send(
-    "get_feed",
-    { query, signal },
-    (page) => page.unavailable_shards.length > 0,
-  );
+  const reader = {
+    isValid: (page: Schemas["FeedPage"]) =>
+      [page.events, page.unavailable_shards].every(Array.isArray),
+    isUnsettled: (page: Schemas["FeedPage"]) => page.unavailable_shards.length > 0,
+  };
+  let [cursor, msLeft] = [query.cursor, query.wait_ms ?? 0];
+  for (;;) {
+    // A resend resolves "latest" again, which would skip the events of a failed long poll.
+    const waitMs = cursor === "latest" ? 0 : Math.min(msLeft, transport.longPollMs);
+    const parts = { query: { ...query, cursor, wait_ms: waitMs }, signal };
+    const page = await transport.send("get_feed", parts, reader);
+    [cursor, msLeft] = [page.next_cursor, msLeft - waitMs];
+    if (page.events.length > 0 || !(msLeft > 0)) return page;
+  }
 }
 
 export async function followFeed(
@@ -83,7 +116,7 @@ export async function followFeed(
   async function* followPages(page: Schemas["FeedPage"]) {
     for (;;) {
       if (page.events.length > 0) yield page;
-      const nextQuery = { ...query, cursor: page.next_cursor, wait_ms: LONG_POLL_MS };
+      const nextQuery = { ...query, cursor: page.next_cursor, wait_ms: transport.longPollMs };
       page = await getFeed(transport, nextQuery, signal);
     }
   }

@@ -1,12 +1,13 @@
 /** Writes that have an id and a transfer's statuses. Concurrent single ones share a request. */
 
 import { ApiError } from "./errors.js";
-import { SHAPES } from "./generated/routes.js";
-import { decodeJson, encodeJson } from "./json.js";
+import { encodeJson } from "./json.js";
 import { createRequest } from "./request.js";
-import { createUnknownResult, isUnsettled, type SendAttempt, settleRows } from "./resend.js";
+import { createUnknownResult, type SendAttempt, settleRows } from "./resend.js";
+import { listResults, ResultReader, type Results } from "./results.js";
+import type { ShardKey } from "./slots.js";
 import type { Transport } from "./transport.js";
-import type { AccountId, AccountReference, Schemas, TransferResult, WaitOptions } from "./types.js";
+import type { AccountId, AccountReference, TransferResult, WaitOptions } from "./types.js";
 
 /** By operation, the field that lists the rows. The others take one row as their body, and may have its payer in their path. */
 const LIST_FIELDS = {
@@ -33,12 +34,12 @@ const DELAY_PER_REQUEST_MS = 2;
 
 type Operation = keyof typeof LIST_FIELDS;
 
-type EarlyResults = Schemas["TransferResults"] & { indexes: number[] };
-
 interface Row {
   id: string;
   payer: AccountReference;
   json: string;
+  /** The payees, with `wait=credited`. */
+  shardKeys: ShardKey[];
 }
 
 interface Call extends Row {
@@ -65,7 +66,8 @@ export class RowSender {
     { wait }: WaitOptions,
   ) {
     return new Promise<TransferResult>((resolve, reject) => {
-      const call = { id: row.id, payer, json: encodeJson(row), resolve, reject };
+      this.transport.requireOpen();
+      const call = { ...createRow(row, payer, wait), resolve, reject };
       if (LIST_FIELDS[operation] === undefined) {
         void this.sendCalls(operation, { wait }, [call]);
         return;
@@ -94,11 +96,8 @@ export class RowSender {
     getPayer: (value: Value) => AccountReference,
     options: WaitOptions,
   ): Promise<TransferResult[]> {
-    const rows = Array.from(values, (it) => ({
-      id: it.id,
-      payer: getPayer(it),
-      json: encodeJson(it),
-    }));
+    this.transport.requireOpen();
+    const rows = Array.from(values, (value) => createRow(value, getPayer(value), options.wait));
     const results = new Map<Row, TransferResult>();
     let detail: string | undefined;
     try {
@@ -152,22 +151,25 @@ export class RowSender {
     const isMerged = reportRefusal !== undefined && field !== undefined;
     // The queue bounds its own requests, but not the halves of a refused one.
     let isUnlimited = isMerged;
-    const listResults = (output: TransferResult | Schemas["TransferResults"]) =>
-      "results" in output ? output.results : [output];
     const sendAttempt: SendAttempt<R> = async (rows, msLeft, recordEarlyAnswer) => {
       const list = rows.map((row) => row.json).join();
       const body = field === undefined ? list : `{"${field}":[${list}]}`;
-      const hasUnknown = (output: Parameters<typeof listResults>[0]) =>
-        listResults(output).some(isUnsettled);
+      const reader = new ResultReader(rows.length);
       const handleEarlyLine = (line: string) => {
-        const { indexes, results } = decodeJson(line, request.shape, SHAPES) as EarlyResults;
-        results.forEach((result, position) => {
-          recordEarlyAnswer(rows[indexes[position] as number] as R, result);
-        });
+        for (const [index, result] of reader.readEarlyLine(line)) {
+          recordEarlyAnswer(rows[index] as R, result);
+        }
       };
-      const attempt = { ...request, body, isUnlimited, ...(isMerged && { handleEarlyLine }) };
+      const shardKeys = isUnlimited ? [] : rows.flatMap((row) => [row.payer, ...row.shardKeys]);
+      const attempt = {
+        ...request,
+        body,
+        isUnlimited,
+        shardKeys,
+        ...(isMerged && { handleEarlyLine }),
+      };
       try {
-        return listResults(await this.transport.sendOnce(attempt, msLeft, hasUnknown));
+        return listResults(await this.transport.sendOnce<Results>(attempt, msLeft, reader));
       } catch (error) {
         if (error instanceof ApiError) isUnlimited = false;
         throw error;
@@ -189,6 +191,23 @@ export class RowSender {
     }
     return result;
   }
+}
+
+function createRow(value: { id: string }, payer: AccountReference, wait: WaitOptions["wait"]): Row {
+  const shardKeys = wait === "credited" ? listPayees(value) : [];
+  return { id: value.id, payer, json: encodeJson(value), shardKeys };
+}
+
+/** Tolerates an invalid row, which is the node's to refuse. */
+function listPayees(row: unknown): ShardKey[] {
+  const { to, legs, postings } = (row ?? {}) as {
+    to?: ShardKey;
+    legs?: unknown;
+    postings?: unknown;
+  };
+  const parts = legs ?? postings;
+  if (Array.isArray(parts)) return parts.flatMap(listPayees);
+  return to === undefined ? [] : [to];
 }
 
 function* splitRows<R extends Row>(rows: readonly R[]): Generator<R[]> {

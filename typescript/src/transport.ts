@@ -1,62 +1,60 @@
 /** Requests with failover between nodes. */
 
+import { setMaxListeners } from "node:events";
+
 import type { ClientOptions } from "./config.js";
-import { Connections, type HttpResponse } from "./connections.js";
-import {
-  ApiError,
-  AttemptError,
-  BursaError,
-  createUnknownOutcome,
-  UnavailableError,
-} from "./errors.js";
-import { SHAPES } from "./generated/routes.js";
-import { decodeJson } from "./json.js";
-import { createRequest, type Request } from "./request.js";
+import { ApiError, AttemptError, createUnknownOutcome, UnavailableError } from "./errors.js";
+import { Nodes } from "./nodes.js";
+import { createRequest, type Request, type ResponseReader } from "./request.js";
 import { AttemptSchedule } from "./schedule.js";
 import type { OperationId, Output, RequestParts } from "./types.js";
-import { Watchdog } from "./watchdog.js";
 
 const DEFAULT_TIMEOUT_MS = 30_000;
+/** A longer wait takes several requests, so that a resend always has time for its own wait. */
+const LONG_POLL_MS_MAX = 5000;
+const CLOSED_MESSAGE = "the client is closed";
 
-/** Uses one node until an attempt fails, and then the next. */
 export class Transport {
-  private readonly connections: Connections;
-  private readonly watchdog: Watchdog;
+  readonly longPollMs: number;
+  private readonly nodes: Nodes;
   private readonly timeoutMs: number;
-  private nodeIndex: number;
-  private isClosed = false;
+  private readonly closeController = new AbortController();
 
   constructor(options: ClientOptions) {
     this.timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     if (!(this.timeoutMs > 0)) {
       throw new RangeError(`timeoutMs is ${this.timeoutMs}, but must be positive`);
     }
-    this.connections = new Connections(options);
-    this.watchdog = new Watchdog(this.connections);
-    this.nodeIndex = Math.floor(Math.random() * options.endpoints.length);
+    this.longPollMs = Math.ceil(Math.min(LONG_POLL_MS_MAX, this.timeoutMs / 4));
+    // Each call that waits to resend listens to it.
+    setMaxListeners(0, this.closeController.signal);
+    this.nodes = new Nodes(options, this.closeController.signal);
   }
 
   close(): Promise<void> {
-    this.isClosed = true;
-    return this.connections.close();
+    this.closeController.abort(new Error(CLOSED_MESSAGE));
+    return this.nodes.close();
+  }
+
+  requireOpen(): void {
+    if (this.closeController.signal.aborted) throw new UnavailableError(CLOSED_MESSAGE);
   }
 
   scheduleAttempts(extraMs = 0): AttemptSchedule {
-    if (this.isClosed) throw new BursaError("the client is closed");
-    return new AttemptSchedule(this.timeoutMs + extraMs, () => this.isClosed);
+    return new AttemptSchedule(this.timeoutMs + extraMs, this.closeController.signal);
   }
 
-  /** Sends the request until a node answers. See `sendOnce` for `isUnsettled`. */
+  /** Sends the request until a node answers. */
   async send<Id extends OperationId>(
     id: Id,
     parts: RequestParts<Id>,
-    isUnsettled?: (output: Output<Id>) => boolean,
+    reader: ResponseReader<Output<Id>> = {},
   ): Promise<Output<Id>> {
     const request = createRequest(id, parts);
     const errors: AttemptError[] = [];
     for await (const msLeft of this.scheduleAttempts(request.holdMs)) {
       try {
-        return await this.sendOnce(request, msLeft, isUnsettled);
+        return await this.sendOnce(request, msLeft, reader);
       } catch (error) {
         if (error instanceof ApiError && request.isWrite && errors.some((it) => it.wasSent)) {
           // A cancel that names the payee has that outcome on every attempt.
@@ -107,84 +105,7 @@ export class Transport {
     throw new UnavailableError(`${parameter} kept changing`);
   }
 
-  /** An output that `isUnsettled` is returned, but the next attempt goes to another node. */
-  async sendOnce<T>(
-    request: Request,
-    msLeft: number,
-    isUnsettled?: (output: T) => boolean,
-  ): Promise<T> {
-    const index = this.nodeIndex;
-    const { status, text } = await this.exchange(index, request, msLeft);
-    if (status >= 200 && status < 300) {
-      let output;
-      try {
-        output = decodeJson(
-          request.shape === undefined ? text || "null" : text,
-          request.shape,
-          SHAPES,
-        ) as T;
-      } catch {
-        this.leaveNode(index);
-        throw new AttemptError(`the response of node ${index} is not the API's JSON`, true);
-      }
-      if (isUnsettled?.(output)) this.leaveNode(index);
-      return output;
-    }
-    const { detail = `status ${status}`, field, problems } = parseProblem(text);
-    if (status < 500 && status !== 408)
-      throw new ApiError(status, detail, field ?? undefined, problems);
-    // That node keeps the progress of a cancel's search, which another would start again.
-    if (field !== "as_payer") this.leaveNode(index);
-    throw new AttemptError(detail, true);
-  }
-
-  private async exchange(index: number, request: Request, msLeft: number): Promise<HttpResponse> {
-    const { holdMs, signal } = request;
-    signal?.throwIfAborted();
-    const controller = new AbortController();
-    const abort = (detail: string) => {
-      controller.abort(new Error(detail));
-    };
-    const timeoutMs = Math.ceil(Math.min(msLeft, request.attemptTimeoutMs + holdMs));
-    const timer = setTimeout(abort, timeoutMs, `no response within ${timeoutMs} ms`);
-    const endWatch = this.watchdog.watchRequest(index, holdMs, (betterIndex) => {
-      this.leaveNode(index, betterIndex);
-      if (request.isIdempotent) abort("the node is silent or not ready");
-    });
-    const handleAbort = abort.bind(null, "the caller has aborted");
-    signal?.addEventListener("abort", handleAbort);
-    try {
-      return await this.connections.exchange(
-        index,
-        { ...request, isUnlimited: request.isUnlimited ?? holdMs > 0 },
-        controller.signal,
-      );
-    } catch (error) {
-      signal?.throwIfAborted();
-      this.leaveNode(index);
-      throw error;
-    } finally {
-      signal?.removeEventListener("abort", handleAbort);
-      clearTimeout(timer);
-      endWatch();
-    }
-  }
-
-  /** Of the concurrent attempts that fail on a node, only the first selects the next. */
-  private leaveNode(index: number, nextIndex = (index + 1) % this.connections.endpoints.length) {
-    if (this.nodeIndex === index) this.nodeIndex = nextIndex;
-  }
-}
-
-function parseProblem(text: string): {
-  detail?: string;
-  field?: string | null;
-  problems?: unknown[];
-} {
-  try {
-    return { ...(JSON.parse(text) as object) };
-  } catch {
-    // A load balancer's error page.
-    return {};
+  sendOnce<T>(request: Request, msLeft: number, reader: ResponseReader<T>): Promise<T> {
+    return this.nodes.runAttempt(request, msLeft, reader);
   }
 }

@@ -135,3 +135,16 @@ await test("a signal ends a follower, and closing ends a transfer as unknown", a
   await assert.rejects(client.getAccount(1), /closed/);
   assert.doesNotMatch(inspect(client, { depth: null }), /secret-token/);
 });
+
+await test("a null parameter is absent from a query, and refused in a path", async (context) => {
+  const searches: string[] = [];
+  const client = await connectToMock(context, ({ search }) => {
+    searches.push(search);
+    return [200, { lines: [] }];
+  });
+  const absent = null as unknown as string;
+  await client.getStatement(1, { cursor: absent, reference: absent, limit: 5 });
+  await assert.rejects(client.selectPayroll(1, absent).getStatus(), /batch is null/);
+  await assert.rejects(client.findAccount(absent, { group: "ann" }), TypeError);
+  assert.deepEqual(searches, ["?limit=5"]);
+});

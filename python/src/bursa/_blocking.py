@@ -19,7 +19,7 @@ def run_blocking(awaitable: Awaitable[T]) -> T:
         next(awaitable.__await__())
     except StopIteration as completion:
         return cast(T, completion.value)
-    raise RuntimeError(f"{awaitable!r} has suspended outside of Transport.run_on_loop")
+    raise RuntimeError(f"{awaitable!r} has suspended outside of BlockingRunner")
 
 
 def _iterate_blocking(iterator: AsyncIterator[T]) -> Iterator[T]:

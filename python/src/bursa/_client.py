@@ -21,7 +21,7 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 
 
 class _BaseClient(ABC):
-    _runner: ClassVar[Runner]
+    _runner_type: ClassVar[type[Runner]]
 
     def __init__(
         self,
@@ -33,7 +33,7 @@ class _BaseClient(ABC):
         timeout: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         tls_context = create_tls_context(ca_file, removed_nodes)
-        self._transport = Transport(endpoints, token, tls_context, timeout, self._runner)
+        self._transport = Transport(endpoints, token, tls_context, timeout, self._runner_type())
         self._create_calls()
 
     @abstractmethod
@@ -54,14 +54,15 @@ class _BaseClient(ABC):
 
 
 class AsyncClient(_BaseClient, Calls):
-    """A connection to a cluster for the tasks of one asyncio event loop. See `Client`."""
+    """A connection to a cluster for the tasks of any asyncio event loops. See `Client`."""
 
-    _runner = Runner()
+    _runner_type = Runner
 
     def _create_calls(self) -> None:
         Calls.__init__(self, self._transport)
 
     async def close(self) -> None:
+        """End open calls as their timeout would."""
         await self._transport.close()
 
     async def __aenter__(self) -> Self:
@@ -79,12 +80,13 @@ class Client(_BaseClient):
     `UnavailableError`. A refused request raises `ApiError`, unless the call may have taken effect.
     """
 
-    _runner = BlockingRunner()
+    _runner_type = BlockingRunner
 
     def _create_calls(self) -> None:
         self._calls = Calls(self._transport)
 
     def close(self) -> None:
+        """End open calls as their timeout would."""
         run_blocking(self._transport.close())
 
     def __enter__(self) -> Self:

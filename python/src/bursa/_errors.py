@@ -20,3 +20,20 @@ class ApiError(BursaError):
 
 class UnavailableError(BursaError):
     """No node gave an answer in time. The request may have taken effect."""
+
+
+class ClosedError(UnavailableError, RuntimeError):
+    """`close` was called before the call or during it."""
+
+    def __str__(self) -> str:
+        return "the client is closed"
+
+
+class AttemptError(UnavailableError):
+    """One attempt failed in a way that another node, or a later attempt, may not."""
+
+    def __init__(self, detail: str, was_sent: bool = True, is_resumable: bool = False) -> None:
+        super().__init__(detail)
+        self.was_sent = was_sent
+        # The node keeps the attempt's progress, so another node would start again.
+        self.is_resumable = is_resumable

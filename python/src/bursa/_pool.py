@@ -5,84 +5,81 @@ concurrent reads took 10 s.
 """
 
 import asyncio
-import ssl
+import time
 from collections import defaultdict
-from collections.abc import Callable
-from contextlib import AsyncExitStack
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 
 import httpx
 
-# Per node. Further requests wait for a turn.
-OPEN_REQUEST_COUNT_MAX = 100
-# The extension of a long poll, a probe or a merged batch, which takes no turn.
-UNLIMITED_EXTENSION = "is_unlimited"
-# A function that gets the lines of early results. The response's content is then the rest.
-EARLY_LINE_EXTENSION = "handle_early_line"
-EARLY_LINE_PREFIX = b'{"indexes":'
+IDLE_TIMEOUT_SECONDS = 4.0
+# Otherwise each request that an overloaded node sheds would cost it a handshake.
+RESET_INTERVAL_SECONDS = 1.0
 
 
-class ConnectionPool(httpx.AsyncBaseTransport):
-    def __init__(self, tls_context: ssl.SSLContext) -> None:
-        self._tls_context = tls_context
-        self._is_closed = False
-        # By host and port. Each transport has one connection.
-        self._idle_transports = defaultdict[bytes, list[httpx.AsyncHTTPTransport]](list)
-        self._turns = defaultdict[bytes, asyncio.Semaphore](
-            lambda: asyncio.Semaphore(OPEN_REQUEST_COUNT_MAX)
-        )
+@dataclass
+class _Generation:
+    """The connections that were opened to an endpoint since its last reset."""
 
-    async def handle_async_request(self, request: httpx.Request) -> httpx.Response:
-        async with AsyncExitStack() as stack:
-            if not request.extensions.get(UNLIMITED_EXTENSION):
-                try:
-                    async with asyncio.timeout(request.extensions["timeout"]["pool"]):
-                        await stack.enter_async_context(self._turns[request.url.netloc])
-                except TimeoutError as error:
-                    raise httpx.PoolTimeout("too many open requests") from error
-            return await self._read_response(request)
+    start_time: float = field(default_factory=time.monotonic)
+    # With the timers that close them, most recently used last.
+    idle_connections: dict[httpx.AsyncBaseTransport, asyncio.TimerHandle] = field(
+        default_factory=dict
+    )
 
-    async def _read_response(self, request: httpx.Request) -> httpx.Response:
-        idle_transports = self._idle_transports[request.url.netloc]
-        transport = (
-            idle_transports.pop()
-            if idle_transports
-            else httpx.AsyncHTTPTransport(verify=self._tls_context)
-        )
+
+class ConnectionPool:
+    def __init__(self, create_connection: Callable[[], httpx.AsyncBaseTransport]) -> None:
+        self._create_connection = create_connection
+        # By the index of the endpoint.
+        self._generations = defaultdict[int, _Generation](_Generation)
+        self._closing_tasks: set[asyncio.Task[None]] = set()
+
+    @contextmanager
+    def borrow_connection(
+        self, index: int, *, is_new: bool = False
+    ) -> Iterator[httpx.AsyncBaseTransport]:
+        """The connection is closed if the block raises an error or is cancelled."""
+        generation = self._generations[index]
+        if generation.idle_connections and not is_new:
+            connection, timer = generation.idle_connections.popitem()
+            timer.cancel()
+        else:
+            connection = self._create_connection()
         try:
-            start_time = asyncio.get_running_loop().time()
-            response = await transport.handle_async_request(request)
-            if handle_line := request.extensions.get(EARLY_LINE_EXTENSION):
-                deadline = start_time + request.extensions["timeout"]["read"]
-                return await _read_early_lines(response, handle_line, deadline)
-            await response.aread()
-            return response
-        finally:
-            if self._is_closed or len(idle_transports) >= OPEN_REQUEST_COUNT_MAX:
-                await transport.aclose()
-            else:
-                idle_transports.append(transport)
+            yield connection
+        except BaseException:
+            self._close_connection(generation, connection)
+            raise
+        if self._generations.get(index) is generation:
+            generation.idle_connections[connection] = asyncio.get_running_loop().call_later(
+                IDLE_TIMEOUT_SECONDS, self._close_connection, generation, connection
+            )
+        else:
+            self._close_connection(generation, connection)
 
-    async def aclose(self) -> None:
-        self._is_closed = True
-        for transports in list(self._idle_transports.values()):
-            while transports:
-                await transports.pop().aclose()
+    def reset_endpoint(self, index: int) -> None:
+        """Reuse none of its connections, since a new one may reach another node of a balancer."""
+        if time.monotonic() - self._generations[index].start_time >= RESET_INTERVAL_SECONDS:
+            self._end_generation(index)
 
+    async def close(self) -> None:
+        """No connection may be borrowed."""
+        for index in list(self._generations):
+            self._end_generation(index)
+        await asyncio.shield(asyncio.gather(*self._closing_tasks, return_exceptions=True))
 
-async def _read_early_lines(
-    response: httpx.Response, handle_line: Callable[[bytes], None], deadline: float
-) -> httpx.Response:
-    """`deadline` is needed since the timeout of httpx starts again with each line."""
-    content = b""
-    try:
-        async with asyncio.timeout_at(deadline):
-            async for chunk in response.aiter_bytes():
-                content += chunk
-                while content.startswith(EARLY_LINE_PREFIX) and b"\n" in content:
-                    line, content = content.split(b"\n", 1)
-                    handle_line(line)
-    except TimeoutError as error:
-        raise httpx.ReadTimeout("the response is incomplete") from error
-    finally:
-        await response.aclose()
-    return httpx.Response(response.status_code, content=content)
+    def _end_generation(self, index: int) -> None:
+        generation = self._generations.pop(index)
+        for connection in list(generation.idle_connections):
+            self._close_connection(generation, connection)
+
+    def _close_connection(
+        self, generation: _Generation, connection: httpx.AsyncBaseTransport
+    ) -> None:
+        if timer := generation.idle_connections.pop(connection, None):
+            timer.cancel()
+        task = asyncio.create_task(connection.aclose())
+        self._closing_tasks.add(task)
+        task.add_done_callback(self._closing_tasks.discard)

@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from uuid import UUID
 
-from bursa._errors import ApiError
+from bursa._errors import ApiError, AttemptError
 from bursa._models import TransferResult
-from bursa._transport import AttemptError, AttemptSchedule
+from bursa._transport import AttemptSchedule
 
 SendAttempt = Callable[[list[int], float], Awaitable[list[TransferResult]]]
 """Sends the transfers at the given indexes once, within the given seconds."""

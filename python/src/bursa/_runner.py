@@ -1,73 +1,87 @@
-"""Where a client's I/O runs."""
+"""The tasks of one client on the I/O loop."""
 
 import asyncio
-import os
-import socket
 import threading
-from collections.abc import Coroutine
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
+from bursa._errors import ClosedError
+from bursa._io_loop import get_io_loop
+
 T = TypeVar("T")
+
+CANCEL_INTERVAL_SECONDS = 0.1
 
 
 class Runner:
-    """Runs I/O on the caller's event loop."""
+    """For a caller on any event loop."""
 
-    async def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        return await coroutine
+    def __init__(self) -> None:
+        self.is_closed = False
+        # By loop, since a forked process must not touch the tasks that it has inherited.
+        self._tasks = defaultdict[asyncio.AbstractEventLoop, set[asyncio.Task[Any]]](set)
 
+    async def run(self, function: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        """Run `function` on the I/O loop. Raise `ClosedError` if `cancel_tasks` ends it."""
 
-class _BackgroundLoop(asyncio.SelectorEventLoop):
-    async def getaddrinfo(self, *args: Any, **kwargs: Any) -> Any:
-        """The default executor refuses work once the main thread has ended, while others go on."""
-        future: Future[Any] = Future()
-        future.set_running_or_notify_cancel()
-
-        def resolve_host() -> None:
+        async def run_task() -> T:
+            task = self.start_task(function())
             try:
-                future.set_result(socket.getaddrinfo(*args, **kwargs))
-            except Exception as error:
-                future.set_exception(error)
+                return await task
+            except asyncio.CancelledError:
+                if self.is_closed:
+                    raise ClosedError from None
+                raise
 
-        try:
-            threading.Thread(target=resolve_host, name="bursa-resolver", daemon=True).start()
-        except RuntimeError:
-            # Python 3.12 and later start no thread in an `atexit` handler.
-            resolve_host()
+        return await self.run_on_io_loop(run_task)
+
+    async def run_on_io_loop(self, function: Callable[[], Awaitable[T]]) -> T:
+        async def run_function() -> T:
+            return await function()
+
+        if threading.current_thread() is (loop := get_io_loop()).thread:
+            return await function()
+        return await self._wait_for_future(asyncio.run_coroutine_threadsafe(run_function(), loop))
+
+    async def run_on_any_loop(self, function: Callable[[], Awaitable[T]]) -> T:
+        """Run `function` on the caller's event loop, if it has one."""
+        return await function()
+
+    async def _wait_for_future(self, future: Future[T]) -> T:
         return await asyncio.wrap_future(future)
+
+    def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+        """Must be called on the I/O loop."""
+        task, tasks = asyncio.create_task(coroutine), self._tasks[asyncio.get_running_loop()]
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
+        # Nobody awaits a request that was abandoned.
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        if self.is_closed:
+            task.cancel()
+        return task
+
+    async def cancel_tasks(self) -> None:
+        # anyio can swallow a cancellation that coincides with one of its own.
+        while tasks := self._tasks[asyncio.get_running_loop()]:
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks, timeout=CANCEL_INTERVAL_SECONDS)
 
 
 class BlockingRunner(Runner):
-    """Runs I/O on one background event loop per process, and blocks the caller meanwhile.
+    """Blocks the caller during its I/O.
 
     Everything else stays on the caller's thread, since an iterable argument such as a database
     cursor may be bound to it.
     """
 
-    def __init__(self) -> None:
-        self._reset_loop()
-        if hasattr(os, "register_at_fork"):
-            os.register_at_fork(after_in_child=self._reset_loop)
+    async def run_on_any_loop(self, function: Callable[[], Awaitable[T]]) -> T:
+        return await self.run_on_io_loop(function)
 
-    def _reset_loop(self) -> None:
-        self._lock = threading.Lock()
-        self._loop: asyncio.AbstractEventLoop | None = None
-        self._thread: threading.Thread | None = None
-
-    def _get_loop(self) -> asyncio.AbstractEventLoop:
-        with self._lock:
-            if self._loop is None:
-                loop = _BackgroundLoop()
-                self._thread = threading.Thread(target=loop.run_forever, name="bursa", daemon=True)
-                self._thread.start()
-                self._loop = loop
-            return self._loop
-
-    async def run(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        if threading.current_thread() is self._thread:
-            return await coroutine
-        future = asyncio.run_coroutine_threadsafe(coroutine, self._get_loop())
+    async def _wait_for_future(self, future: Future[T]) -> T:
         try:
             return future.result()
         finally:

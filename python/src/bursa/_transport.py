@@ -1,82 +1,45 @@
 """HTTP requests with failover between nodes."""
 
 import asyncio
-import os
 import random
+import re
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import replace
 from functools import partial
-from typing import Any, TypeVar
+from typing import TypeVar
 
 import httpx
 import msgspec
 
-from bursa._errors import ApiError, UnavailableError
-from bursa._pool import EARLY_LINE_EXTENSION, UNLIMITED_EXTENSION, ConnectionPool
+from bursa._connection import Connection
+from bursa._errors import ApiError, AttemptError, ClosedError, UnavailableError
+from bursa._io_loop import find_io_loop, get_io_loop
+from bursa._nodes import Nodes
+from bursa._pool import ConnectionPool
+from bursa._request import ATTEMPT_TIMEOUT_SECONDS, Request, ResponseReader
 from bursa._runner import Runner
-from bursa._watchdog import Readiness, Watchdog
 
 T = TypeVar("T")
 
-CONNECT_TIMEOUT_SECONDS = 2.0
-# A node retries internally for 10 s, so one that is silent for longer has failed.
-ATTEMPT_TIMEOUT_SECONDS = 12.0
 # A feed page can take two confirmations of a shard's head and a read, each of up to 10 s.
 FEED_ATTEMPT_TIMEOUT_SECONDS = 32.0
 # An audit takes up to five serial reads of 10 s, and can start again within its first 10 s.
 AUDIT_ATTEMPT_TIMEOUT_SECONDS = 62.0
-PROBE_TIMEOUT_SECONDS = 0.5
-PROBE_INTERVAL_SECONDS = 5.0
 # A longer wait takes several requests, so that a silent node is noticed.
 LONG_POLL_SECONDS_MAX = 5.0
-READINESS_TIMEOUT_SECONDS = 0.75
 FIRST_DELAY_SECONDS = 0.01
 DELAY_SECONDS_MAX = 0.5
-LOOKUP_PATH = "/v1/accounts/lookup"
 FEED_PATH = "/v1/events"
-HEALTH_PATH = "/healthz"
-READINESS_PATH = "/readyz"
-EARLY_LINES_MEDIA_TYPES = "application/json, application/x-ndjson"
-
-
-@dataclass(frozen=True)
-class Request:
-    method: str
-    path: str
-    body: object = None
-    query: Mapping[str, str | int] = field(default_factory=dict)
-    attempt_timeout: float = ATTEMPT_TIMEOUT_SECONDS
-    # Each attempt first asks whether the node responds, so a silent one costs no `attempt_timeout`.
-    needs_health_check: bool = False
-    # The node has answered the previous attempt, and has kept its progress.
-    is_resumed: bool = False
-    # Otherwise it reaches at most one node.
-    is_idempotent: bool = True
-    # Gets each line of results that a slow batch sends before its response.
-    handle_early_line: Callable[[bytes], None] | None = None
-    # It does not wait for the pool's limit of open requests.
-    is_unlimited: bool = False
-
-    @property
-    def is_write(self) -> bool:
-        return self.method != "GET" and self.path != LOOKUP_PATH
-
-
-class AttemptError(UnavailableError):
-    """One attempt failed in a way that another node, or a later attempt, may not."""
-
-    def __init__(self, detail: str, was_sent: bool = True, is_resumable: bool = False) -> None:
-        super().__init__(detail)
-        self.was_sent = was_sent
-        # The node keeps the attempt's progress, so another node would start again.
-        self.is_resumable = is_resumable
 
 
 class AttemptSchedule:
-    """Yields the seconds left for each attempt, with jittered backoff, until the timeout."""
+    """Yields the seconds left for each attempt, with jittered backoff, until the timeout.
+
+    A client's `close` ends it too, but never before the first attempt.
+    """
 
     def __init__(self, timeout: float, runner: Runner) -> None:
         self._timeout = timeout
@@ -97,19 +60,17 @@ class AttemptSchedule:
         backoff = FIRST_DELAY_SECONDS
         while time.monotonic() + self._retry_after_seconds + backoff < deadline:
             delay = self._retry_after_seconds + random.uniform(backoff / 2, backoff)
-            await self._runner.run(asyncio.sleep(delay))
+            try:
+                await self._runner.run(partial(asyncio.sleep, delay))
+            except ClosedError:
+                return
             self._retry_after_seconds = 0.0
             yield max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
             backoff = min(2 * backoff, DELAY_SECONDS_MAX)
 
 
-class _Problem(msgspec.Struct):
-    detail: str
-    field: str | None = None
-
-
 class Transport:
-    """Uses one node until an attempt fails, and then the next."""
+    """Resends requests. Its coroutines run on the caller's thread."""
 
     def __init__(
         self,
@@ -122,47 +83,49 @@ class Transport:
         if isinstance(endpoints, str) or not endpoints:
             raise ValueError(f"endpoints must be a non-empty list of URLs, not {endpoints!r}")
         for endpoint in endpoints:
-            if not endpoint.startswith(("http://", "https://")):
-                raise ValueError(f"endpoint {endpoint!r} must start with http:// or https://")
+            _check_endpoint(endpoint)
+        if not re.fullmatch("[!-~]+", token):
+            raise ValueError("token must be printable ASCII without spaces or line breaks")
         if not timeout > 0:
             raise ValueError(f"timeout must be positive, not {timeout!r}")
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
-        self._endpoint_index = random.randrange(len(endpoints))
-        self._probe_offset = 0
-        self._next_probe_time = time.monotonic()
+        self._token = token
         self._timeout = timeout
-        self._runner = runner
-        self._tls_context = tls_context
-        self.long_poll_seconds = min(LONG_POLL_SECONDS_MAX, timeout / 4)
-        self._create_http_client = partial(
-            httpx.AsyncClient,
-            headers={"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
-            # A proxy from the environment would see the token of a plain HTTP request.
-            trust_env=False,
+        self._create_connection: Callable[[], httpx.AsyncBaseTransport] = partial(
+            Connection, tls_context
         )
-        self._create_process_state()
+        self._nodes: Nodes | None = None
+        self.runner = runner
+        self.long_poll_seconds = min(LONG_POLL_SECONDS_MAX, timeout / 4)
 
-    def _create_process_state(self) -> None:
-        self._http = self._create_http_client(transport=ConnectionPool(self._tls_context))
-        self._watchdog = Watchdog(len(self._endpoints), self._probe_readiness)
-        self._process_id = os.getpid()
+    def _get_nodes(self) -> Nodes:
+        """Must be called on the I/O loop."""
+        # On an inherited socket, a forked process could read another's response.
+        if self._nodes is None or self._nodes.loop is not get_io_loop():
+            pool = ConnectionPool(self._create_connection)
+            self._nodes = Nodes(self._endpoints, self._token, pool, self.runner)
+            self.runner.start_task(_load_hosts(self._nodes.endpoints))
+        return self._nodes
 
     async def close(self) -> None:
-        await self.run_on_loop(self._close_connections())
+        self.runner.is_closed = True
+        if find_io_loop() is not None:
+            await self.runner.run_on_io_loop(self._close_connections)
 
     async def _close_connections(self) -> None:
-        await self._watchdog.close()
-        await self._http.aclose()
+        async def run_close() -> None:
+            await self.runner.cancel_tasks()
+            if self._nodes is not None and self._nodes.loop is get_io_loop():
+                await self._nodes.pool.close()
 
-    async def run_on_loop(self, coroutine: Coroutine[Any, Any, T]) -> T:
-        """Run `coroutine`, which may suspend, on the event loop that owns the connections."""
-        if self._process_id != os.getpid() and not self._http.is_closed:
-            # On an inherited socket, a forked process could read another's response.
-            self._create_process_state()
-        return await self._runner.run(coroutine)
+        await asyncio.shield(run_close())
+
+    def require_open(self) -> None:
+        if self.runner.is_closed:
+            raise ClosedError
 
     def schedule_attempts(self) -> AttemptSchedule:
-        return AttemptSchedule(self._timeout, self._runner)
+        return AttemptSchedule(self._timeout, self.runner)
 
     async def send(
         self,
@@ -176,6 +139,7 @@ class Transport:
         A refusal covers only its own attempt, so after a write that may have arrived it is raised
         as `UnavailableError`. A feed request's last attempt may end up to `wait_seconds` late.
         """
+        self.require_open()
         errors: list[AttemptError] = []
         start_time = time.monotonic()
         async for seconds_left in self.schedule_attempts():
@@ -183,7 +147,7 @@ class Transport:
                 request = replace(request, attempt_timeout=FEED_ATTEMPT_TIMEOUT_SECONDS)
                 seconds_left = min(seconds_left + wait_seconds, self._timeout)
             try:
-                return await self.send_once(request, response_type, seconds_left)
+                return await self.send_once(request, ResponseReader(response_type), seconds_left)
             except ApiError as error:
                 # A cancel that names the payee has that outcome on every attempt.
                 is_outcome = (error.status, error.field) == (httpx.codes.CONFLICT, "id")
@@ -192,7 +156,6 @@ class Transport:
                 raise
             except AttemptError as error:
                 errors.append(error)
-                request = replace(request, is_resumed=error.is_resumable)
                 if error.was_sent and not request.is_idempotent:
                     break
         # The deadline may have cut the last attempt short, so its timeout alone hides the cause.
@@ -200,123 +163,40 @@ class Transport:
         raise UnavailableError(f"{request.method} {request.path}: {details}") from errors[-1]
 
     async def send_once(
-        self,
-        request: Request,
-        response_type: type[T],
-        seconds_left: float,
-        is_unsettled: Callable[[T], bool] = lambda _: False,
+        self, request: Request, reader: ResponseReader[T], seconds_left: float
     ) -> T:
-        """A response that `is_unsettled` is returned, but the next attempt goes to another node."""
-        index = self._endpoint_index
+        # The caller may change its arguments while the I/O loop reads them.
+        if request.body is not None:
+            request = replace(request, body=msgspec.Raw(msgspec.json.encode(request.body)))
         try:
-            value = await self._fetch_value(index, request, response_type, seconds_left)
-        except AttemptError as error:
-            if not error.is_resumable:
-                self._leave_node(index)
-            raise
-        if is_unsettled(value):
-            self._leave_node(index)
-        return value
-
-    def _leave_node(self, index: int, next_index: int | None = None) -> None:
-        """Of the concurrent attempts that fail on a node, only the first selects the next."""
-        if self._endpoint_index == index:
-            following_index = (index + 1) % len(self._endpoints)
-            self._endpoint_index = following_index if next_index is None else next_index
+            return await self.runner.run(
+                lambda: self._get_nodes().run_attempt(request, reader, seconds_left)
+            )
+        except ClosedError as error:
+            raise AttemptError(str(error)) from None
 
     async def probe_other_node(
         self, request: Request, response_type: type[T], is_better: Callable[[T], bool]
     ) -> None:
-        """Switch to another node if its response `is_better`, at most once per probe interval.
+        reader = ResponseReader(response_type)
+        with suppress(ClosedError):
+            await self.runner.run(
+                lambda: self._get_nodes().probe_other_node(request, reader, is_better)
+            )
 
-        A switch without a probe would make every thread wait for each silent node.
-        """
-        other_count = len(self._endpoints) - 1
-        if other_count == 0 or time.monotonic() < self._next_probe_time:
+
+async def _load_hosts(endpoints: Sequence[str]) -> None:
+    """Look up every host in advance, so that a failover waits for no nameserver."""
+    await get_io_loop().resolver.load_hosts(httpx.URL(it).raw_host for it in endpoints)
+
+
+def _check_endpoint(endpoint: str) -> None:
+    if not endpoint.startswith(("http://", "https://")):
+        raise ValueError(f"endpoint {endpoint!r} must start with http:// or https://")
+    with suppress(httpx.InvalidURL):
+        if (url := httpx.URL(endpoint)).host and 0 <= (url.port or 0) < 2**16:
             return
-        self._next_probe_time = time.monotonic() + PROBE_INTERVAL_SECONDS
-        self._probe_offset = self._probe_offset % other_count + 1
-        index = (self._endpoint_index + self._probe_offset) % len(self._endpoints)
-        with suppress(AttemptError, ApiError):
-            if is_better(
-                await self._fetch_value(index, request, response_type, PROBE_TIMEOUT_SECONDS)
-            ):
-                self._endpoint_index = index
-
-    async def _fetch_value(
-        self, index: int, request: Request, response_type: type[T], seconds_left: float
-    ) -> T:
-        if request.needs_health_check:
-            deadline = time.monotonic() + seconds_left
-            await self._exchange(index, Request("GET", HEALTH_PATH), seconds_left)
-            seconds_left = max(deadline - time.monotonic(), FIRST_DELAY_SECONDS)
-        response = await self._exchange(index, request, seconds_left)
-        if not response.is_success:
-            problem = _decode_problem(response)
-            raise ApiError(response.status_code, problem.detail, problem.field)
-        try:
-            # Lax mode converts the decimal strings of amounts to integers.
-            content = response.content or b"null"
-            return msgspec.json.decode(content, type=response_type, strict=False)
-        except msgspec.DecodeError as error:
-            # A proxy may truncate a response, or replace it, after the request has taken effect.
-            raise AttemptError(f"{self._endpoints[index]}: invalid response: {error}") from error
-
-    async def _probe_readiness(self, index: int) -> Readiness:
-        url = self._endpoints[index] + READINESS_PATH
-        try:
-            async with asyncio.timeout(READINESS_TIMEOUT_SECONDS):
-                response = await self._http.get(url, extensions={UNLIMITED_EXTENSION: True})
-        except (httpx.TransportError, TimeoutError):
-            return Readiness.SILENT
-        return Readiness.READY if response.is_success else Readiness.UNREADY
-
-    async def _send_watched(
-        self, index: int, request: Request, http_request: httpx.Request
-    ) -> httpx.Response:
-        """Abandon an idempotent request once another node is in a better state than its own."""
-        if not request.is_idempotent:
-            return await self._http.send(http_request)
-        hold_seconds = int(request.query.get("wait_ms", 0)) / 1000
-        outcome = await self._watchdog.watch_request(
-            index, self._http.send(http_request), hold_seconds
-        )
-        if isinstance(outcome, httpx.Response):
-            return outcome
-        self._leave_node(index, outcome)
-        raise AttemptError(f"{self._endpoints[index]}: the node is silent or not ready")
-
-    async def _exchange(self, index: int, request: Request, seconds_left: float) -> httpx.Response:
-        endpoint, timeout = self._endpoints[index], min(seconds_left, request.attempt_timeout)
-        http_request = self._http.build_request(
-            request.method,
-            endpoint + request.path,
-            params=request.query or None,
-            content=None if request.body is None else msgspec.json.encode(request.body),
-            timeout=httpx.Timeout(timeout, connect=min(timeout, CONNECT_TIMEOUT_SECONDS)),
-            headers={"Accept": EARLY_LINES_MEDIA_TYPES} if request.handle_early_line else None,
-            extensions={
-                UNLIMITED_EXTENSION: request.is_unlimited or bool(request.query.get("wait_ms")),
-                EARLY_LINE_EXTENSION: request.handle_early_line,
-            },
-        )
-        try:
-            response = await self.run_on_loop(self._send_watched(index, request, http_request))
-        except httpx.TransportError as error:
-            was_sent = not isinstance(
-                error, httpx.ConnectError | httpx.ConnectTimeout | httpx.PoolTimeout
-            )
-            # A timeout below `attempt_timeout` does not show that the node has become silent.
-            is_truncated = (
-                isinstance(error, httpx.ReadTimeout) and timeout < request.attempt_timeout
-            )
-            is_resumable = request.is_resumed and is_truncated
-            raise AttemptError(f"{endpoint}: {error!r}", was_sent, is_resumable) from error
-        if response.is_server_error or response.status_code == httpx.codes.REQUEST_TIMEOUT:
-            problem = _decode_problem(response)
-            is_resumable = problem.field == "as_payer"
-            raise AttemptError(f"{endpoint}: {problem.detail}", is_resumable=is_resumable)
-        return response
+    raise ValueError(f"endpoint {endpoint!r} must have a valid host and port")
 
 
 def _is_failover_exhausted(start_time: float, seconds_left: float) -> bool:
@@ -332,11 +212,3 @@ def create_unknown_outcome(request: Request, refusal: ApiError) -> UnavailableEr
     return UnavailableError(
         f"{request.method} {request.path}: an earlier request may have taken effect; then {refusal}"
     )
-
-
-def _decode_problem(response: httpx.Response) -> _Problem:
-    try:
-        return msgspec.json.decode(response.content, type=_Problem)
-    except msgspec.DecodeError:
-        # A load balancer's error page.
-        return _Problem(response.reason_phrase)

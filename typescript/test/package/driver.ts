@@ -1,6 +1,9 @@
 /** Runs the calls of python/tests/client_drivers.py, concurrently, with the installed package. */
 
+import dns from "node:dns/promises";
+import { readdirSync } from "node:fs";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { ApiError, Client } from "bursa";
 import { parse, stringify } from "lossless-json";
@@ -8,9 +11,37 @@ import { parse, stringify } from "lossless-json";
 type Methods = Record<string, (...parameters: unknown[]) => object>;
 
 const [configPath = "", timeoutMs] = process.argv.slice(2);
-const client = await Client.fromConfig(configPath, { timeoutMs: Number(timeoutMs) });
+// An invalid configuration is the error of every call.
+const openedClient = Client.fromConfig(configPath, { timeoutMs: Number(timeoutMs) });
+await openedClient.catch(() => undefined);
+
+function delayLookups(host: string, delayMs: number): void {
+  const addresses = [{ address: "127.0.0.1", family: 4 }];
+  const lookup = (name: string) => sleep(delayMs, name === host ? addresses : [], { ref: false });
+  Object.assign(dns, { lookup });
+}
+
+async function readStatementWithin(client: Client, account: number, timeoutMs: number) {
+  const signal = AbortSignal.timeout(timeoutMs);
+  try {
+    return !(await client.followStatement(account, { signal }).next()).done;
+  } catch (error) {
+    if (error === signal.reason) return false;
+    throw error;
+  }
+}
 
 async function runCall(name: string, parameters: unknown[]): Promise<unknown> {
+  const client = await openedClient;
+  switch (name) {
+    case "countDescriptors":
+      return readdirSync("/dev/fd").length;
+    case "delayLookups":
+      delayLookups(...(parameters as [string, number]));
+      return null;
+    case "readStatementWithin":
+      return readStatementWithin(client, ...(parameters as [number, number]));
+  }
   const target = name.startsWith("payroll.")
     ? client.selectPayroll(...(parameters.splice(0, 2) as [number, string]))
     : client;
@@ -39,4 +70,7 @@ for await (const line of createInterface(process.stdin)) {
       console.log(stringify(reply));
     });
 }
-await client.close();
+await openedClient.then(
+  (client) => client.close(),
+  () => undefined,
+);

@@ -8,7 +8,9 @@ from msgspec import Struct
 from bursa._calls.base import BaseCalls, get_account_path, omit_none, split_batches
 from bursa._errors import ApiError
 from bursa._models import Account, AccountReference, Closure, CreatedAccount
-from bursa._transport import LOOKUP_PATH, Request, create_unknown_outcome
+from bursa._request import LOOKUP_PATH, Request
+from bursa._slots import list_owner_keys
+from bursa._transport import create_unknown_outcome
 
 T = TypeVar("T")
 
@@ -38,7 +40,11 @@ class AccountCalls(BaseCalls):
         `group` defaults to `external_id`. `shard` makes it a house account of that shard.
         """
         if fields := omit_none({"group": group, "shard": shard, "asset": asset}):
-            request = Request("POST", "/v1/accounts", {"external_id": external_id, **fields})
+            body, keys = (
+                {"external_id": external_id, **fields},
+                list_owner_keys([external_id], group, shard),
+            )
+            request = Request("POST", "/v1/accounts", body, shard_keys=keys)
             return await self._transport.send(request, CreatedAccount)
         return (await self.create_accounts([external_id]))[0]
 
@@ -50,7 +56,8 @@ class AccountCalls(BaseCalls):
         self, external_id: str, *, group: str | None = None, shard: int | None = None
     ) -> Account | None:
         if fields := omit_none({"group": group, "shard": shard}):
-            request = Request("GET", "/v1/accounts", query={"external_id": external_id, **fields})
+            query, keys = {"external_id": external_id, **fields}, list_owner_keys([], group, shard)
+            request = Request("GET", "/v1/accounts", query=query, shard_keys=keys)
             return await self._find(request, Account)
         return (await self.find_accounts([external_id]))[0]
 
@@ -101,7 +108,9 @@ class AccountCalls(BaseCalls):
         if isinstance(external_ids, str):
             raise TypeError(f"external_ids must be a collection of strings, not {external_ids!r}")
         for index, batch in enumerate(split_batches(external_ids, EXTERNAL_ID_BATCH_LENGTH_MAX)):
-            request = Request("POST", path, {"external_ids": batch})
+            request = Request(
+                "POST", path, {"external_ids": batch}, shard_keys=list_owner_keys(batch)
+            )
             try:
                 yield await self._transport.send(request, response_type)
             except ApiError as error:

@@ -9,7 +9,8 @@ from msgspec import Struct
 from bursa._calls.base import create_memo, get_account_path, omit_none
 from bursa._calls.supply import SupplyCalls
 from bursa._models import Account, AccountReference, TransferResult, Wait
-from bursa._transport import Request
+from bursa._request import Request
+from bursa._slots import list_owner_keys
 
 
 class Asset(Struct, frozen=True, gc=False):
@@ -58,7 +59,8 @@ class AssetCalls(SupplyCalls):
         self, *, group: str | None = None, shard: int | None = None
     ) -> list[Account]:
         """Return the accounts of `group`, or the house accounts of `shard`."""
-        request = Request("GET", "/v1/accounts", query=omit_none({"group": group, "shard": shard}))
+        query, keys = omit_none({"group": group, "shard": shard}), list_owner_keys([], group, shard)
+        request = Request("GET", "/v1/accounts", query=query, shard_keys=keys)
         return (await self._transport.send(request, _Accounts)).accounts
 
     async def get_limits(self, account: int) -> Limits:

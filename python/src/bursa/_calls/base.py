@@ -11,7 +11,8 @@ from msgspec import json
 
 from bursa._errors import ApiError, UnavailableError
 from bursa._models import Account, AccountReference
-from bursa._transport import Request, Transport
+from bursa._request import Request
+from bursa._transport import Transport
 
 T = TypeVar("T")
 

@@ -6,7 +6,8 @@ from functools import partial
 
 from bursa._calls.base import DEFAULT_PAGE_LENGTH, BaseCalls
 from bursa._models import EventPage, FeedPage, Shard
-from bursa._transport import FEED_PATH, Request
+from bursa._request import Request
+from bursa._transport import FEED_PATH
 
 LATEST_FEED_CURSOR = "latest"
 

@@ -9,7 +9,7 @@ from msgspec import Struct, field
 from bursa._calls.base import get_account_path
 from bursa._calls.rows import RowCalls
 from bursa._models import Capture, Hold, HoldStatus, Leg, TransferResult, Wait
-from bursa._transport import Request
+from bursa._request import Request
 
 
 class _Void(Struct):

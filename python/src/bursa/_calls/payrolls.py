@@ -11,7 +11,8 @@ from msgspec import Struct
 from bursa._calls.base import BaseCalls, get_account_path, split_batches, validate_batches
 from bursa._calls.statements import _format_time
 from bursa._errors import ApiError, UnavailableError
-from bursa._transport import Request, create_unknown_outcome
+from bursa._request import Request
+from bursa._transport import create_unknown_outcome
 
 PayrollState = Literal["draft", "scheduled", "paying", "complete", "cancelled"]
 PayrollOverride = Literal[

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from bursa._calls.base import DEFAULT_PAGE_LENGTH, BaseCalls, create_memo, get_account_path
 from bursa._errors import UnavailableError
 from bursa._models import AccountReference, Order, Statement, StatementLine
-from bursa._transport import Request
+from bursa._request import Request
 
 STREAM_PAGE_LENGTH = 16_384
 FIRST_DESCENDING_PAGE_LENGTH = 64

@@ -4,10 +4,12 @@ from collections.abc import Mapping
 from uuid import UUID
 
 from bursa._calls.base import create_memo, get_system_account
-from bursa._calls.rows import RowCalls, is_unknown
+from bursa._calls.rows import RowCalls
 from bursa._models import AccountReference, Audit, TransferResult, Wait
+from bursa._request import Request
 from bursa._resend import settle_transfers
-from bursa._transport import AUDIT_ATTEMPT_TIMEOUT_SECONDS, Request
+from bursa._results import ResultReader
+from bursa._transport import AUDIT_ATTEMPT_TIMEOUT_SECONDS
 
 
 class SupplyCalls(RowCalls):
@@ -99,13 +101,13 @@ class SupplyCalls(RowCalls):
         memo: Mapping[str, str | int],
         wait: Wait,
     ) -> TransferResult:
+        self._transport.require_open()
         body = {"id": id, **parties, "amount": amount, "max_fee": max_fee, **memo}
-        request = Request("POST", path, body, {"wait": wait})
+        accounts = [payer, parties.get("to", "issuer")] if wait == "credited" else [payer]
+        request = Request("POST", path, body, {"wait": wait}, shard_keys=accounts)
 
         async def send_attempt(_indexes: list[int], seconds_left: float) -> list[TransferResult]:
-            return [
-                await self._transport.send_once(request, TransferResult, seconds_left, is_unknown)
-            ]
+            return await self._transport.send_once(request, ResultReader(None), seconds_left)
 
         results = await settle_transfers([id], self._transport.schedule_attempts(), send_attempt)
         self._record_result(payer, results[0])

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from bursa._calls.base import BaseCalls
 from bursa._models import Scope, Token
-from bursa._transport import Request
+from bursa._request import Request
 
 T = TypeVar("T")
 

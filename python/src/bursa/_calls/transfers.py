@@ -1,6 +1,7 @@
 """Transfers and their outcomes."""
 
-import os
+import asyncio
+import threading
 from collections.abc import Iterable
 from functools import partial
 from urllib.parse import quote
@@ -21,7 +22,8 @@ from bursa._models import (
     TransferResult,
     Wait,
 )
-from bursa._transport import Request, Transport
+from bursa._request import Request
+from bursa._transport import Transport
 
 # A full batch of such rows fits a body of 4 MiB.
 ROW_BYTES_MAX = 2040
@@ -30,11 +32,8 @@ ROW_BYTES_MAX = 2040
 class TransferCalls(RowCalls):
     def __init__(self, transport: Transport) -> None:
         super().__init__(transport)
-        self._create_batchers()
-
-    def _create_batchers(self) -> None:
-        self._process_id = os.getpid()
-        self._batchers: dict[Wait, Batcher[Transfer | Split]] = {}
+        # The batchers of each thread, and the event loop that they belong to.
+        self._thread_state = threading.local()
 
     async def send_transfer(
         self, transfer: Transfer | Split, *, wait: Wait = "saved"
@@ -42,15 +41,20 @@ class TransferCalls(RowCalls):
         """Concurrent calls share a request. Cancelling the call does not cancel the transfer."""
         if not _is_mergeable(transfer):
             return (await self.send_transfers([transfer], wait=wait))[0]
-        if self._process_id != os.getpid():
-            self._create_batchers()
-        return await self._transport.run_on_loop(self._submit_transfer(transfer, wait))
+        self._transport.require_open()
+        return await self._transport.runner.run_on_any_loop(
+            lambda: self._get_batcher(wait).submit(transfer)
+        )
 
-    async def _submit_transfer(self, transfer: Transfer | Split, wait: Wait) -> TransferResult:
-        if wait not in self._batchers:
+    def _get_batcher(self, wait: Wait) -> Batcher[Transfer | Split]:
+        state, loop = self._thread_state, asyncio.get_running_loop()
+        if getattr(state, "loop", None) is not loop:
+            state.loop, state.batchers = loop, {}
+        batchers: dict[Wait, Batcher[Transfer | Split]] = state.batchers
+        if wait not in batchers:
             send_batch = partial(self._send_merged_batch, "/v1/transfers", "transfers", wait)
-            self._batchers[wait] = Batcher(send_batch, DETAILED_BATCH_LENGTH_MAX)
-        return await self._batchers[wait].submit(transfer)
+            batchers[wait] = Batcher(send_batch, DETAILED_BATCH_LENGTH_MAX)
+        return batchers[wait]
 
     async def send_transfers(
         self, transfers: Iterable[Transfer | Split], *, wait: Wait = "saved"
@@ -90,14 +94,17 @@ class TransferCalls(RowCalls):
         # Another thread may append during the comparisons, but not during the copy.
         as_payer = as_payer or (payer, str(id)) in self._unsettled_ids.copy()
         query = {"as_payer": "true"} if as_payer else {}
-        request = Request("POST", f"{_get_transfer_path(payer, id)}/cancel", query=query)
+        path = f"{_get_transfer_path(payer, id)}/cancel"
+        request = Request("POST", path, query=query, is_resumable=not as_payer)
         return await self._transport.send(request, TransferResult)
 
     async def trace_transfer(self, payer: AccountReference, id: UUID) -> Trace | None:
         return await self._find(Request("GET", f"{_get_transfer_path(payer, id)}/trace"), Trace)
 
     async def get_quote(self, payer: AccountReference, payee: AccountReference) -> Quote:
-        request = Request("GET", "/v1/quote", query={"from": payer, "to": payee})
+        request = Request(
+            "GET", "/v1/quote", query={"from": payer, "to": payee}, shard_keys=[payer, payee]
+        )
         return await self._transport.send(request, Quote)
 
 
