@@ -54,3 +54,12 @@ Its setup pays a transfer and a posting under one id, which now conflict. The co
 ```
 
 A second model compared the copy with the original, and ran nothing. The check is untouched, and the refund that it judges runs on the new binary. The index is now one that 0.4.0 wrote.
+
+## EX15
+
+Its uploads have no `revision`, so they now wait for the 428's current one and never reach the permits. The original passes without the fix. The copy fails without it, and passes with it. The check is the same.
+
+```diff
+-f"{draft_path}/rows/{page}"
++f"{draft_path}/rows/{page}?revision=1"
+```

@@ -9,7 +9,7 @@ use bursa_protocol::{
     Response, RowChunk, ShardId, StatementCursor, get_fee_account,
 };
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 pub use self::runs::{DraftPages, RunResult};
 use crate::error::match_response;
@@ -109,21 +109,38 @@ impl Client {
         &self,
         payer: AccountId,
     ) -> Result<Vec<PayrollBatch>, ClientError> {
-        let mut batches: Vec<PayrollBatch> = Vec::new();
-        loop {
-            // Each page starts with the last batch of the previous one.
-            let first_name = batches.pop().map(|batch| batch.name).unwrap_or_default();
-            let page = self
-                .create_payroll_client(payer, &first_name)
-                .get_page(PAYROLL_PAGE_LENGTH_MAX)
-                .await?;
-            let is_last = page.batches.len() < PAYROLL_PAGE_LENGTH_MAX as usize;
-            batches.extend(page.batches);
-            if is_last {
-                return Ok(batches);
-            }
-        }
+        self.stream_payroll_batches(payer).try_collect().await
     }
+
+    /// Like [`Self::list_payroll_batches`], with one page in memory at a time.
+    pub fn stream_payroll_batches(
+        &self,
+        payer: AccountId,
+    ) -> impl Stream<Item = Result<PayrollBatch, ClientError>> {
+        stream_items(String::new(), move |first_name| async move {
+            let payroll_client = self.create_payroll_client(payer, &first_name);
+            let mut batches = payroll_client.get_page(PAYROLL_PAGE_LENGTH_MAX).await?.batches;
+            // The last batch of a full page starts the next one.
+            let is_full = batches.len() == PAYROLL_PAGE_LENGTH_MAX as usize;
+            let next_name = batches.pop_if(|_| is_full).map(|batch| batch.name);
+            Ok((batches, next_name))
+        })
+    }
+}
+
+/// `read_page` returns the items at a cursor, and the next cursor unless they are the last.
+fn stream_items<Cursor, Item, Read>(
+    first_cursor: Cursor,
+    read_page: impl Fn(Cursor) -> Read + Copy,
+) -> impl Stream<Item = Result<Item, ClientError>>
+where
+    Read: Future<Output = Result<(Vec<Item>, Option<Cursor>), ClientError>>,
+{
+    let pages = stream::try_unfold(Some(first_cursor), move |cursor| async move {
+        let Some(cursor) = cursor else { return Ok(None) };
+        read_page(cursor).await.map(Some)
+    });
+    pages.map_ok(|items| stream::iter(items).map(Ok)).try_flatten()
 }
 
 impl PayrollClient {
@@ -199,18 +216,16 @@ impl PayrollClient {
 
     /// Returns the rows of the payer's other recent batches that were opened after
     /// `compared_revision`, in key order.
-    pub async fn read_chunks(&self, compared_revision: u64) -> Result<Vec<RowChunk>, ClientError> {
-        let (mut all_chunks, mut cursor) = (Vec::new(), Some(ChunkKey::default()));
-        while let Some(first_key) = cursor {
-            let action = PayrollAction::ReadChunks { compared_revision, first_key };
-            let (chunks, next_key) = match_response!(
-                self.execute(action).await?,
+    pub fn stream_chunks(
+        &self,
+        compared_revision: u64,
+    ) -> impl Stream<Item = Result<RowChunk, ClientError>> {
+        stream_items(ChunkKey::default(), move |first_key| async move {
+            match_response!(
+                self.execute(PayrollAction::ReadChunks { compared_revision, first_key }).await?,
                 Response::Payroll(PayrollResponse::Chunks { chunks, next_key }) => (chunks, next_key)
-            )?;
-            all_chunks.extend(chunks);
-            cursor = next_key;
-        }
-        Ok(all_chunks)
+            )
+        })
     }
 
     /// Returns those of `payees` that the batch has paid, as far as it has its claims. With

@@ -14,6 +14,7 @@ use rayon::slice::ParallelSliceMut;
 use crate::lookalikes::{could_have_lookalike, find_lookalikes};
 use crate::normalize::normalize_batch_name;
 use crate::payees::find_skipped_payees;
+use crate::problem::truncate_cell;
 use crate::results::format_date;
 use crate::{Entry, Payee, Payroll, Problem, Row, RowState};
 
@@ -251,7 +252,7 @@ impl Payroll {
             lookalikes.extend(lines.iter().enumerate().filter_map(get_padded_id));
         }
         let ambiguous_lines = HashSet::from_iter(lookalikes.iter().map(|&(index, _)| lines[index]));
-        let problems = lookalikes.into_iter().map(describe).collect();
+        let problems = self.collect_problems(lookalikes.into_iter().map(describe));
         self.unambiguous_lines = lines;
         self.unambiguous_lines.retain(|line| !ambiguous_lines.contains(line));
         self.unambiguous_lines.par_sort_unstable();
@@ -282,20 +283,20 @@ impl Payroll {
             self.entries.iter().filter_map(|entry| Some((entry.get_earlier_payment()?.0, entry)));
         let is_repeated = |(account, _): &(AccountId, &Entry)| repeated.contains(account);
         let mut first_entries = HashMap::from_iter(payments.filter(is_repeated));
-        let mut problems = Vec::new();
-        for (account, entry) in self.get_pending_entries().filter(is_repeated) {
+        let entries = self.get_pending_entries().filter(is_repeated);
+        self.collect_problems(entries.filter_map(|(account, entry)| {
             let first = *first_entries.entry(account).or_insert(entry);
             if first.state != RowState::Pending {
-                let detail = format!(", under reference {:?}", first.row.reference);
-                problems.push(self.describe_paid_payee(entry, account, &detail));
-            } else if first.row.line != entry.row.line {
+                let detail = format!(", under reference {:?}", truncate_cell(&first.row.reference));
+                return Some(self.describe_paid_payee(entry, account, &detail));
+            }
+            (first.row.line != entry.row.line).then(|| {
                 let (payee, line) = (entry.describe_payee(account), first.row.line);
                 let message =
                     format!("{payee} is also the payee of line {line}; {REPEATED_PAYEE_ADVICE}");
-                problems.push(Problem::for_line(entry.row.line, message));
-            }
-        }
-        problems
+                Problem::for_line(entry.row.line, message)
+            })
+        }))
     }
 
     /// Finds the pending rows whose payee the batch has paid from another file.
@@ -321,12 +322,10 @@ impl Payroll {
         };
         self.load_states(is_claimed).await?;
         let entries = self.get_pending_entries().filter(|(_, entry)| is_claimed(entry));
-        Ok(entries
-            .map(|(account, entry)| match self.has_restored_debits {
-                true => self.describe_restored_payee(entry, account),
-                false => self.describe_paid_payee(entry, account, ", under another reference"),
-            })
-            .collect())
+        Ok(self.collect_problems(entries.map(|(account, entry)| match self.has_restored_debits {
+            true => self.describe_restored_payee(entry, account),
+            false => self.describe_paid_payee(entry, account, ", under another reference"),
+        })))
     }
 
     fn describe_restored_payee(&self, entry: &Entry, account: AccountId) -> Problem {

@@ -19,6 +19,7 @@ mod joined_rows;
 mod last_payee;
 mod lookalikes;
 mod lost_rows;
+mod memory;
 mod normalize;
 mod payees;
 mod payment;
@@ -43,13 +44,14 @@ pub use account_file::{AccountRow, read_account_rows};
 pub use amount::DecimalSeparator;
 pub use columns::ColumnHeader;
 pub use draft::{
-    BatchProgress, BatchState, Draft, DraftError, DraftRow, DraftRowResult, InvalidRow,
+    BatchProgress, BatchState, Draft, DraftError, DraftRow, DraftRowResult, InvalidRow, encode_page,
 };
 pub use file::{FileOptions, Payee, PayrollFile, Row, read_rows, read_unconfirmed_rows};
 pub use guards::Overrides;
 pub use last_payee::check_last_payee;
 pub use lookalikes::check_new_accounts;
 pub use lost_rows::{LostRowState, RowId, prepare_lost_rows};
+pub use memory::MemoryLimit;
 pub use normalize::are_similar_names;
 pub use payees::UnavailableShards;
 pub use payment::{PaymentOptions, cancel_file_run};

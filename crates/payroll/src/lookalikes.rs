@@ -1,7 +1,9 @@
 //! Finds accounts whose external id a spreadsheet or an editor turns into another one.
 
 use bursa_client::{Client, ClientError};
-use bursa_protocol::{AccountId, EXTERNAL_ID_BYTES_MAX, IdPadding, count_padding_bytes};
+use bursa_protocol::{
+    AccountId, BATCH_LENGTH_MAX, EXTERNAL_ID_BYTES_MAX, IdPadding, count_padding_bytes,
+};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::payroll::LOOKUP_ROW_COUNT;
@@ -18,27 +20,25 @@ pub async fn find_lookalikes(
 ) -> Result<Vec<(usize, String)>, ClientError> {
     let has_numbers = external_ids.iter().any(|id| is_digits(trim_cell(id)));
     let paddings = if has_numbers { client.get_id_paddings().await? } else { Vec::new() };
-    let mut candidates = Vec::new();
-    for (index, id) in external_ids.iter().enumerate() {
+    // An id can have a thousand candidates, so only those of one lookup exist at a time.
+    let chunk_length = external_ids.len().clamp(BATCH_LENGTH_MAX, LOOKUP_ROW_COUNT);
+    let mut remaining = external_ids.iter().enumerate().flat_map(|(index, id)| {
         let originals = list_originals(id, &paddings).into_iter();
         let originals =
-            originals.filter(|other| other != id && other.len() <= EXTERNAL_ID_BYTES_MAX);
-        candidates.extend(originals.map(|other| (index, other)));
-    }
+            originals.filter(move |other| other != id && other.len() <= EXTERNAL_ID_BYTES_MAX);
+        originals.map(move |other| (index, other))
+    });
     let mut found = Vec::new();
-    for candidates in candidates.chunks(LOOKUP_ROW_COUNT) {
-        let accounts = client
-            .resolve_external_ids(candidates.iter().map(|(_, id)| id.clone()).collect())
-            .await?;
-        found.extend(
-            candidates
-                .iter()
-                .zip(accounts)
-                .filter_map(|(candidate, account)| account.map(|_| candidate.clone())),
-        );
+    loop {
+        let candidates = Vec::from_iter(remaining.by_ref().take(chunk_length));
+        if candidates.is_empty() {
+            return Ok(found);
+        }
+        let ids = candidates.iter().map(|(_, id)| id.clone()).collect();
+        let accounts = candidates.into_iter().zip(client.resolve_external_ids(ids).await?);
+        found.extend(accounts.filter_map(|(candidate, account)| account.map(|_| candidate)));
+        found.dedup_by_key(|(index, _)| *index);
     }
-    found.dedup_by_key(|(index, _)| *index);
-    Ok(found)
 }
 
 /// Returns the accounts that `cells` name with their apostrophe or any part of their white space.

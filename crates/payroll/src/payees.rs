@@ -1,11 +1,12 @@
 //! Looks up the payees of a file.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{
-    ASSET_ID_BITS, AccountId, AccountStatus, FIRST_ASSET, FIRST_ASSET_ID_END, RequestError,
-    ShardId, get_asset, get_shard,
+    ASSET_ID_BITS, AccountId, AccountStatus, BATCH_LENGTH_MAX, FIRST_ASSET, FIRST_ASSET_ID_END,
+    RequestError, ShardId, UnknownReason, get_asset, get_shard,
 };
 use foldhash::HashMap;
 use futures::future::join_all;
@@ -13,6 +14,10 @@ use futures::future::join_all;
 use crate::columns::{ACCOUNT, EXTERNAL_ID};
 use crate::payroll::LOOKUP_ROW_COUNT;
 use crate::{Entry, Payee, Problem};
+
+/// A shard that is silent for this long, or for two fifths of a longer client timeout, counts as down.
+/// That outlasts an election, and leaves the caller of a commit time to receive its answer.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The error of each shard that has not answered a lookup.
 pub type UnavailableShards = BTreeMap<ShardId, ClientError>;
@@ -100,12 +105,21 @@ pub(crate) async fn find_unpayable_accounts(
     for payee in payees {
         payees_by_shard.entry(get_shard(payee, shard_count)).or_default().push(payee);
     }
-    let chunk_length = LOOKUP_ROW_COUNT.div_ceil(payees_by_shard.len().max(1));
+    let chunk_length =
+        LOOKUP_ROW_COUNT.div_ceil(payees_by_shard.len().max(1)).min(BATCH_LENGTH_MAX);
+    let timeout = client.get_timeout();
+    let status_client = client.with_timeout(timeout.min(STATUS_TIMEOUT).max(timeout * 2 / 5));
     let look_up_shard = async |(shard, payees): (ShardId, Vec<AccountId>)| {
         let mut unpayable = Vec::new();
         for chunk in payees.chunks(chunk_length) {
-            let statuses =
-                client.resolve_accounts(chunk.to_vec()).await.map_err(|error| (shard, error))?;
+            let statuses = match status_client.resolve_accounts(chunk.to_vec()).await {
+                // A shard that sheds requests is not down.
+                Err(ClientError::Timeout { reason: UnknownReason::Overloaded, .. }) => {
+                    client.resolve_accounts(chunk.to_vec()).await
+                }
+                result => result,
+            };
+            let statuses = statuses.map_err(|error| (shard, error))?;
             let statuses = chunk.iter().copied().zip(statuses);
             unpayable.extend(statuses.filter(|&(_, status)| status != Some(AccountStatus::Open)));
         }

@@ -6,9 +6,10 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use bursa_client::{Client, ClientError, Currency, PayrollClient};
 use bursa_protocol::{
-    Account, AccountId, AccountStatus, Amount, ContentDigest, EncodedRows, PAYMENT_DIGEST_BYTES,
-    PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments, RejectReason,
-    RequestError, RunSummary, TransferId, TransferResult, TransferStatus, have_same_asset,
+    Account, AccountId, AccountStatus, Amount, BATCH_LENGTH_MAX, ContentDigest, EncodedRows,
+    PAYMENT_DIGEST_BYTES, PAYROLL_ROW_ID_COUNT_MAX, PayrollBatch, PayrollContent, PayrollPayments,
+    RejectReason, RequestError, RunSummary, TransferId, TransferResult, TransferStatus,
+    have_same_asset,
 };
 use compact_str::CompactString;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,15 +18,16 @@ use ring::digest::{Context, SHA256};
 
 use crate::lookalikes::{find_padded_accounts, is_exact_reading};
 use crate::payees::{UnavailableShards, find_unpayable_accounts, resolve_external_ids};
+use crate::problem::{LISTED_PROBLEMS_MAX, truncate_cell};
 use crate::reference::derive_transfer_id;
-use crate::row_ids::find_paid_ids;
+use crate::row_ids::{SEARCH_BYTES, find_paid_ids};
 use crate::rows::{Payment, encode_chunks};
-use crate::{Payee, PayrollFile, Problem, Row, SkippedRow};
+use crate::{MemoryLimit, Payee, PayrollFile, Problem, Row, SkippedRow};
 
 /// Rows per lookup call, so that the client's timeout does not limit the size of a file.
 pub(crate) const LOOKUP_ROW_COUNT: usize = 1 << 17;
 
-/// One lookup at a time would leave both sides idle for most of each round trip.
+/// Of transfers, one batch each. A single one would leave both sides idle for most of each round trip.
 pub(crate) const CONCURRENT_LOOKUP_COUNT: usize = 4;
 
 /// Stands for the payee of a row that has no account.
@@ -35,6 +37,8 @@ pub struct Payroll {
     pub(crate) client: Client,
     pub(crate) batch_client: PayrollClient,
     pub(crate) payer: Account,
+    /// The rows are charged to it.
+    pub(crate) memory: MemoryLimit,
     /// What the payer's spending limits left, before `latest_run` was read.
     remaining_limit: Amount,
     pub(crate) currency: Currency,
@@ -120,8 +124,19 @@ impl Payroll {
         client: Client,
         payer: Account,
         batch_name: &str,
+        file: PayrollFile,
+        now: SystemTime,
+    ) -> Result<Self, ClientError> {
+        Self::load_within(client, payer, batch_name, file, now, MemoryLimit::default()).await
+    }
+
+    pub(crate) async fn load_within(
+        client: Client,
+        payer: Account,
+        batch_name: &str,
         PayrollFile { currency, mut rows, skipped_rows, skipped_payees, exact_cells, .. }: PayrollFile,
         now: SystemTime,
+        memory: MemoryLimit,
     ) -> Result<Self, ClientError> {
         let mut batch_client = client.create_payroll_client(payer.id, batch_name);
         let mut page = batch_client.start_session().await?;
@@ -188,6 +203,7 @@ impl Payroll {
             client,
             batch_client,
             payer,
+            memory,
             remaining_limit,
             currency,
             entries,
@@ -236,12 +252,13 @@ impl Payroll {
             }
             Ok(())
         };
-        let chunks = stream::iter(self.entries.chunks_mut(LOOKUP_ROW_COUNT)).map(Ok);
+        let chunks = stream::iter(self.entries.chunks_mut(BATCH_LENGTH_MAX)).map(Ok);
         chunks.try_for_each_concurrent(CONCURRENT_LOOKUP_COUNT, &load_chunk).await
     }
 
     /// Looks for a debit under the later ids of each unpaid row.
     async fn probe_later_ids(&mut self) -> Result<(), ClientError> {
+        self.memory.charge_bytes(SEARCH_BYTES)?;
         let entries = self.entries.iter_mut();
         let mut unpaid = Vec::from_iter(entries.filter(|entry| entry.paid_unix_ms.is_none()));
         let get_search = |entry: &&mut Entry| (entry.row.get_key(), entry.generation + 1);
@@ -321,11 +338,20 @@ impl Payroll {
             let message = self.check_entry(entry, status.unwrap_or(Some(AccountStatus::Open)))?;
             Some(Problem::for_line(entry.row.line, message))
         };
-        Ok(self
-            .check_payer()
-            .into_iter()
-            .chain(self.entries.iter().filter_map(check_entry))
-            .collect())
+        let row_problems = self.entries.iter().filter_map(check_entry);
+        Ok(self.collect_problems(self.check_payer().into_iter().chain(row_problems)))
+    }
+
+    /// Under a memory limit, only the first of `problems` keep their messages. Their lines ascend.
+    pub(crate) fn collect_problems(
+        &self,
+        mut problems: impl Iterator<Item = Problem>,
+    ) -> Vec<Problem> {
+        let listed_count =
+            if self.memory.is_unlimited() { usize::MAX } else { LISTED_PROBLEMS_MAX };
+        let mut collected = Vec::from_iter(problems.by_ref().take(listed_count));
+        collected.extend(problems.map(|problem| Problem { message: String::new(), ..problem }));
+        collected
     }
 
     fn check_payer(&self) -> Option<Problem> {
@@ -378,6 +404,7 @@ impl Payroll {
 
     fn check_entry(&self, entry: &Entry, payee_status: Option<AccountStatus>) -> Option<String> {
         let Row { reference, payee, .. } = &entry.row;
+        let reference = truncate_cell(reference);
         let external_id = payee.get_external_id().unwrap_or_default();
         match (entry.state, entry.account) {
             _ if self.retries_rejected_rows && entry.has_committed_rejection() => Some(format!(

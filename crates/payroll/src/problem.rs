@@ -3,6 +3,9 @@ use std::fmt;
 /// Cell text in a message is cut off after this many characters.
 const QUOTED_CHARS_MAX: usize = 60;
 
+/// The problems of a draft that have a message. The others are only counted.
+pub(crate) const LISTED_PROBLEMS_MAX: usize = 100;
+
 /// A reason not to act on a file.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Problem {
@@ -25,9 +28,12 @@ impl Problem {
     }
 
     pub(crate) fn describe_cell(subject: &str, text: &str, cause: impl fmt::Display) -> String {
-        let text: String = text.chars().take(QUOTED_CHARS_MAX).collect();
-        format!("{subject} {text:?} {cause}")
+        format!("{subject} {:?} {cause}", truncate_cell(text))
     }
+}
+
+pub(crate) fn truncate_cell(text: &str) -> &str {
+    text.char_indices().nth(QUOTED_CHARS_MAX).map_or(text, |(end, _)| &text[..end])
 }
 
 impl fmt::Display for Problem {

@@ -1,11 +1,15 @@
 //! The guard against paying another batch's rows again.
 
+use std::cell::LazyCell;
+use std::pin::pin;
+
 use bursa_client::ClientError;
-use bursa_protocol::{PayrollReview, RowChunk};
+use bursa_protocol::PayrollReview;
+use futures::TryStreamExt;
 use rayon::slice::ParallelSliceMut;
 
-use crate::rows::{Payment, count_matches, decode_batch};
-use crate::unrecorded::UnrecordedBatch;
+use crate::problem::LISTED_PROBLEMS_MAX;
+use crate::rows::{BatchComparison, Payment};
 use crate::{Payroll, Problem};
 
 impl Payroll {
@@ -22,46 +26,51 @@ impl Payroll {
             let count = self.get_pending_entries().count();
             return Ok(vec![self.describe_repeat(Some(&batch.name), count, count)]);
         }
-        let chunks = match self.compared_revision.unwrap_or(0) {
-            revision if revision == review.revision => Vec::new(),
-            revision => self.batch_client.read_chunks(revision).await?,
-        };
-        let unrecorded_batches = match self.compared_revision {
-            None => self.read_unrecorded_batches().await?,
-            Some(_) => Vec::new(),
-        };
-        let repeats = self.compare_batches(&chunks, &unrecorded_batches)?;
+        let repeats = self.compare_batches(review.revision).await?;
         if repeats.is_empty() {
             self.compared_revision = Some(review.revision);
         }
         Ok(repeats)
     }
 
-    /// Reports each batch that the pending rows repeat.
-    fn compare_batches(
-        &self,
-        chunks: &[RowChunk],
-        unrecorded_batches: &[UnrecordedBatch],
-    ) -> Result<Vec<Problem>, ClientError> {
-        let mut pending = Vec::new();
-        if !(chunks.is_empty() && unrecorded_batches.is_empty()) {
-            let entries = self.get_pending_entries();
-            pending.extend(entries.map(|(account, entry)| (account, entry.row.amount)));
-            pending.par_sort_unstable();
-        }
-        let mut repeats = Vec::new();
-        for chunks in chunks.chunk_by(|left, right| left.key.batch_name == right.key.batch_name) {
-            let name = Some(&chunks[0].key.batch_name[..]);
-            repeats.extend(count_repeats(&pending, &decode_batch(chunks)?).map(|it| (name, it)));
+    /// Reports the batches that the pending rows repeat.
+    async fn compare_batches(&self, revision: u64) -> Result<Vec<Problem>, ClientError> {
+        let pending = LazyCell::new(|| self.list_pending_payments());
+        let (mut repeats, compared_revision) = (Vec::new(), self.compared_revision.unwrap_or(0));
+        if compared_revision != revision {
+            let mut chunks = pin!(self.batch_client.stream_chunks(compared_revision));
+            let mut next_chunk = chunks.try_next().await?;
+            while let Some(name) = next_chunk.as_ref().map(|chunk| chunk.key.batch_name.clone())
+                && repeats.len() < LISTED_PROBLEMS_MAX
+            {
+                let mut comparison = BatchComparison::new(&pending);
+                while let Some(chunk) = next_chunk.take_if(|chunk| chunk.key.batch_name == name) {
+                    comparison.add_chunk(&chunk)?;
+                    next_chunk = chunks.try_next().await?;
+                }
+                let (count, shorter_length) = comparison.into_counts();
+                if is_repeat(count, shorter_length) {
+                    repeats.push(self.describe_repeat(Some(&name), count, pending.len()));
+                }
+            }
         }
         // These overlap each other and the adopted batches, so one match is enough.
-        if repeats.is_empty() {
-            repeats.extend(unrecorded_batches.iter().find_map(|(name, payments)| {
-                Some((name.as_deref(), count_repeats(&pending, payments)?))
-            }));
+        if repeats.is_empty()
+            && self.compared_revision.is_none()
+            && let Some((name, count)) = self.find_unrecorded_repeat().await?
+        {
+            let pending_count = self.get_pending_entries().count();
+            repeats.push(self.describe_repeat(name.as_deref(), count, pending_count));
         }
-        let describe = |(name, count)| self.describe_repeat(name, count, pending.len());
-        Ok(repeats.into_iter().map(describe).collect())
+        Ok(repeats)
+    }
+
+    /// They ascend.
+    pub(crate) fn list_pending_payments(&self) -> Vec<Payment> {
+        let entries = self.get_pending_entries();
+        let mut payments = Vec::from_iter(entries.map(|(account, it)| (account, it.row.amount)));
+        payments.par_sort_unstable();
+        payments
     }
 
     fn describe_repeat(&self, other: Option<&str>, count: usize, pending_count: usize) -> Problem {
@@ -76,8 +85,7 @@ impl Payroll {
     }
 }
 
-/// Returns the number of matching rows, if it is at least half of the shorter list.
-fn count_repeats(pending: &[Payment], other: &[Payment]) -> Option<usize> {
-    let count = count_matches(pending, other);
-    (count > 0 && 2 * count >= pending.len().min(other.len())).then_some(count)
+/// Whether `match_count` rows are at least half of the shorter of two lists.
+pub(crate) const fn is_repeat(match_count: usize, shorter_length: usize) -> bool {
+    match_count > 0 && 2 * match_count >= shorter_length
 }

@@ -3,16 +3,21 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::pin::pin;
 
 use bursa_client::ClientError;
-use bursa_protocol::{DetailedRecord, Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch};
+use bursa_protocol::{
+    AccountId, Amount, DetailedRecord, Event, PAYROLL_REPEAT_INTERVAL_MS, PayrollBatch, Record,
+};
 use foldhash::{HashMap, HashSet};
+use futures::TryStreamExt;
 use regex::Captures;
 
 use crate::guards::REPEATED_PAYEE_ADVICE;
 use crate::normalize::{are_similar_names, normalize_appearance};
 use crate::reference::derive_transfer_id;
-use crate::rows::Payment;
+use crate::repeats::is_repeat;
+use crate::rows::count_matches;
 use crate::spreadsheet::compile_pattern;
 use crate::{Payroll, Problem};
 
@@ -22,49 +27,56 @@ const PROBED_ROW_COUNT: usize = 16;
 /// A debit names no batch, so a longer pause between two debits is taken for the end of one.
 const BATCH_GAP_MS: u64 = 200;
 
-/// A batch's name, if it has a record, and its ascending payments.
-pub(crate) type UnrecordedBatch = (Option<String>, Vec<Payment>);
+/// A debit, with the lists and the counts that are derived from it.
+const DEBIT_BYTES: u64 = 256;
 
 const NAME_SEPARATORS: [char; 5] = ['-', '_', ' ', '/', '.'];
 
+struct Debit {
+    to: AccountId,
+    amount: Amount,
+    unix_ms: u64,
+}
+
 impl Payroll {
-    /// Returns the batches that may have paid the last day's debits without stored rows: each record
-    /// with the debits of its period, then all debits together, then split at their pauses.
-    pub(crate) async fn read_unrecorded_batches(
+    /// Compares the pending rows with the batches that may have paid the last day's debits without
+    /// stored rows: each record with the debits of its period, then all debits together, then split at
+    /// their pauses. Returns the first that they repeat, with its name if it has a record, and the
+    /// number of matches.
+    pub(crate) async fn find_unrecorded_repeat(
         &self,
-    ) -> Result<Vec<UnrecordedBatch>, ClientError> {
+    ) -> Result<Option<(Option<String>, usize)>, ClientError> {
         // This run resumes such a batch, which `find_unrecorded_payees` guards.
         if self.batch.is_none() && self.get_earlier_payments().count > 0 {
-            return Ok(Vec::new());
+            return Ok(None);
         }
         let start_unix_ms = self.recent_since_unix_ms;
         let debits = self.read_unrecorded_debits(start_unix_ms..u64::MAX).await?;
         if debits.is_empty() {
-            return Ok(Vec::new());
+            return Ok(None);
         }
-        let mut batches = Vec::new();
-        let mut add_batch = |name: Option<&String>, debits: &[Event]| {
-            let mut payments =
-                Vec::from_iter(debits.iter().map(|it| (it.record.to, it.record.amount)));
+        let pending = self.list_pending_payments();
+        let count_repeats = |debits: &mut dyn Iterator<Item = &Debit>| {
+            let mut payments = Vec::from_iter(debits.map(|debit| (debit.to, debit.amount)));
             payments.sort_unstable();
-            batches.push((name.cloned(), payments));
+            let count = count_matches(&pending, &payments);
+            is_repeat(count, pending.len().min(payments.len())).then_some(count)
         };
-        let records = self.client.list_payroll_batches(self.payer.id).await?;
-        for PayrollBatch { name, paid, .. } in &records {
+        let mut records = pin!(self.client.stream_payroll_batches(self.payer.id));
+        while let Some(PayrollBatch { name, paid, .. }) = records.try_next().await? {
             let period = paid.first_unix_ms..=paid.last_unix_ms;
-            if name != self.batch_client.get_batch_name() && *period.end() >= start_unix_ms {
-                let own = debits.iter().filter(|event| period.contains(&event.stamp.unix_ms));
-                add_batch(Some(name), &Vec::from_iter(own.copied()));
+            let mut own = debits.iter().filter(|debit| period.contains(&debit.unix_ms));
+            if name != self.batch_client.get_batch_name()
+                && *period.end() >= start_unix_ms
+                && let Some(count) = count_repeats(&mut own)
+            {
+                return Ok(Some((Some(name), count)));
             }
         }
-        add_batch(None, &debits);
-        debits
-            .chunk_by(|left, right| {
-                left.stamp.unix_ms.abs_diff(right.stamp.unix_ms) <= BATCH_GAP_MS
-            })
-            .filter(|part| part.len() < debits.len())
-            .for_each(|part| add_batch(None, part));
-        Ok(batches)
+        let parts =
+            debits.chunk_by(|left, right| left.unix_ms.abs_diff(right.unix_ms) <= BATCH_GAP_MS);
+        let mut parts = [&debits[..]].into_iter().chain(parts.filter(|it| it.len() < debits.len()));
+        Ok(parts.find_map(|part| Some((None, count_repeats(&mut part.iter())?))))
     }
 
     /// Finds the pending rows that an unrecorded run of this batch seems to have paid under
@@ -84,8 +96,8 @@ impl Payroll {
         let mut counts = HashMap::<_, usize>::default();
         let mut debits = self.read_unrecorded_debits(period).await?;
         self.remove_claimed_debits(&mut debits).await?;
-        for Event { record, .. } in debits {
-            for key in create_keys(record.to, record.amount) {
+        for Debit { to, amount, .. } in debits {
+            for key in create_keys(to, amount) {
                 *counts.entry(key).or_default() += 1;
             }
         }
@@ -110,24 +122,26 @@ impl Payroll {
             );
             Problem::for_line(entry.row.line, message)
         });
-        Ok(problems.collect())
+        Ok(self.collect_problems(problems))
     }
 
     /// Removes the debits that another batch has adopted since.
-    async fn remove_claimed_debits(&self, debits: &mut Vec<Event>) -> Result<(), ClientError> {
+    async fn remove_claimed_debits(&self, debits: &mut Vec<Debit>) -> Result<(), ClientError> {
         if debits.is_empty() {
             return Ok(());
         }
-        let mut batches = self.client.list_payroll_batches(self.payer.id).await?;
-        batches.retain(|batch| batch.name != self.batch_client.get_batch_name());
-        for PayrollBatch { name, paid, .. } in batches {
+        let mut batches = pin!(self.client.stream_payroll_batches(self.payer.id));
+        while let Some(PayrollBatch { name, paid, .. }) = batches.try_next().await? {
+            if name == self.batch_client.get_batch_name() {
+                continue;
+            }
             let period = paid.first_unix_ms..=paid.last_unix_ms;
-            let is_in_period = |event: &Event| period.contains(&event.stamp.unix_ms);
-            let payees = debits.iter().filter(|it| is_in_period(it)).map(|it| it.record.to);
+            let is_in_period = |debit: &Debit| period.contains(&debit.unix_ms);
+            let payees = debits.iter().filter(|it| is_in_period(it)).map(|it| it.to);
             let batch_client = self.client.create_payroll_client(self.payer.id, &name);
             let claimed =
                 HashSet::from_iter(batch_client.find_claims(&Vec::from_iter(payees), true).await?);
-            debits.retain(|event| !(is_in_period(event) && claimed.contains(&event.record.to)));
+            debits.retain(|debit| !(is_in_period(debit) && claimed.contains(&debit.to)));
         }
         Ok(())
     }
@@ -156,7 +170,7 @@ impl Payroll {
     }
 
     /// Returns the payroll debits in `period` that may lack stored rows, and are not this file's.
-    async fn read_unrecorded_debits(&self, period: Range<u64>) -> Result<Vec<Event>, ClientError> {
+    async fn read_unrecorded_debits(&self, period: Range<u64>) -> Result<Vec<Debit>, ClientError> {
         let end_unix_ms = self.unrecorded_until_unix_ms.map_or(0, |last| last.saturating_add(1));
         let period = period.start..period.end.min(end_unix_ms);
         let mut debits = Vec::new();
@@ -164,16 +178,24 @@ impl Payroll {
             return Ok(debits);
         }
         let cursor = self.client.seek_statement(self.payer.id, period.start).await?;
+        let (mut own_ids, mut bytes) = (None, 0);
         let add_debit = |event: Event| {
+            let (Record { id, to, amount, .. }, unix_ms) = (event.record, event.stamp.unix_ms);
             let is_row = DetailedRecord::from(&event).is_payroll_debit()
                 && event.details.reference.is_none();
-            debits.extend((is_row && period.contains(&event.stamp.unix_ms)).then_some(event));
+            let list_own_ids = || HashSet::from_iter(self.entries.iter().map(|entry| entry.id));
+            if is_row
+                && period.contains(&unix_ms)
+                && !own_ids.get_or_insert_with(list_own_ids).contains(&id)
+            {
+                // Beyond the limit they are only counted, so that the next attempt has room for all.
+                bytes += DEBIT_BYTES;
+                let has_room = bytes <= self.memory.get_free_bytes();
+                debits.extend(has_room.then_some(Debit { to, amount, unix_ms }));
+            }
         };
         self.client.visit_debits(self.payer.id, cursor, period.end, add_debit).await?;
-        if !debits.is_empty() {
-            let own_ids = HashSet::from_iter(self.entries.iter().map(|entry| entry.id));
-            debits.retain(|event| !own_ids.contains(&event.record.id));
-        }
+        self.memory.charge_bytes(bytes)?;
         Ok(debits)
     }
 }

@@ -5,7 +5,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
 use bursa_client::{Client, Connection, Connector, DEFAULT_TIMEOUT, create_transfer_id};
-use bursa_payroll::{FileOptions, Overrides, PaymentOptions, Payroll, read_rows};
+use bursa_payroll::{
+    Draft, DraftError, DraftRow, FileOptions, MemoryLimit, Overrides, Payee, PaymentOptions,
+    Payroll, encode_page, read_rows,
+};
 use bursa_protocol::wire::{RequestFrame, ResponseFrame};
 use bursa_protocol::*;
 use futures::future::BoxFuture;
@@ -16,6 +19,8 @@ const DAY_MS: u64 = PAYROLL_REPEAT_INTERVAL_MS;
 
 /// The real time, which is also that of the last payment of the recorded batch.
 const NOW_UNIX_MS: u64 = 20_000 * DAY_MS;
+
+const SILENT_PAYEE: AccountId = 999_999;
 
 /// Has a completed batch `jan`, no row of a file and no external id. It starts no run.
 #[derive(Clone)]
@@ -30,6 +35,10 @@ struct MockShard {
     resolved_ids: Arc<Mutex<Vec<String>>>,
     /// The payer's statement.
     debits: Vec<Event>,
+    /// The only page of the draft of the batch.
+    draft_page: Option<DraftPage>,
+    /// The length of each lookup of transfers.
+    lookup_lengths: Arc<Mutex<Vec<usize>>>,
     /// Changes the answer to a listing of the batches.
     update_page: Arc<dyn Fn(&mut PayrollPage) + Send + Sync>,
 }
@@ -44,6 +53,8 @@ impl MockShard {
             silent_until: Instant::now(),
             resolved_ids: Arc::default(),
             debits: Vec::new(),
+            draft_page: None,
+            lookup_lengths: Arc::default(),
             update_page: Arc::new(|_| {}),
         }
     }
@@ -61,6 +72,7 @@ impl MockShard {
         };
         match operation {
             Operation::History(HistoryQuery::GetTransfers { ids, .. }) => {
+                self.lookup_lengths.lock().unwrap().push(ids.len());
                 Some(Response::TransferStatuses(vec![None; ids.len()]))
             }
             Operation::Ledger(LedgerOperation::ResolveExternalIds { external_ids }) => {
@@ -70,6 +82,15 @@ impl MockShard {
             Operation::Ledger(LedgerOperation::GetAccounts { accounts }) => Some(
                 Response::Accounts(accounts.into_iter().map(create_account).map(Some).collect()),
             ),
+            // It stands for a shard that is down.
+            Operation::Ledger(LedgerOperation::ResolveAccounts { accounts })
+                if accounts == [SILENT_PAYEE] =>
+            {
+                None
+            }
+            Operation::Ledger(LedgerOperation::ResolveAccounts { accounts }) => {
+                Some(Response::AccountStatuses(vec![None; accounts.len()]))
+            }
             Operation::Ledger(LedgerOperation::GetLimits { accounts }) => {
                 Some(Response::Limits(vec![None; accounts.len()]))
             }
@@ -108,10 +129,50 @@ impl MockShard {
                 RunAction::Start(_) => (Instant::now() >= self.silent_until)
                     .then_some(Response::Failed(RequestError::Shed { retry_after_ms: 100 })),
                 RunAction::StorePayments { .. } if !self.stores_payments => None,
-                _ => Some(Response::Payroll(PayrollResponse::Status(Box::default()))),
+                RunAction::ReadDraftPages { .. } => {
+                    let pages = vec![(0, self.draft_page.clone()?)];
+                    let response =
+                        PayrollResponse::DraftPages { version: 1, pages, next_index: None };
+                    Some(Response::Payroll(response))
+                }
+                _ => Some(Response::Payroll(PayrollResponse::Status(self.create_status().into()))),
             },
             _ => Some(Response::Blocks(Vec::new())),
         }
+    }
+
+    fn create_status(&self) -> PayrollStatus {
+        let draft = self.draft_page.as_ref().map(|&DraftPage { total, .. }| DraftSummary {
+            terms: DraftTerms {
+                row_count: total.row_count,
+                expected_total: total.amount as Amount,
+                ..Default::default()
+            },
+            stage: DraftStage::Open,
+            version: 1,
+            uploaded: total,
+            revision: 1,
+            change_revision: 1,
+            commit_revision: 0,
+        });
+        PayrollStatus { draft, ..Default::default() }
+    }
+
+    /// Returns a draft with `row_count` rows, whose calls may take `limit`.
+    fn create_draft(
+        mut self,
+        row_count: u64,
+        reference_bytes: usize,
+        limit: &MemoryLimit,
+    ) -> Draft {
+        let rows = (1..=row_count).map(|payee| DraftRow {
+            reference: format!("{:x<reference_bytes$}", format!("E{payee}-")).into(),
+            payee: Payee::Account(payee),
+            amount: 1,
+        });
+        self.draft_page = Some(encode_page(&Vec::from_iter(rows)).unwrap());
+        let client = Client::with_connector(create_map(), Arc::new(self));
+        Draft::new(&client, 0, "jan").with_memory_limit(limit.clone())
     }
 
     fn create_page(&self) -> PayrollPage {
@@ -264,4 +325,61 @@ async fn a_file_that_an_earlier_version_recorded_is_resumed_after_a_day() {
         });
         assert_eq!(refusals.await.len(), refusal_count, "{hex}");
     }
+}
+
+fn create_limit(row_count: u64) -> MemoryLimit {
+    MemoryLimit::new(MemoryLimit::get_commit_bytes(row_count, 64 * row_count + 4096))
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_references_are_charged_before_a_draft_is_checked() {
+    for (reference_bytes, is_exceeded) in [(16, false), (3000, true)] {
+        let (shard, limit) = (MockShard::new(), create_limit(1000));
+        let draft = shard.clone().create_draft(1000, reference_bytes, &limit);
+        let overrides = Overrides { allows_same_content: true, ..Overrides::default() };
+        draft.commit(overrides).await.unwrap_err();
+        assert_eq!(limit.get_required_bytes().is_some(), is_exceeded);
+        assert_eq!(shard.lookup_lengths.lock().unwrap().is_empty(), is_exceeded);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_for_later_ids_is_charged_before_it_starts() {
+    let update_page = Arc::new(|page: &mut PayrollPage| page.may_have_batchless_debits = true);
+    let (shard, limit) = (MockShard { update_page, ..MockShard::new() }, create_limit(8));
+    shard.clone().create_draft(8, 8, &limit).read_results(0, 8).await.unwrap_err();
+    assert_eq!(*shard.lookup_lengths.lock().unwrap(), [8]);
+
+    let limit = MemoryLimit::new(limit.get_required_bytes().unwrap());
+    let (results, _) = shard.create_draft(8, 8, &limit).read_results(0, 8).await.unwrap();
+    assert_eq!(results.len(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unrecorded_debits_are_charged_and_only_the_first_problems_are_described() {
+    let debits = (1..=1000).map(|index| create_debit(create_row_id(index), 5000, 7)).collect();
+    let update_page = Arc::new(|page: &mut PayrollPage| {
+        page.batches.clear();
+        page.unrecorded_until_unix_ms = Some(NOW_UNIX_MS);
+    });
+    let (shard, limit) = (MockShard { debits, update_page, ..MockShard::new() }, create_limit(300));
+    shard.clone().create_draft(300, 8, &limit).commit(Overrides::default()).await.unwrap_err();
+
+    let limit = MemoryLimit::new(limit.get_required_bytes().unwrap());
+    match shard.create_draft(300, 8, &limit).commit(Overrides::default()).await {
+        Err(DraftError::Problems { first_problems, problem_count: 300 }) => {
+            assert_eq!(first_problems.len(), 100);
+            assert_eq!(first_problems[99].message, "account 100 does not exist");
+        }
+        result => panic!("{result:?}"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_shard_delays_the_check_of_payees_by_under_half_of_the_timeout() {
+    let text = format!("reference,account,amount\na,{SILENT_PAYEE},1.00\n");
+    let (mut payroll, start) = (MockShard::new().load_payroll(&text).await, Instant::now());
+    assert_eq!(payroll.find_problems().await.unwrap(), []);
+    assert_eq!(payroll.get_unavailable_shards().len(), 1);
+    assert!(start.elapsed() < DEFAULT_TIMEOUT / 2, "{:?} of virtual time", start.elapsed());
 }

@@ -4,8 +4,12 @@ mod jobs;
 mod refusals;
 mod views;
 
+use std::sync::Arc;
+
+use axum::response::Response;
+use bursa_budget::ConnectionMemory;
 use bursa_client::{Timestamp, decode_list_cursor};
-use bursa_payroll::{BatchProgress, Draft, DraftRow, Overrides, Payee};
+use bursa_payroll::{BatchProgress, Draft, DraftError, DraftRow, Overrides, Payee, encode_page};
 use bursa_protocol::{
     BATCH_LENGTH_MAX, CANCEL_REVISION_VERSION, DRAFT_ROW_COUNT_MAX, DraftTerms,
     PAYROLL_NAME_BYTES_MAX, PAYROLL_PAGE_COUNT_MAX, parse_digits,
@@ -15,7 +19,7 @@ use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::jobs::run_job;
+use self::jobs::{JobKind, run_job};
 use self::refusals::{PayrollProblem, Refusal};
 use self::views::{PayrollView, RowPage};
 use super::DEFAULT_PAGE_LENGTH;
@@ -23,7 +27,7 @@ use super::transfers::validate_ordinary_account;
 use crate::account_input::{AccountField, AccountParameter};
 use crate::auth::{ReadAccess, TransferAccess};
 use crate::extract::{Json, Path, Query};
-use crate::json::{AmountInput, Batch, Object};
+use crate::json::{AmountInput, Batch, Object, create_json_response};
 use crate::schemas::{MinorUnits, OrdinaryAccount};
 use crate::{Gateway, Problem};
 
@@ -215,13 +219,15 @@ fn check_range(field: &str, subject: &str, value: u64, value_max: u64) -> Result
 }
 
 async fn create_exact_view(
+    memory: &Arc<ConnectionMemory>,
     batch: String,
     draft: Draft,
     mut progress: BatchProgress,
 ) -> PayrollResult {
     if progress.needs_recount {
-        let recount = async move || draft.recount_rows(progress).await;
-        progress = run_job(BATCH_LENGTH_MAX as u64, recount).await??;
+        let recount = async move |draft: Draft| draft.recount_rows(progress).await;
+        let row_count = BATCH_LENGTH_MAX as u64;
+        progress = run_job(memory, (JobKind::Read, row_count), draft, recount).await?;
     } else {
         progress = draft.check_counts(progress).await?;
     }
@@ -250,7 +256,7 @@ async fn open_payroll(
     };
     let draft = path.create_writable_draft(&access.client, revision).await?;
     let progress = draft.open(terms, replace).await?;
-    create_exact_view(path.batch, draft, progress).await
+    create_exact_view(&access.memory, path.batch, draft, progress).await
 }
 
 /// Upload a page of a payroll's rows
@@ -263,7 +269,7 @@ async fn upload_payroll_rows(
     access: TransferAccess,
     Path(PagePath { id, batch, page }): Path<PagePath>,
     Query(PageQuery { revision }): Query<PageQuery>,
-    Json(PayrollRows { rows }, _reservation): Json<PayrollRows>,
+    Json(PayrollRows { rows }, reservation): Json<PayrollRows>,
 ) -> PayrollResult {
     if page >= PAYROLL_PAGE_COUNT_MAX {
         let detail = format!("{page} is not below {PAYROLL_PAGE_COUNT_MAX}");
@@ -271,7 +277,7 @@ async fn upload_payroll_rows(
     }
     let path = PayrollPath { id, batch };
     let draft = path.create_writable_draft(&access.client, revision).await?;
-    let create_row = |(index, Object(row)): (usize, Object<NewPayrollRow>)| {
+    let create_row = move |(index, Object(row)): (usize, Object<NewPayrollRow>)| {
         let payee = Payee::from_fields(row.account.map(|it| it.0), row.external_id.map(Into::into));
         let payee = payee.ok_or_else(|| {
             Problem::invalid(
@@ -281,11 +287,16 @@ async fn upload_payroll_rows(
         })?;
         Ok(DraftRow { reference: row.reference.into(), payee, amount: row.amount.0 })
     };
-    let store_page = async move || {
+    let encode_rows = move || {
         let rows = rows.0.into_iter().enumerate().map(create_row);
-        Ok::<_, Refusal>(draft.store_page(page, &rows.collect::<Result<Vec<_>, Problem>>()?).await?)
+        let rows = rows.collect::<Result<Vec<_>, Problem>>()?;
+        Ok::<_, Refusal>((encode_page(&rows).map_err(DraftError::from)?, reservation))
     };
-    let progress = run_job(BATCH_LENGTH_MAX as u64, store_page).await??;
+    let (content, mut reservation) =
+        tokio::task::spawn_blocking(encode_rows).await.map_err(Problem::unavailable)??;
+    // Only the page and its copy in a frame wait for the shard.
+    reservation.resize(reservation.get_bytes().min(2 * content.rows.len()));
+    let progress = draft.store_page(page, content).await?;
     Ok(PayrollView::create_json(path.batch, progress))
 }
 
@@ -315,8 +326,8 @@ async fn commit_payroll(
     };
     let draft = path.create_writable_draft(&access.client, query.revision).await?;
     let row_count = draft.get_summary().await?.uploaded.row_count;
-    let commit = async move || draft.commit(overrides, row_count).await;
-    let progress = run_job(row_count, commit).await??;
+    let commit = async move |draft: Draft| draft.commit(overrides).await;
+    let progress = run_job(&access.memory, (JobKind::Commit, row_count), draft, commit).await?;
     Ok(PayrollView::create_json(path.batch, progress))
 }
 
@@ -327,7 +338,7 @@ async fn commit_payroll(
 async fn get_payroll(access: ReadAccess, Path(path): Path<PayrollPath>) -> PayrollResult {
     let draft = path.create_draft(&access.client)?;
     let progress = draft.get_progress().await?;
-    create_exact_view(path.batch, draft, progress).await
+    create_exact_view(&access.memory, path.batch, draft, progress).await
 }
 
 /// Get the results of a payroll's rows
@@ -341,7 +352,7 @@ async fn get_payroll_rows(
     access: ReadAccess,
     Path(path): Path<PayrollPath>,
     Query(RowQuery { cursor, limit }): Query<RowQuery>,
-) -> Result<axum::Json<RowPage>, Refusal> {
+) -> Result<Response, Refusal> {
     let list = format!("the rows of account {}'s payroll {:?}", path.id.0, path.batch);
     let position = match cursor.as_deref() {
         None | Some("") => 0,
@@ -354,13 +365,17 @@ async fn get_payroll_rows(
     let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
     check_range("limit", "the count", limit.into(), BATCH_LENGTH_MAX as u64)?;
     let draft = path.create_draft(&access.client)?;
+    let row_count = draft.get_progress().await?.uploaded.row_count.min(limit.into());
     let client = access.client.clone();
-    let read = async move || {
-        draft.read_results(position, limit as usize).await.map(|(results, next)| {
-            RowPage::new(results, next.map(|next| client.encode_list_cursor(&list, next)))
-        })
+    let read = async move |draft: Draft| {
+        let (results, next) = draft.read_results(position, limit as usize).await?;
+        let page = RowPage::new(results, next.map(|next| client.encode_list_cursor(&list, next)));
+        let mut json = serde_json::to_vec(&page).expect("writing to a Vec cannot fail");
+        json.shrink_to_fit();
+        Ok(json)
     };
-    Ok(axum::Json(run_job(limit.into(), read).await??))
+    let json = run_job(&access.memory, (JobKind::Read, row_count), draft, read).await?;
+    Ok(create_json_response(json))
 }
 
 /// Cancel a payroll
@@ -381,5 +396,5 @@ async fn cancel_payroll(
         _ => path.create_writable_draft(&access.client, revision).await?,
     };
     let progress = draft.cancel().await?;
-    create_exact_view(path.batch, draft, progress).await
+    create_exact_view(&access.memory, path.batch, draft, progress).await
 }

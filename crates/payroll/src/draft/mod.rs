@@ -9,17 +9,19 @@ use std::time::SystemTime;
 
 use bursa_client::{Client, ClientError, PayrollClient};
 use bursa_protocol::{
-    AccountId, DraftStage, DraftSummary, DraftTerms, PAYROLL_REPEAT_INTERVAL_MS, PayrollStatus,
-    RequestError, RowTotal, RunId, RunRefusal, RunStart, RunState, RunSummary,
+    AccountId, DraftPage, DraftStage, DraftSummary, DraftTerms, PAYROLL_REPEAT_INTERVAL_MS,
+    PayrollStatus, RequestError, RowTotal, RunId, RunRefusal, RunStart, RunState, RunSummary,
 };
 
-pub use self::pages::{DraftRow, InvalidRow};
-use self::pages::{decode_page, encode_page};
+use self::pages::decode_page;
+pub use self::pages::{DraftRow, InvalidRow, encode_page};
 pub use self::progress::{BatchProgress, BatchState};
 pub use self::results::DraftRowResult;
 use crate::file::find_duplicates;
+use crate::memory::get_text_bytes;
 use crate::payroll::get_unix_ms;
-use crate::{Overrides, Payroll, PayrollFile, Problem, Row};
+use crate::problem::LISTED_PROBLEMS_MAX;
+use crate::{MemoryLimit, Overrides, Payroll, PayrollFile, Problem, Row};
 
 /// A handle to one batch of one payer. Every call is safe to repeat.
 #[derive(Clone)]
@@ -28,6 +30,7 @@ pub struct Draft {
     batch_client: PayrollClient,
     payer: AccountId,
     revision: Option<u64>,
+    memory: MemoryLimit,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -47,8 +50,8 @@ pub enum DraftError {
     )]
     RowsUnavailable,
     /// The commit pays nobody. A problem's line counts the draft's rows from 1.
-    #[error("{}", .0[0])]
-    Problems(Vec<Problem>),
+    #[error("{}", first_problems[0])]
+    Problems { first_problems: Vec<Problem>, problem_count: usize },
 }
 
 impl DraftError {
@@ -57,7 +60,7 @@ impl DraftError {
         matches!(
             self,
             Self::Refused(_)
-                | Self::Problems(_)
+                | Self::Problems { .. }
                 | Self::Client(ClientError::Request(
                     RequestError::Invalid(_) | RequestError::DiskFull
                 ))
@@ -68,13 +71,24 @@ impl DraftError {
 impl Draft {
     pub fn new(client: &Client, payer: AccountId, batch_name: &str) -> Self {
         let batch_client = client.create_payroll_client(payer, batch_name);
-        Self { client: client.clone(), batch_client, payer, revision: None }
+        Self {
+            client: client.clone(),
+            batch_client,
+            payer,
+            revision: None,
+            memory: MemoryLimit::default(),
+        }
     }
 
     /// Makes each write, commit and cancel conditional on this [`BatchProgress::revision`], and not on
     /// the one at the start of the call.
     pub fn with_revision(self, revision: Option<u64>) -> Self {
         Self { revision, ..self }
+    }
+
+    /// A call that would exceed `memory` fails instead. See [`MemoryLimit::get_required_bytes`].
+    pub fn with_memory_limit(self, memory: MemoryLimit) -> Self {
+        Self { memory, ..self }
     }
 
     async fn resolve_revision(&self) -> Result<u64, ClientError> {
@@ -99,13 +113,13 @@ impl Draft {
         create_progress(self.batch_client.open_draft(terms, replaces_committed, revision).await??)
     }
 
-    /// Replaces the page `index` with up to [`bursa_protocol::BATCH_LENGTH_MAX`] rows.
+    /// Replaces the page `index` with one from [`encode_page`].
     pub async fn store_page(
         &self,
         index: u32,
-        rows: &[DraftRow],
+        page: DraftPage,
     ) -> Result<BatchProgress, DraftError> {
-        let (page, revision) = (encode_page(rows)?, self.resolve_revision().await?);
+        let revision = self.resolve_revision().await?;
         create_progress(self.batch_client.store_draft_page(index, page, revision).await??)
     }
 
@@ -125,13 +139,8 @@ impl Draft {
         })
     }
 
-    /// Checks the control totals and the guards, and starts the run that pays the pending rows. Fails
-    /// if the draft has over `row_count_max` rows, which bounds the memory that the call takes.
-    pub async fn commit(
-        &self,
-        overrides: Overrides,
-        row_count_max: u64,
-    ) -> Result<BatchProgress, DraftError> {
+    /// Checks the control totals and the guards, and starts the run that pays the pending rows.
+    pub async fn commit(&self, overrides: Overrides) -> Result<BatchProgress, DraftError> {
         let status = self.batch_client.get_status().await?;
         let draft = match status.draft.map(|draft| (draft, draft.stage)) {
             None => return Err(RunRefusal::NoDraft.into()),
@@ -162,9 +171,6 @@ impl Draft {
             return create_progress(status);
         }
         check_totals(draft.terms, draft.uploaded)?;
-        if draft.uploaded.row_count > row_count_max {
-            return Err(RunRefusal::DraftChanged.into());
-        }
         let get_run_id = |status: &PayrollStatus| status.run.as_ref().map(|run| run.start.id);
         let result = match self.check_rows(draft, get_run_id(&status), overrides).await {
             // A resend of a refused commit gets the problems again, but never pays.
@@ -198,9 +204,9 @@ impl Draft {
         previous_id: Option<RunId>,
         overrides: Overrides,
     ) -> Result<Payroll, DraftError> {
-        let rows = self.read_rows(draft).await?;
+        let (rows, memory) = self.read_rows(draft).await?;
         require_none(find_duplicates(&rows))?;
-        let mut payroll = self.load_payroll(rows).await?;
+        let mut payroll = self.load_payroll(rows, memory).await?;
         // Another run after that of a concurrent commit would replace its counts and its fees.
         let is_concurrent = |run: &RunSummary| {
             run.start.draft_version == Some(draft.version) && Some(run.start.id) != previous_id
@@ -212,7 +218,10 @@ impl Draft {
         let mut problems = payroll.find_refusals(overrides).await?;
         problems.extend(payroll.check_replay_age());
         if !overrides.allows_partial {
-            problems.extend(payroll.find_problems().await?);
+            // Appending to the empty list would copy one that can have a problem for each row.
+            let mut others = payroll.find_problems().await?;
+            others.splice(..0, problems);
+            problems = others;
         }
         require_none(problems).map(|()| payroll)
     }
@@ -232,14 +241,17 @@ impl Draft {
     }
 
     /// Sums the rows again, since the shard has only the totals that their pages declare.
-    async fn read_rows(&self, draft: DraftSummary) -> Result<Vec<Row>, DraftError> {
-        let (mut rows, mut total, mut next_index) = (Vec::new(), RowTotal::default(), Some(0));
+    async fn read_rows(&self, draft: DraftSummary) -> Result<(Vec<Row>, MemoryLimit), DraftError> {
+        let mut memory = self.memory.charge_rows(draft.uploaded.row_count)?;
+        let mut rows = Vec::with_capacity(draft.uploaded.row_count as usize);
+        let (mut total, mut next_index) = (RowTotal::default(), Some(0));
         while let Some(index) = next_index {
             let read = self.batch_client.read_draft_pages(index, u64::MAX).await??;
             if read.version != draft.version {
                 return Err(RunRefusal::DraftChanged.into());
             }
             for (_, page) in &read.pages {
+                memory = memory.charge_bytes(get_text_bytes(page.rows.len() as u64))?;
                 for row in decode_page(page)? {
                     total.add_row(row.amount);
                     rows.push(row.into_row(total.row_count));
@@ -247,15 +259,20 @@ impl Draft {
             }
             next_index = read.next_index;
         }
-        check_totals(draft.terms, total).map(|()| rows)
+        check_totals(draft.terms, total).map(|()| (rows, memory))
     }
 
-    async fn load_payroll(&self, rows: Vec<Row>) -> Result<Payroll, ClientError> {
+    async fn load_payroll(
+        &self,
+        rows: Vec<Row>,
+        memory: MemoryLimit,
+    ) -> Result<Payroll, ClientError> {
         let payer = self.client.get_account(self.payer).await?;
         let payer = payer.ok_or(RequestError::UnknownAccount(self.payer))?;
         let (name, file) =
             (self.batch_client.get_batch_name(), PayrollFile { rows, ..Default::default() });
-        Payroll::load(self.client.clone(), payer, name, file, SystemTime::now()).await
+        Payroll::load_within(self.client.clone(), payer, name, file, SystemTime::now(), memory)
+            .await
     }
 }
 
@@ -282,6 +299,14 @@ fn check_totals(
 }
 
 fn require_none(mut problems: Vec<Problem>) -> Result<(), DraftError> {
-    problems.sort_by_key(|problem| problem.line);
-    if problems.is_empty() { Ok(()) } else { Err(DraftError::Problems(problems)) }
+    // Sorting allocates even if they are in order.
+    if !problems.is_sorted_by_key(|problem| problem.line) {
+        problems.sort_by_key(|problem| problem.line);
+    }
+    let problem_count = problems.len();
+    let first_problems = problems[..problem_count.min(LISTED_PROBLEMS_MAX)].to_vec();
+    match problem_count {
+        0 => Ok(()),
+        _ => Err(DraftError::Problems { first_problems, problem_count }),
+    }
 }

@@ -13,6 +13,9 @@ use crate::{RowResult, RowState};
 /// A row's page times this, plus its offset in the page, is its cursor.
 const PAGE_STRIDE: u64 = BATCH_LENGTH_MAX as u64;
 
+/// A reference is returned as JSON, which takes up to six times its length, in a buffer that doubles.
+const RESULT_TEXT_FACTOR: u64 = 12;
+
 /// A row of a draft with its current result.
 #[derive(Clone, Debug)]
 pub struct DraftRowResult {
@@ -41,8 +44,11 @@ impl Draft {
             _ => return Err(DraftError::RowsUnavailable),
         };
         let (rows, next_cursor) = self.read_row_range(cursor, limit).await?;
+        let text_bytes: usize = rows.iter().map(|(_, row)| row.reference.len()).sum();
+        let memory = self.memory.charge_rows(rows.len() as u64)?;
+        let memory = memory.charge_bytes(text_bytes as u64 * RESULT_TEXT_FACTOR)?;
         let rows = rows.into_iter().map(|(line, row)| row.into_row(line)).collect();
-        let entries = self.load_payroll(rows).await?.entries;
+        let entries = self.load_payroll(rows, memory).await?.entries;
 
         let own_run = get_draft_run(&status);
         let has_ended = draft.stage != DraftStage::Open

@@ -10,8 +10,6 @@ use utoipa::ToSchema;
 use crate::Problem;
 use crate::problem::PROBLEM_MEDIA_TYPE;
 
-const LISTED_PROBLEMS_MAX: usize = 100;
-
 /// The guards' messages name the options of the command line. These are the API's.
 const OPTION_NAMES: [(&str, &str); 8] = [
     ("--allow-similar-name", "allow_similar_name=true"),
@@ -74,16 +72,18 @@ impl From<DraftError> for Refusal {
             DraftError::Refused(_) | DraftError::RowsUnavailable => {
                 create_conflict(error.to_string())
             }
-            DraftError::Problems(problems) => {
-                return Self::Commit(describe_problems(problems).into());
+            DraftError::Problems { first_problems, problem_count } => {
+                return Self::Commit(describe_problems(first_problems, problem_count).into());
             }
         })
     }
 }
 
-fn describe_problems(problems: Vec<bursa_payroll::Problem>) -> PayrollProblem {
-    let problem_count = problems.len();
-    let problems = Vec::from_iter(problems.into_iter().take(LISTED_PROBLEMS_MAX).map(|problem| {
+fn describe_problems(
+    problems: Vec<bursa_payroll::Problem>,
+    problem_count: usize,
+) -> PayrollProblem {
+    let problems = Vec::from_iter(problems.into_iter().map(|problem| {
         let rename_option = |text: String, (flag, name): &(&str, &str)| text.replace(flag, name);
         RowProblem {
             row: problem.line,

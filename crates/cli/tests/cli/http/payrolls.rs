@@ -1,5 +1,6 @@
 //! Payrolls over HTTP, and their guards against the command line.
 
+mod isolation;
 mod outcomes;
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};

@@ -9,13 +9,14 @@ use std::time::{Duration, SystemTime};
 
 use crate::support::fixtures::{launch_copy, unpack_fixture};
 use crate::support::{CommandOutput, TIMEOUT, TestCluster, TestDirectory, wait_until};
-use bursa_client::create_transfer_id;
+use bursa_client::{PayrollClient, create_transfer_id};
 use bursa_payroll::{FileOptions, Overrides, PaymentOptions, Payroll, read_rows};
 use bursa_protocol::{
     AccountId, Amount, LedgerOperation, NodeId, Operation, PAYROLL_CHUNK_BYTES_MAX, PayrollAction,
     PayrollRequest, ReplicaStatus, Role, Transfer, TransferId, Wait,
 };
 use bursa_server::{Tuning, find_free_base_port, get_node_directory, write_tuning};
+use futures::TryStreamExt;
 use ring::digest::{SHA256, digest};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
@@ -38,6 +39,10 @@ pub fn run_payroll(cluster: &TestCluster, action: &str, name: &str, rows: &str) 
     let mut command =
         cluster.directory.create_command(&format!("payroll {action} pay.csv --from 0 --batch"));
     command.arg(name).output().unwrap().into()
+}
+
+fn count_chunks(cluster: &TestCluster, batch_client: &PayrollClient) -> usize {
+    cluster.block_on(batch_client.stream_chunks(0).try_collect::<Vec<_>>()).unwrap().len()
 }
 
 pub fn get_balances<const N: usize>(cluster: &TestCluster) -> [Amount; N] {
@@ -388,7 +393,7 @@ fn a_refused_run_leaves_its_restored_rows_guarded() {
     });
     run_payroll(&cluster, "run", "jan", &format!("{JANUARY}E-9,98,7\n")).assert_code(1);
     let payroll_client = cluster.client.create_payroll_client(0, "jan-v2");
-    assert_eq!(cluster.block_on(payroll_client.read_chunks(0)).unwrap().len(), 1);
+    assert_eq!(count_chunks(&cluster, &payroll_client), 1);
     assert_repeat(&cluster, "jan-v2", &format!("{JANUARY}E-9,4,7\n"), 2, "batch \"jan\"");
 }
 

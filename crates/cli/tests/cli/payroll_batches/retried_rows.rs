@@ -157,7 +157,7 @@ fn an_interrupted_retry_is_compared_with_later_batches() {
 fn a_retry_does_not_store_the_unchanged_file_again() {
     let cluster = reject_january();
     let batch_client = cluster.client.create_payroll_client(0, "other");
-    let count_chunks = || cluster.block_on(batch_client.read_chunks(0)).unwrap().len();
+    let count_chunks = || count_chunks(&cluster, &batch_client);
     assert_eq!(count_chunks(), 1);
 
     run_payroll(&cluster, "run --retry-rejected", "jan", JANUARY).assert_code(0);
