@@ -24,6 +24,21 @@ unreachable node is left out, or a dead one would block uploads until its replic
 
 One budget for both kinds would be tighter, but drafts of empty accounts could then block holds.
 
+## Tokens
+
+Shares per payer do not bound a token that has many payers (EX12, EX13).
+
+| Option | Why not |
+|---|---|
+| Count in the leader's memory | After each failover the token could take its share again. |
+| A token gets half of the room | Most ledgers have one backend token, which would lose half of its capacity. |
+| Charge a payer's holds to its last token | A busy token would inherit the holds that another one has spread over its payers. |
+| Store the token of each page, chunk and record | A token that can write for a payer can fill that payer's own limit anyway. |
+| **Store each hold's token and each payer's, and have a token leave an eighth free** | Chosen. Drafts stop at a quarter, so that they can be committed. |
+
+A shard knows only its own state, so each node reports the tokens that have exhausted a share of its room. State from before cluster version 9
+has no token until its payer writes again. Several tokens together can still fill a shard, each with seven eighths of the rest.
+
 ## The snapshots
 
 Spooling an export to disk would keep a leader with a full disk from moving its replica. So the encoding is a rope in

@@ -196,7 +196,7 @@ impl Shard {
         // Every resent id is recent, so only a false positive is unresolved.
         let (first_event, _) = self.history.find_unresolved_ids(get_transfer_ids(&operation));
         let prefetched = PrefetchedIds { first_event, found: Vec::new() };
-        self.leader.submit_prefetched(0, operation, prefetched, &mut self.output);
+        self.leader.submit_prefetched(0, None, operation, prefetched, &mut self.output);
     }
 
     fn run_entry(

@@ -13,6 +13,7 @@ use bursa_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::TokenKey;
 use crate::closures::ClosureStep;
 use crate::heights::HeightUpdate;
 use crate::holds::rejected_captures::RejectedCapture;
@@ -59,6 +60,9 @@ pub struct Header {
     /// Those of the block after the entry's seal, if they differ. Also a section.
     #[serde(skip)]
     pub settings: Option<ShardSettings>,
+    /// Each token, with the number of consecutive new holds that it has created. Also a section.
+    #[serde(skip)]
+    pub hold_tokens: Vec<(Option<TokenKey>, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,6 +169,7 @@ enum EntrySection<'a> {
     HeightUpdates(Cow<'a, [(ShardId, HeightUpdate)]>),
     ClusterVersion(ClusterVersion),
     Settings(ShardSettings),
+    HoldTokens(Cow<'a, [(Option<TokenKey>, usize)]>),
 }
 
 pub fn encode_entry(
@@ -195,6 +200,9 @@ pub fn encode_entry(
             &EntrySection::HeightUpdates(Cow::Borrowed(&header.height_updates)),
             &mut output,
         );
+    }
+    if header.hold_tokens.iter().any(|(token, _)| token.is_some()) {
+        encode_value(&EntrySection::HoldTokens(Cow::Borrowed(&header.hold_tokens)), &mut output);
     }
     if let Some(settings) = header.settings {
         encode_value(&EntrySection::Settings(settings), &mut output);
@@ -230,6 +238,7 @@ pub fn decode_entry(mut input: &[u8]) -> Result<(Header, EncodedRecords<'_>), De
     while !input.is_empty() {
         match take_value(&mut input)? {
             EntrySection::HeightUpdates(updates) => header.height_updates = updates.into_owned(),
+            EntrySection::HoldTokens(tokens) => header.hold_tokens = tokens.into_owned(),
             EntrySection::Settings(settings) => header.settings = Some(settings),
             EntrySection::ClusterVersion(version) => header.cluster_version = Some(version),
             EntrySection::Details { transfers, receipts } => {

@@ -38,6 +38,7 @@ mod sparse_table;
 mod spending_limits;
 mod state_size;
 mod stream;
+mod token_quota;
 mod transactions;
 mod transfers;
 
@@ -56,3 +57,4 @@ pub use policy::{AllocationMode, CongestionPolicy, DestinationLoad, PairLoad, Wi
 pub use refunds::{Original, RefundRead, RefundSums, RefundTotals};
 pub use state_size::StateSize;
 pub use stream::{StreamPage, StreamRead};
+pub use token_quota::{ExhaustedQuotas, Quota, TokenKey, find_exhausted_quotas};

@@ -146,6 +146,14 @@ impl<'a> EncodedReceipts<'a> {
         })
     }
 
+    /// Returns the indexes of the receipts with `id`. It decodes only one column, into `buffer`.
+    pub fn find_id(&self, id: TransferId, buffer: &mut Vec<u64>) -> Vec<usize> {
+        let ([high, low, ..], (id_high, id_low)) = (&self.columns, id.as_u64_pair());
+        low.unpack(0..self.length, buffer);
+        let indexes = (0..self.length).filter(|&index| buffer[index] == id_low);
+        indexes.filter(|&index| high.get(index) == id_high).collect()
+    }
+
     /// Replaces the columns of `records` that a receipt has with the receipts at `indexes`.
     pub fn unpack(&self, indexes: Range<usize>, records: &mut RecordBatch) {
         let RecordBatch { id_high, id_low, from, to, amount, .. } = records;

@@ -92,6 +92,17 @@ mod tests {
         }
     }
 
+    proptest::proptest! {
+        #[test]
+        fn similar_names_share_a_key(names in proptest::array::uniform2("[01a-bıİß ·-]{0,4}")) {
+            let keys = names.each_ref().map(|name| {
+                BatchName { name, normalized_name: &normalize_batch_name(name) }.get_similarity_keys()
+            });
+            let has_same_key = keys[0][0] == keys[1][0] || keys[0][1] == keys[1][1];
+            proptest::prop_assert!(has_same_key || !are_similar_names(&names[0], &names[1]));
+        }
+    }
+
     #[test]
     fn names_with_the_same_upper_case_are_similar() {
         let pairs = [

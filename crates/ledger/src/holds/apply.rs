@@ -21,7 +21,8 @@ impl Ledger {
                 (unix_ms.saturating_add(lifetime_ms), height + lifetime_blocks + 1);
             let is_stored = self.get_cluster_version() >= Details::DIGEST_VERSION;
             let lifetime_ms = u32::try_from(lifetime_ms).ok().filter(|_| is_stored);
-            let hold = OpenHold { to, amount, expires_at_ms, expiry_height, lifetime_ms };
+            let hold =
+                OpenHold { to, amount, expires_at_ms, expiry_height, lifetime_ms, token: None };
             ensure!(self.holds.insert_hold(from, id, hold), "{record:?} repeats an open hold");
         } else {
             let hold = self.holds.remove_hold(from, id);

@@ -8,7 +8,6 @@ use hashbrown::HashMap;
 
 use super::rejected_captures::{RejectedCaptures, is_capture_rejected};
 use super::{HoldRecords, OpenHold};
-use crate::StateSize;
 use crate::accounts::PRELOAD_LENGTH;
 use crate::builder::{
     AppliedIds, Attempt, EntryBuilder, Funds, IdKey, PrefetchedId, PrefetchedIds, Role,
@@ -16,8 +15,10 @@ use crate::builder::{
 };
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::requests::Slot;
+use crate::token_quota::TokenTotals;
 use crate::transactions::replay::{ResendState, match_transaction};
 use crate::transfers::decide::{CancelResult, collect_records, create_cancel_record, decide_local};
+use crate::{ExhaustedQuotas, Quota, StateSize, TokenKey};
 
 /// Keeps a seal short when many holds are due at once.
 const ENTRY_EXPIRIES_MAX: usize = 1 << 17;
@@ -34,6 +35,7 @@ pub struct EntryHolds {
     pub rejected_captures: RejectedCaptures,
     /// How many more the fullest of the shard's nodes can take. `None` is no limit.
     pub node_free_count: Option<u64>,
+    pub node_exhausted_quotas: ExhaustedQuotas,
 }
 
 /// How many holds an entry creates.
@@ -41,6 +43,9 @@ pub struct EntryHolds {
 pub struct CreatedHolds {
     count: usize,
     by_payer: HashMap<AccountId, usize, foldhash::fast::RandomState>,
+    by_token: TokenTotals,
+    /// See [`crate::entry::Header::hold_tokens`].
+    pub token_runs: Vec<(Option<TokenKey>, usize)>,
 }
 
 /// Everything that precedes a decision on one id.
@@ -101,6 +106,18 @@ impl EntryHolds {
     #[inline]
     fn is_due(&self, hold: &OpenHold, height: u64) -> bool {
         hold.expires_at_ms <= self.unix_ms || (self.is_time_stalled && hold.expiry_height <= height)
+    }
+}
+
+impl CreatedHolds {
+    fn add_hold(&mut self, payer: AccountId, token: Option<TokenKey>) {
+        self.count += 1;
+        *self.by_payer.entry(payer).or_default() += 1;
+        self.by_token.add_amount(token, 1);
+        match self.token_runs.last_mut() {
+            Some((last_token, length)) if *last_token == token => *length += 1,
+            _ => self.token_runs.push((token, 1)),
+        }
     }
 }
 
@@ -385,7 +402,14 @@ fn combine_records(
             let Record { to, amount, sequence: expires_at_ms, .. } = record;
             let lifetime_ms = settled.details.request_digest.and_then(|it| it.try_into().ok());
             let expiry_height = u64::MAX;
-            state.open = Some(OpenHold { to, amount, expires_at_ms, expiry_height, lifetime_ms });
+            state.open = Some(OpenHold {
+                to,
+                amount,
+                expires_at_ms,
+                expiry_height,
+                lifetime_ms,
+                token: None,
+            });
         }
         state.add_record(settled);
     }
@@ -531,11 +555,11 @@ fn check_capture(
 pub fn reserve_funds(builder: &mut EntryBuilder, context: &TransferContext, funds: Funds) {
     let attempt = &context.attempt;
     let Hold { from, expires_in_ms, .. } = Hold::from_row(attempt.transfer);
-    if !can_create_hold(builder, from) {
+    let token = builder.requests.get_hold_token(attempt.slot);
+    if !can_create_hold(builder, from, token) {
         return builder.refuse(attempt, RetryReason::TooManyHolds, 0);
     }
-    builder.holds.created.count += 1;
-    *builder.holds.created.by_payer.entry(from).or_default() += 1;
+    builder.holds.created.add_hold(from, token);
     // An entry does not encode `sequence`, so only later decisions read the time there.
     let expires_at_ms = builder.holds.unix_ms.saturating_add(expires_in_ms);
     let state = HoldState::Held;
@@ -547,7 +571,7 @@ pub fn reserve_funds(builder: &mut EntryBuilder, context: &TransferContext, fund
 }
 
 /// Holds that end in unapplied entries still count, which only delays a new one.
-fn can_create_hold(builder: &EntryBuilder, payer: AccountId) -> bool {
+fn can_create_hold(builder: &EntryBuilder, payer: AccountId, token: Option<TokenKey>) -> bool {
     let entries = || builder.in_flight.get_created_holds().chain([&builder.holds.created]);
     let unapplied_count: usize = entries().map(|created| created.count).sum();
     let payer_count = builder.ledger.holds.get_total(payer).count;
@@ -556,6 +580,16 @@ fn can_create_hold(builder: &EntryBuilder, payer: AccountId) -> bool {
     let free_count = builder.holds.node_free_count.unwrap_or(u64::MAX);
     let node_count = StateSize::MAX.hold_count.saturating_sub(free_count) as usize;
     let shard_count = builder.ledger.holds.get_count().max(node_count) + unapplied_count;
+    let is_exhausted = |token| {
+        let applied_count = builder.ledger.holds.get_token_totals().get_total(token);
+        let count = applied_count + entries().map(|it| it.by_token.get_total(token)).sum::<u64>();
+        let free_count = StateSize::MAX.hold_count.saturating_sub(shard_count as u64);
+        Quota::Holds.is_exhausted(count, free_count)
+            || builder.holds.node_exhausted_quotas.contains(&(token, Quota::Holds))
+    };
+    if token.is_some_and(is_exhausted) {
+        return false;
+    }
     // A payer leaves as many free as it has, so the heaviest are refused first.
     let mut count_max =
         SHARD_HOLD_COUNT_MAX.saturating_sub(shard_count).min(ACCOUNT_HOLD_COUNT_MAX);

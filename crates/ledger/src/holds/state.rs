@@ -11,9 +11,10 @@ use bursa_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
 use crate::accounts::PRELOAD_LENGTH;
 use crate::dense_map::DenseMap;
+use crate::token_quota::TokenTotals;
+use crate::{Ledger, TokenKey};
 
 /// The payer, and the halves of the id.
 type HoldKey = (AccountId, (u64, u64));
@@ -27,6 +28,8 @@ pub struct Holds {
     open: DenseMap<HoldKey, OpenHold>,
     /// Derived from `open`.
     totals: DenseMap<AccountId, HoldTotal>,
+    /// Derived from `open`.
+    token_totals: TokenTotals,
     /// Derived from `open`. Shared, so that a clone for a snapshot need not copy them.
     indexes: Arc<HoldIndexes>,
     /// Of those in `open` that have one.
@@ -52,6 +55,9 @@ pub struct OpenHold {
     /// As requested. Absent before [`bursa_protocol::Details::DIGEST_VERSION`].
     #[serde(skip)]
     pub lifetime_ms: Option<u32>,
+    /// It has created the hold. Absent before [`TokenKey::FIRST_VERSION`].
+    #[serde(skip)]
+    pub token: Option<TokenKey>,
 }
 
 /// The open holds of one payer.
@@ -190,7 +196,31 @@ impl Holds {
         })
     }
 
-    /// Returns whether the id was free.
+    pub(crate) const fn get_token_totals(&self) -> &TokenTotals {
+        &self.token_totals
+    }
+
+    /// Gives each hold that `records` have just created the next of `tokens`, unless it has ended.
+    pub fn assign_tokens(
+        &mut self,
+        records: &RecordBatch,
+        tokens: &mut impl Iterator<Item = Option<TokenKey>>,
+    ) {
+        let is_creation = |&index: &usize| records.kind[index] == RecordKind::Hold(HoldState::Held);
+        for index in (0..records.get_length()).filter(is_creation) {
+            let key = (records.from[index], (records.id_high[index], records.id_low[index]));
+            self.set_token(key, tokens.next().flatten());
+        }
+    }
+
+    fn set_token(&mut self, key: HoldKey, token: Option<TokenKey>) {
+        if let Some(&hold) = token.and_then(|_| self.open.get(key)) {
+            self.open.get_or_insert(key, hold).token = token;
+            self.token_totals.add_amount(token, 1);
+        }
+    }
+
+    /// Returns whether the id was free. `hold` has no token yet.
     pub fn insert_hold(&mut self, from: AccountId, id: TransferId, hold: OpenHold) -> bool {
         let (total, count) =
             (self.totals.get_or_insert(from, HoldTotal::default()), self.open.as_slice().len());
@@ -205,6 +235,7 @@ impl Holds {
 
     pub fn remove_hold(&mut self, from: AccountId, id: TransferId) -> Option<OpenHold> {
         let hold = self.open.remove((from, id.as_u64_pair()))?;
+        self.token_totals.remove_amount(hold.token, 1);
         let indexes = Arc::make_mut(&mut self.indexes);
         indexes.payees.remove(&(id.as_u64_pair(), hold.to, from));
         indexes.payers.remove(&(from, id.as_u64_pair()));
@@ -261,6 +292,27 @@ impl Holds {
         for index in 0..self.get_count() {
             let (key, hold) = self.open.as_slice()[index];
             self.open.get_or_insert(key, hold).lifetime_ms = take_value(input)?;
+        }
+        Ok(())
+    }
+
+    /// Writes the tokens, and then for each hold the index of its own.
+    pub fn encode_tokens(&self, output: &mut Vec<u8>) {
+        let tokens = Vec::from_iter(self.token_totals.iter().map(|(token, _)| token));
+        encode_value(&tokens, output);
+        for (_, hold) in self.open.as_slice() {
+            encode_value(&hold.token.and_then(|token| tokens.binary_search(&token).ok()), output);
+        }
+    }
+
+    /// Follows [`Self::decode`].
+    pub fn decode_tokens(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
+        let tokens: Vec<TokenKey> = take_value(input)?;
+        for hold_index in 0..self.get_count() {
+            let Some(index): Option<usize> = take_value(input)? else { continue };
+            let create_error = || DecodeError(format!("token {index} of {}", tokens.len()));
+            let token = *tokens.get(index).ok_or_else(create_error)?;
+            self.set_token(self.open.as_slice()[hold_index].0, Some(token));
         }
         Ok(())
     }

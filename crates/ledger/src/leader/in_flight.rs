@@ -6,6 +6,7 @@ use super::RequestId;
 use super::operations::Query;
 use super::receiver::Reply;
 use super::sender::Sender;
+use crate::TokenKey;
 use crate::closures::decide::ClosureCoordinator;
 use crate::early_credits::EarlyCredits;
 use crate::entry::{Header, PairUpdate};
@@ -30,6 +31,7 @@ pub struct InFlightEntry {
 #[derive(Clone, Debug)]
 pub struct PendingQuery {
     pub request: RequestId,
+    pub token: Option<TokenKey>,
     pub query: Query,
     /// It stops waiting for another shard at this height.
     pub deadline_height: u64,

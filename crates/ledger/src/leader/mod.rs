@@ -57,7 +57,7 @@ use crate::refunds::decide::decide_waiting_refunds;
 use crate::refunds::{RefundRead, RefundTotals, Refunds, Subject, WAITING_REFUNDS_MAX};
 use crate::stream::{Side, StreamPage, StreamRead};
 use crate::transfers::decide::decide_request;
-use crate::{StateSize, debts, payroll};
+use crate::{ExhaustedQuotas, StateSize, TokenKey, debts, payroll};
 
 /// The most operations other than transfers in the request queue, weighted by their size.
 const OPERATION_WEIGHT_MAX: usize = 1 << 16;
@@ -74,6 +74,7 @@ pub struct Leader {
     options: LeaderOptions,
     is_disk_full: bool,
     node_free_state: StateSize,
+    node_exhausted_quotas: ExhaustedQuotas,
     /// The next entry is a barrier if this is above the ledger's version.
     cluster_version: ClusterVersion,
     assets: AnnouncedAssets,
@@ -142,6 +143,7 @@ impl Leader {
             options,
             is_disk_full: false,
             node_free_state: StateSize::MAX,
+            node_exhausted_quotas: ExhaustedQuotas::new(),
             cluster_version: ledger.get_cluster_version(),
             assets: AnnouncedAssets::default(),
             settings: ledger.settings.target,
@@ -168,18 +170,20 @@ impl Leader {
 
     /// Like [`Self::submit_prefetched`], for an [`IdIndex`] that has the whole history.
     pub fn submit(&mut self, request: RequestId, operation: LedgerOperation, output: &mut Output) {
-        self.submit_prefetched(request, operation, PrefetchedIds::default(), output);
+        self.submit_prefetched(request, None, operation, PrefetchedIds::default(), output);
     }
 
-    /// Queues `operation` for the next entry. An invalid or excess one is answered at once.
+    /// Queues `operation` for the next entry. An invalid or excess one is answered at once. The state
+    /// that it creates is charged to `token`.
     pub fn submit_prefetched(
         &mut self,
         request: RequestId,
+        token: Option<TokenKey>,
         operation: LedgerOperation,
         prefetched: PrefetchedIds,
         output: &mut Output,
     ) {
-        if let Err(error) = self.enqueue(request, operation, prefetched) {
+        if let Err(error) = self.enqueue(request, token, operation, prefetched) {
             output.responses.push((request, Response::Failed(error)));
         }
     }
@@ -187,6 +191,7 @@ impl Leader {
     fn enqueue(
         &mut self,
         request: RequestId,
+        token: Option<TokenKey>,
         operation: LedgerOperation,
         prefetched: PrefetchedIds,
     ) -> Result<(), RequestError> {
@@ -197,7 +202,7 @@ impl Leader {
             transfer_count: self.options.queued_transfers_max,
             operation_weight: OPERATION_WEIGHT_MAX,
         };
-        self.request_queue.push_request(request, operation, prefetched, weight, limits)
+        self.request_queue.push_request(request, token, operation, prefetched, weight, limits)
     }
 
     /// Returns the first event that the [`IdIndex`] may still be asked to search.
@@ -349,6 +354,11 @@ impl Leader {
     /// The shard refuses new holds and payroll data beyond `size`, which its fullest node has free.
     pub fn set_node_free_state(&mut self, size: StateSize) {
         self.node_free_state = size;
+    }
+
+    /// The shard refuses the tokens that have exhausted `quotas` on one of its nodes.
+    pub fn set_node_exhausted_quotas(&mut self, quotas: ExhaustedQuotas) {
+        self.node_exhausted_quotas = quotas;
     }
 
     /// Has the next entry activate `version`, which the cluster must have committed.
@@ -533,15 +543,20 @@ impl Leader {
     ) -> Vec<PendingQuery> {
         let RequestQueue { batches, operations, .. } = self.request_queue.take_prefix(usize::MAX);
         let mut refused: Vec<_> = batches.into_iter().map(|batch| batch.id).collect();
-        for (request, operation, prefetched) in operations {
+        for (request, token, operation, prefetched) in operations {
             if is_reconciling && matches!(operation, LedgerOperation::ResumePair { .. }) {
-                self.request_queue.operations.push((request, operation, prefetched));
+                self.request_queue.operations.push((request, token, operation, prefetched));
             } else {
                 refused.push(request);
             }
         }
         let query = Query::Fail(error.clone());
-        let refuse = |request| PendingQuery { request, query: query.clone(), deadline_height: 0 };
+        let refuse = |request| PendingQuery {
+            request,
+            token: None,
+            query: query.clone(),
+            deadline_height: 0,
+        };
         refused.into_iter().map(refuse).collect()
     }
 
@@ -562,10 +577,12 @@ impl Leader {
         let mut request_queue = self.request_queue.take_prefix(transfer_count);
         let peer_deadline = ledger.get_height() + ledger.limits.wait_timeout_blocks + 1;
         let credit_deadline = peer_deadline + ledger.limits.delay_bound_blocks;
+        let stores_tokens = ledger.get_cluster_version() >= TokenKey::FIRST_VERSION;
         let serials: Vec<u64> = (request_queue.batches.iter_mut())
             .map(
                 |TransferRequest {
                      id,
+                     token,
                      transfers,
                      details,
                      wait,
@@ -591,7 +608,11 @@ impl Leader {
                         self.requests.set_bounds(serial, bounds);
                     }
                     if let Some(action) = *hold_action {
-                        self.requests.set_hold_action(serial, action);
+                        self.requests.set_hold_action(
+                            serial,
+                            action,
+                            token.filter(|_| stores_tokens),
+                        );
                     }
                     serial
                 },
@@ -619,6 +640,8 @@ impl Leader {
         builder.holds = EntryHolds::new(header.unix_ms, now, spare_count);
         builder.holds.node_free_count = Some(self.node_free_state.hold_count);
         builder.claims.reserved.node_free_bytes = Some(self.node_free_state.payroll_bytes);
+        builder.holds.node_exhausted_quotas.clone_from(&self.node_exhausted_quotas);
+        builder.claims.reserved.node_exhausted_quotas.clone_from(&self.node_exhausted_quotas);
         if header.seal.is_some() {
             expire_holds(&mut builder);
             // A full disk refuses new closures, which bounds what sweeps take of its reserve.
@@ -639,11 +662,19 @@ impl Leader {
             closing: Default::default(),
             freeze_requests: Default::default(),
         };
-        for (request, operation, prefetched) in request_queue.operations {
-            let query = planner.plan(operation, &prefetched);
-            queries.push(PendingQuery { request, query, deadline_height: peer_deadline });
+        for (request, token, operation, prefetched) in request_queue.operations {
+            let reserved = &mut planner.builder.claims.reserved;
+            reserved.token = token.filter(|_| stores_tokens);
+            let query = match &operation {
+                LedgerOperation::Payroll(it) if payroll::decide::must_defer(reserved, it) => {
+                    Query::Deferred(operation)
+                }
+                _ => planner.plan(operation, &prefetched),
+            };
+            queries.push(PendingQuery { request, token, query, deadline_height: peer_deadline });
         }
         self.sender.finish_entry(&mut builder, header);
+        header.hold_tokens = std::mem::take(&mut builder.holds.created.token_runs);
         std::mem::take(&mut builder.claims).prepend_updates(&mut header.account_updates);
         let updates = &mut header.account_updates;
         let rejected_captures = std::mem::take(&mut builder.holds.rejected_captures);
@@ -682,7 +713,8 @@ impl Leader {
         let mut waiting_counts = BTreeMap::<_, usize>::new();
         for query in std::mem::take(&mut self.queries).into_iter().chain(added) {
             if let Some(operation) = query.query.get_resubmission(ledger, &self.sender) {
-                self.submit(query.request, operation, output);
+                let prefetched = PrefetchedIds::default();
+                self.submit_prefetched(query.request, query.token, operation, prefetched, output);
             } else if let Some(response) = query.answer(
                 ledger,
                 &self.sender,

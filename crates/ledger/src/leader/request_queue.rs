@@ -10,6 +10,7 @@ use bursa_protocol::{
 };
 
 use super::RequestId;
+use crate::TokenKey;
 use crate::builder::PrefetchedIds;
 use crate::payroll::claims::BatchTag;
 
@@ -17,13 +18,14 @@ use crate::payroll::claims::BatchTag;
 pub struct RequestQueue {
     pub batches: VecDeque<TransferRequest>,
     pub transfer_count: usize,
-    pub operations: Vec<(RequestId, LedgerOperation, PrefetchedIds)>,
+    pub operations: Vec<(RequestId, Option<TokenKey>, LedgerOperation, PrefetchedIds)>,
     operation_weight: usize,
 }
 
 #[derive(Clone, Debug)]
 pub struct TransferRequest {
     pub id: RequestId,
+    pub token: Option<TokenKey>,
     pub transfers: Vec<Transfer>,
     /// Empty, or one per transfer.
     pub details: Vec<TransferDetails>,
@@ -53,6 +55,7 @@ impl RequestQueue {
     pub fn push_request(
         &mut self,
         id: RequestId,
+        token: Option<TokenKey>,
         operation: LedgerOperation,
         prefetched: PrefetchedIds,
         weight: usize,
@@ -112,13 +115,14 @@ impl RequestQueue {
             }
             operation => {
                 reserve(&mut self.operation_weight, limits.operation_weight)?;
-                self.operations.push((id, operation, prefetched));
+                self.operations.push((id, token, operation, prefetched));
                 return Ok(());
             }
         };
         reserve(&mut self.transfer_count, limits.transfer_count)?;
         self.batches.push_back(TransferRequest {
             id,
+            token,
             transfers,
             details,
             weight,

@@ -9,6 +9,7 @@ use bursa_protocol::{
 };
 
 use super::RequestId;
+use crate::TokenKey;
 use crate::early_credits::{CreditState, EarlyCredits};
 use crate::ledger::Ledger;
 use crate::pair::{push_with_prefetch, trim_capacity};
@@ -41,8 +42,8 @@ pub struct OpenRequests {
     /// Of the resends with undecided rows, by serial.
     bounds: BTreeMap<u64, Vec<RowBounds>>,
     transaction_watchers: TransactionWatchers,
-    /// The open requests whose rows are of holds, by serial.
-    hold_actions: BTreeMap<u64, HoldAction>,
+    /// The open requests whose rows are of holds, by serial, each with its token.
+    hold_actions: BTreeMap<u64, (HoldAction, Option<TokenKey>)>,
     pub early_credits: EarlyCredits,
     /// The `Saved` results of resends whose credit is uncertain. Each is watched, and not reported.
     withheld_results: BTreeMap<Slot, TransferResult>,
@@ -221,8 +222,12 @@ impl OpenRequests {
         request.map(|request| std::mem::take(&mut request.updates.results)).unwrap_or_default()
     }
 
-    pub fn set_hold_action(&mut self, serial: u64, action: HoldAction) {
-        self.hold_actions.insert(serial, action);
+    pub fn set_hold_action(&mut self, serial: u64, action: HoldAction, token: Option<TokenKey>) {
+        self.hold_actions.insert(serial, (action, token));
+    }
+
+    pub fn get_hold_token(&self, slot: Slot) -> Option<TokenKey> {
+        self.hold_actions.get(&slot.get_serial())?.1
     }
 
     /// Returns the action of the first of `slots`, and how many slots in a row have it.
@@ -233,7 +238,8 @@ impl OpenRequests {
         if self.hold_actions.is_empty() {
             return (None, slots.len());
         }
-        let mut actions = slots.map(|slot| self.hold_actions.get(&slot.get_serial()).copied());
+        let mut actions =
+            slots.map(|slot| self.hold_actions.get(&slot.get_serial()).map(|it| it.0));
         let first = actions.next().flatten();
         (first, 1 + actions.take_while(|&action| action == first).count())
     }

@@ -4,6 +4,7 @@
 mod tests;
 
 use std::cell::Cell;
+use std::iter;
 use std::ops::Range;
 
 use bursa_protocol::*;
@@ -71,9 +72,15 @@ impl Ledger {
         }
         let mut records = RECORD_BUFFER.take();
         let mut debit_counts = PayrollBatches::count_batch_debits(&header.account_updates);
+        let hold_tokens = header.hold_tokens.iter();
+        let mut hold_tokens =
+            hold_tokens.flat_map(|&(token, length)| iter::repeat_n(token, length));
         for indexes in split_into_batches(encoded.transfers.length) {
             encoded.unpack_transfers(indexes, &mut records);
             self.apply_transfers(&mut records)?;
+            if !header.hold_tokens.is_empty() {
+                self.holds.assign_tokens(&records, &mut hold_tokens);
+            }
             self.count_limited_payments(&records);
             PayrollBatches::track_debits(
                 &mut self.payroll,

@@ -49,6 +49,8 @@ enum SnapshotSection {
     PausedClosures,
     LateCredits,
     RestoredTransactions,
+    HoldTokens,
+    PayerTokens,
 }
 
 impl SnapshotSection {
@@ -74,6 +76,8 @@ impl SnapshotSection {
         Self::PausedClosures,
         Self::LateCredits,
         Self::RestoredTransactions,
+        Self::HoldTokens,
+        Self::PayerTokens,
     ];
 
     /// Returns the first cluster version whose snapshots have the section.
@@ -96,6 +100,7 @@ impl SnapshotSection {
             Self::RestoredTransactions => RestoredTransactions::FIRST_VERSION,
             Self::HoldLifetimes => bursa_protocol::Details::DIGEST_VERSION,
             Self::RejectedCaptures => RejectedCaptures::FIRST_VERSION,
+            Self::HoldTokens | Self::PayerTokens => crate::TokenKey::FIRST_VERSION,
             Self::HoldMemos => ClusterVersion(8),
             Self::PayrollRuns => ClusterVersion(8),
             Self::PayrollTokens => bursa_protocol::RUN_TOKEN_VERSION,
@@ -204,6 +209,10 @@ impl Ledger {
             SnapshotSection::PayrollTokens => {
                 encode_value(&self.payroll.runs.token_digests, output)
             }
+            SnapshotSection::PayerTokens => {
+                encode_value(self.payroll.get_usage().get_tokens(), output)
+            }
+            SnapshotSection::HoldTokens => self.holds.encode_tokens(output),
             SnapshotSection::Assets => self.encode_assets(output),
             SnapshotSection::SpendingLimits => encode_value(&self.spending_limits, output),
             SnapshotSection::Holds => self.holds.encode(builder),
@@ -249,6 +258,10 @@ impl Ledger {
             SnapshotSection::PayrollTokens => {
                 Arc::make_mut(&mut self.payroll).runs.token_digests = take_value(input)?
             }
+            SnapshotSection::PayerTokens => {
+                Arc::make_mut(&mut self.payroll).decode_payer_tokens(input)?
+            }
+            SnapshotSection::HoldTokens => self.holds.decode_tokens(input)?,
             SnapshotSection::Assets => self.decode_assets(input)?,
             SnapshotSection::SpendingLimits => self.spending_limits = take_value(input)?,
             SnapshotSection::Holds => self.holds = Holds::decode(input)?,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::runs::RunUpdate;
 use super::{BatchKey, BatchRecord, Cutoffs, PayeeSet, PayrollBatches};
+use crate::TokenKey;
 use crate::entry::AccountUpdate;
 use crate::ledger::Ledger;
 use crate::ledger::apply::{self, create_violation, ensure};
@@ -49,6 +50,8 @@ pub enum BatchUpdate {
         recovery_count: u32,
     },
     Run(RunUpdate),
+    /// Charges the memory of the payer of the batch's key to a token. Needs [`TokenKey::FIRST_VERSION`].
+    SetPayerToken(TokenKey),
 }
 
 /// The debits of one batch in one entry.
@@ -163,6 +166,10 @@ impl PayrollBatches {
                 }
                 Ok(())
             }
+            BatchUpdate::SetPayerToken(token) => {
+                self.usage.set_token(key.0, *token);
+                Ok(())
+            }
             BatchUpdate::Release { recovery_count } => {
                 self.released_recovery_count = *recovery_count;
                 Ok(())
@@ -200,6 +207,7 @@ impl PayrollBatches {
             | BatchUpdate::AddRestoredDebits { .. }
             | BatchUpdate::AddResentDebits { .. }
             | BatchUpdate::Release { .. }
+            | BatchUpdate::SetPayerToken(_)
             | BatchUpdate::Run(_) => {}
             BatchUpdate::ClaimRestoredDebits { debits } => {
                 let Some(restored) = self.restored_debits.get_mut(&key.0) else { return Ok(()) };

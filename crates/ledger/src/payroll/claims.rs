@@ -205,7 +205,10 @@ impl EntryClaims {
         let resends = self.resent_debits.into_iter().map(|(payer, debits)| {
             ((payer, String::new()), BatchUpdate::AddResentDebits { debits })
         });
+        let tokens = self.reserved.get_new_tokens().iter();
+        let tokens = tokens
+            .map(|(&payer, &token)| ((payer, String::new()), BatchUpdate::SetPayerToken(token)));
         let create_update = |(key, update)| AccountUpdate::PayrollBatch(key, Box::new(update));
-        updates.splice(..0, payments.chain(resends).map(create_update));
+        updates.splice(..0, payments.chain(resends).chain(tokens).map(create_update));
     }
 }

@@ -1,11 +1,15 @@
 //! Decides the requests about payroll batches, other than their payments.
 
+use std::cell::Cell;
+
 use bursa_protocol::*;
 
+use crate::Quota;
 use crate::entry::{AccountUpdate, Header};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::operations::check_range;
 use crate::ledger::Ledger;
+use crate::payroll::state::NameFingerprint;
 use crate::payroll::{
     BatchKey, BatchRecord, BatchUpdate, Cutoffs, MemoryReservation, PayeeSet, get_chunk_bytes,
 };
@@ -18,6 +22,14 @@ const BATCH_CLAIM_BYTES_MAX: u64 = 16 << 20;
 
 /// A write puts its batch's name into the entry. This many bytes of it weigh as much as a transfer.
 const NAME_BYTES_PER_WEIGHT: usize = 32;
+
+/// The most names that one review compares in full. More can differ from its own only in zeros and
+/// punctuation, and the next such one counts as similar.
+const COMPARED_NAMES_MAX: usize = 256;
+
+/// An entry plans no further request that scans its payer's batches after this much work. A unit is
+/// one visited record, or one byte of a name that is compared or copied.
+const ENTRY_SCAN_WORK_MAX: u64 = 1 << 16;
 
 /// Returns the request's weight against the request queue limits. The caller checks the payer's shard.
 pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
@@ -57,6 +69,13 @@ pub fn validate_request(request: &PayrollRequest) -> Result<usize, String> {
     Ok(weight.max(request.batch_name.len() / NAME_BYTES_PER_WEIGHT))
 }
 
+/// Whether `request` must wait for the next entry, so that no history can make one entry slow.
+pub fn must_defer(reserved: &MemoryReservation, request: &PayrollRequest) -> bool {
+    use PayrollAction::*;
+    matches!(request.action, List { .. } | Check { .. } | Open { .. } | ReadChunks { .. })
+        && reserved.scan_work >= ENTRY_SCAN_WORK_MAX
+}
+
 /// Adds the request's write to `header`, and returns the answer to send once that is applied.
 /// Reads see the state before the entry.
 pub fn plan_request(
@@ -74,15 +93,17 @@ pub fn plan_request(
     let (batches, key) = (&ledger.payroll, (request.payer, request.batch_name));
     let is_open = batches.get_claims(&key).is_some();
     let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
-    let reserve_bytes =
-        |reserved: &mut MemoryReservation, bytes| reserve_memory(ledger, reserved, key.0, bytes);
+    let reserve_bytes = |reserved: &mut MemoryReservation, bytes| {
+        reserve_memory(ledger, reserved, key.0, (Quota::Payroll, bytes))
+    };
     let updates = match request.action {
         PayrollAction::Pay { .. } | PayrollAction::Resend { .. } => {
             unreachable!("payments go with the transfers")
         }
         PayrollAction::List { limit } => {
             let records = batches.get_records(key.0, &key.1).take(limit as usize);
-            let times = batches.get_records(key.0, "").map(|record| record.batch.recorded_unix_ms);
+            let all_records = batches.get_records(key.0, "").inspect(|_| reserved.scan_work += 1);
+            let times = all_records.map(|record| record.batch.recorded_unix_ms);
             let record = batches.get_record(&key);
             return Ok(PayrollResponse::Page(PayrollPage {
                 batches: records.map(|record| record.batch.clone()).collect(),
@@ -112,16 +133,18 @@ pub fn plan_request(
             return Ok(PayrollResponse::RestoredDebits(debits));
         }
         PayrollAction::ReadChunks { compared_revision, first_key } => {
-            let is_selected = |other: &BatchKey| {
-                let record = batches.get_record(other);
-                *other != key && record.is_some_and(|record| record.is_recent(cutoff_unix_ms))
+            let work = Cell::from_mut(&mut reserved.scan_work);
+            let is_selected = |other: &BatchKey, revision| {
+                work.update(|work| work + other.1.len() as u64);
+                revision > compared_revision
+                    && *other != key
+                    && batches.get_record(other).is_some_and(|it| it.is_recent(cutoff_unix_ms))
             };
-            let (chunks, next_key) =
-                batches.get_rows().read_chunks(key.0, compared_revision, first_key, is_selected);
+            let (chunks, next_key) = batches.get_rows().read_chunks(key.0, first_key, is_selected);
             return Ok(PayrollResponse::Chunks { chunks, next_key });
         }
         PayrollAction::Check { opening, is_retry } => {
-            let review = review_opening(ledger, header, &key, &opening, is_retry);
+            let review = review_opening(ledger, header, reserved, &key, &opening, is_retry);
             return Ok(PayrollResponse::Review(review.into()));
         }
         PayrollAction::CheckMemory { digest, chunk_count, row_bytes } => {
@@ -147,7 +170,7 @@ pub fn plan_request(
             compared_revision,
             batch_version,
         } => {
-            let review = review_opening(ledger, header, &key, &opening, is_retry);
+            let review = review_opening(ledger, header, reserved, &key, &opening, is_retry);
             if review.replaced_version.is_some_and(|version| version != batch_version)
                 || review.similar_batch.is_some()
                 || review.identical_batch.is_some()
@@ -210,16 +233,19 @@ pub fn plan_request(
     Ok(PayrollResponse::Done)
 }
 
-/// Adds `bytes` to the `reserved` memory of the entry, unless that exceeds the limit of `payer`.
+/// Adds `bytes` to the `reserved` memory of the entry, unless that exceeds the limit of `payer` or
+/// the `quota` of the request's token.
 pub(super) fn reserve_memory(
     ledger: &Ledger,
     reserved: &mut MemoryReservation,
     payer: AccountId,
-    bytes: u64,
+    (quota, bytes): (Quota, u64),
 ) -> Result<(), String> {
     let balance = ledger.get_account(payer).map(|account| account.balance);
     let balance = balance.ok_or_else(|| format!("the payer, account {payer}, does not exist"))?;
-    ledger.payroll.get_usage().reserve_bytes(reserved, payer, balance, bytes)
+    let usage = ledger.payroll.get_usage();
+    usage.check_token_quota(reserved, payer, quota, bytes)?;
+    usage.reserve_bytes(reserved, payer, balance, bytes)
 }
 
 /// Must follow the entry's other payroll updates, which rely on the claims.
@@ -253,17 +279,21 @@ pub(super) fn get_cutoffs(ledger: &Ledger, header: &Header) -> Cutoffs {
 fn review_opening(
     ledger: &Ledger,
     header: &Header,
+    reserved: &mut MemoryReservation,
     key: &BatchKey,
     opening: &PayrollOpening,
     is_retry: bool,
 ) -> PayrollReview {
     let (&(payer, ref name), unix_ms, rows) = (key, header.unix_ms, ledger.payroll.get_rows());
+    let work = Cell::from_mut(&mut reserved.scan_work);
+    let add_work = |count: usize| work.update(|work| work + count as u64);
     let (mut opened, mut revision) = (Vec::new(), rows.get_revision(payer));
     let mut current = ledger.payroll.get_record(key).cloned();
     for update in &header.account_updates {
         match update {
             AccountUpdate::PayrollBatch(key, update) if key.0 == payer => match &**update {
                 BatchUpdate::Open(opening) => {
+                    add_work(key.1.len() + opening.normalized_name.len());
                     opened.push_mut(BatchRecord::new(&key.1, unix_ms)).open(opening, unix_ms);
                     if key.1 == *name {
                         let create_record = || BatchRecord::new(name, unix_ms);
@@ -279,9 +309,10 @@ fn review_opening(
             _ => {}
         }
     }
-    let get_records = || ledger.payroll.get_records(payer, "").chain(&opened);
-    let own_records = Vec::from_iter(get_records().filter(|record| record.batch.name == *name));
-    let get_others = || get_records().filter(|record| record.batch.name != *name);
+    let own_opened = opened.iter().filter(|record| record.batch.name == *name);
+    let own_records = Vec::from_iter(ledger.payroll.get_record(key).into_iter().chain(own_opened));
+    let get_records =
+        || ledger.payroll.get_records(payer, "").chain(&opened).inspect(|_| add_work(1));
 
     let cutoff_unix_ms = get_cutoffs(ledger, header).rows_unix_ms;
 
@@ -296,14 +327,26 @@ fn review_opening(
     });
     let needs_comparison =
         !opening.allows_same_content && opening.has_pending_rows && (is_retry || !is_resumed);
-    let is_identical = |other: &BatchRecord| {
-        let lacks_rows = |&digest| !rows.has_file(&(payer, other.batch.name.clone()), digest);
+    let is_identical = |other: &&BatchRecord| {
+        let lacks_rows = |&digest| {
+            add_work(other.batch.name.len());
+            other.batch.name != *name && !rows.has_file(&(payer, other.batch.name.clone()), digest)
+        };
         other.is_recent(cutoff_unix_ms) && other.find_same_payments(opening).any(lacks_rows)
     };
-    let own_name = BatchName { name, normalized_name: &opening.normalized_name };
-    let similar = get_others().find(|other| checks_name && own_name.is_similar(other.get_name()));
+    let find_similar = || {
+        let own_name = BatchName { name, normalized_name: &opening.normalized_name };
+        let fingerprint = NameFingerprint::new(own_name);
+        let candidates = get_records().filter(|it| it.name_fingerprint.may_be_similar(fingerprint));
+        let (_, similar) = candidates.enumerate().find(|&(index, other)| {
+            add_work(name.len() + other.get_name().normalized_name.len());
+            index == COMPARED_NAMES_MAX || own_name.is_similar(other.get_name())
+        })?;
+        Some(similar)
+    };
+    let similar = checks_name.then(find_similar).flatten();
     let replaced = current.filter(|record| record.batch.content != opening.content);
-    let identical = get_others().find(|other| needs_comparison && is_identical(other));
+    let identical = needs_comparison.then(|| get_records().find(is_identical)).flatten();
     PayrollReview {
         similar_batch: similar.map(|record| record.batch.clone()),
         identical_batch: identical.map(|record| record.batch.clone()),

@@ -74,19 +74,19 @@ impl StoredRows {
         (overhead_bytes + row_bytes).saturating_sub(stored_bytes)
     }
 
-    /// Returns chunks of the selected batches from `first_key` on, and the key of the next one.
+    /// Returns chunks of the selected files from `first_key` on, and the key of the next one.
+    /// `is_selected` gets a file's batch and its revision.
     pub fn read_chunks(
         &self,
         payer: AccountId,
-        compared_revision: u64,
         first_key: ChunkKey,
-        is_selected: impl Fn(&BatchKey) -> bool,
+        is_selected: impl Fn(&BatchKey, u64) -> bool,
     ) -> (Vec<RowChunk>, Option<ChunkKey>) {
         let first_file = ((payer, first_key.batch_name), first_key.digest);
         let files = self.files.range(&first_file..).take_while(|((key, _), _)| key.0 == payer);
         let (mut chunks, mut bytes) = (Vec::new(), 0);
         for (file_key @ (batch_key, digest), file) in files {
-            if file.revision <= compared_revision || !is_selected(batch_key) {
+            if !is_selected(batch_key, file.revision) {
                 continue;
             }
             let first_index = if *file_key == first_file { first_key.index } else { 0 };

@@ -17,6 +17,7 @@ use super::runs::PayrollRuns;
 use super::timeline::Timeline;
 use super::unrecorded::UnrecordedDebits;
 use super::{Cutoffs, MemoryUsage};
+use crate::TokenKey;
 use crate::receipt::fold_checksum;
 
 /// How many of the files that a batch was opened with still count as its content.
@@ -66,7 +67,14 @@ pub struct BatchRecord {
     digests: Vec<ContentDigest>,
     /// When the batch last paid a row, or was opened to pay one.
     pub(super) active_unix_ms: u64,
+    /// Derived from the names.
+    #[serde(skip)]
+    pub(super) name_fingerprint: NameFingerprint,
 }
+
+/// Rules out most pairs of names as not similar, at a cost that does not depend on their length.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct NameFingerprint([u32; 2]);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Claims {
@@ -99,6 +107,9 @@ impl PayrollBatches {
             2 => Self::from_format_2(take_value(input)?, last_debit_unix_ms),
             _ => take_value(input)?,
         };
+        for record in batches.records.values_mut() {
+            record.name_fingerprint = NameFingerprint::new(record.get_name());
+        }
         if version >= 6 {
             (batches.timeline, batches.batchless_debits) = take_value(input)?;
             match version {
@@ -116,6 +127,12 @@ impl PayrollBatches {
             }
         }
         Ok(batches)
+    }
+
+    pub fn decode_payer_tokens(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
+        let tokens: BTreeMap<AccountId, TokenKey> = take_value(input)?;
+        tokens.into_iter().for_each(|(payer, token)| self.usage.set_token(payer, token));
+        Ok(())
     }
 
     fn from_format_2(
@@ -265,6 +282,7 @@ impl BatchRecord {
             if opening.has_pending_rows { unix_ms } else { batch.paid.last_unix_ms };
         self.active_unix_ms = self.active_unix_ms.max(active_unix_ms);
         self.normalized_name.clone_from(&opening.normalized_name);
+        self.name_fingerprint = NameFingerprint::new(self.get_name());
         self.digests.retain(|digest| *digest != opening.content.digest);
         self.digests.push(opening.content.digest);
         self.digests.drain(..self.digests.len().saturating_sub(DIGEST_COUNT_MAX));
@@ -315,6 +333,16 @@ impl BatchRecord {
     pub fn get_bytes(&self) -> u64 {
         let names = 2 * self.batch.name.len() + self.normalized_name.len();
         (2 * size_of::<(BatchKey, Self)>() + names + size_of_val(&self.digests[..])) as u64
+    }
+}
+
+impl NameFingerprint {
+    pub(super) fn new(name: BatchName) -> Self {
+        Self(name.get_similarity_keys().map(|key| crc32fast::hash(key.as_bytes())))
+    }
+
+    pub(super) fn may_be_similar(self, other: Self) -> bool {
+        self.0[0] == other.0[0] || self.0[1] == other.0[1]
     }
 }
 

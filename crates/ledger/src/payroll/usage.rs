@@ -5,6 +5,8 @@
 //! than half of the room that the others leave. The room is the least that the shard or any of its
 //! nodes has, and no rule for a payer exceeds it.
 //!
+//! A payer's memory also counts for the token that last added to it. See [`crate::Quota`].
+//!
 //! Only a leader checks the limits, before it accepts a write. So state above them still applies.
 
 use std::collections::BTreeMap;
@@ -12,7 +14,8 @@ use std::collections::BTreeMap;
 use bursa_protocol::{AccountId, Amount};
 use serde::{Deserialize, Serialize};
 
-use crate::StateSize;
+use crate::token_quota::TokenTotals;
+use crate::{ExhaustedQuotas, Quota, StateSize, TokenKey};
 
 /// The last `SMALL_PAYER_RESERVE_BYTES` of the room are only for payers of at most `SMALL_PAYER_BYTES`.
 const SMALL_PAYER_BYTES: u64 = 256 << 10;
@@ -31,6 +34,12 @@ const SHARD_BYTES_MAX: u64 = StateSize::MAX.payroll_bytes;
 pub struct MemoryUsage {
     payers: BTreeMap<AccountId, PayerUsage>,
     total_bytes: u64,
+    /// By payer. Has its own section of a snapshot.
+    #[serde(skip)]
+    tokens: BTreeMap<AccountId, TokenKey>,
+    /// Derived from `payers` and `tokens`.
+    #[serde(skip)]
+    token_totals: TokenTotals,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,9 +55,62 @@ pub struct MemoryReservation {
     added: MemoryUsage,
     /// What the fullest of the shard's nodes has free for batches. `None` is no limit.
     pub node_free_bytes: Option<u64>,
+    pub node_exhausted_quotas: ExhaustedQuotas,
+    /// That of the request which is being planned.
+    pub token: Option<TokenKey>,
+    /// What the entry has spent on scans of batches. See [`super::decide::must_defer`].
+    pub(super) scan_work: u64,
+}
+
+impl MemoryReservation {
+    /// Returns each payer whose memory the entry charges to another token.
+    pub(super) const fn get_new_tokens(&self) -> &BTreeMap<AccountId, TokenKey> {
+        &self.added.tokens
+    }
 }
 
 impl MemoryUsage {
+    /// Fails if `bytes` more for `payer`, with all that it has, would exceed the request's `quota`.
+    pub fn check_token_quota(
+        &self,
+        reserved: &MemoryReservation,
+        payer: AccountId,
+        quota: Quota,
+        bytes: u64,
+    ) -> Result<(), String> {
+        let Some(token) = reserved.token else { return Ok(()) };
+        let added = &reserved.added;
+        let others = added.payers.keys().filter(|&&other| other != payer);
+        let others = others.filter(|&&other| self.find_token(added, other) == Some(token));
+        let count_new_bytes = |payer: &AccountId| {
+            let is_counted = self.tokens.get(payer) == Some(&token);
+            added.get_payer(*payer).bytes
+                + if is_counted { 0 } else { self.get_payer(*payer).bytes }
+        };
+        let new_bytes: u64 = others.chain([&payer]).map(count_new_bytes).sum();
+        let used_bytes = self.token_totals.get_total(token) + new_bytes + bytes;
+        if quota.is_exhausted(used_bytes, self.get_free_bytes(reserved).saturating_sub(bytes))
+            || reserved.node_exhausted_quotas.contains(&(token, quota))
+        {
+            return Err(format!(
+                "the payroll batches of this token have its whole share of the memory of the shard \
+                 of account {payer}, or of one of its nodes; cancel a draft, or wait for the rows \
+                 and payees of earlier batches to expire"
+            ));
+        }
+        Ok(())
+    }
+
+    fn find_token(&self, added: &Self, payer: AccountId) -> Option<TokenKey> {
+        added.tokens.get(&payer).or(self.tokens.get(&payer)).copied()
+    }
+
+    fn get_free_bytes(&self, reserved: &MemoryReservation) -> u64 {
+        (SHARD_BYTES_MAX.saturating_sub(self.total_bytes))
+            .min(reserved.node_free_bytes.unwrap_or(u64::MAX))
+            .saturating_sub(reserved.added.total_bytes)
+    }
+
     /// Adds `bytes` to `reserved`, an overlay on `self`, unless that exceeds a limit.
     pub fn reserve_bytes(
         &self,
@@ -59,9 +121,7 @@ impl MemoryUsage {
     ) -> Result<(), String> {
         let usage = self.get_payer(payer);
         let used_bytes = usage.bytes + reserved.added.get_payer(payer).bytes;
-        let free_bytes = (SHARD_BYTES_MAX.saturating_sub(self.total_bytes))
-            .min(reserved.node_free_bytes.unwrap_or(u64::MAX))
-            .saturating_sub(reserved.added.total_bytes);
+        let free_bytes = self.get_free_bytes(reserved);
         let room_bytes = free_bytes + used_bytes;
         let share_bytes = (room_bytes / 2)
             .min(room_bytes.saturating_sub(SMALL_PAYER_RESERVE_BYTES))
@@ -86,6 +146,11 @@ impl MemoryUsage {
             ));
         }
         reserved.added.add_bytes(payer, bytes);
+        if let Some(token) = reserved.token
+            && self.find_token(&reserved.added, payer) != Some(token)
+        {
+            reserved.added.set_token(payer, token);
+        }
         Ok(())
     }
 
@@ -100,9 +165,24 @@ impl MemoryUsage {
         self.total_bytes
     }
 
+    pub(crate) const fn get_token_totals(&self) -> &TokenTotals {
+        &self.token_totals
+    }
+
+    pub(crate) const fn get_tokens(&self) -> &BTreeMap<AccountId, TokenKey> {
+        &self.tokens
+    }
+
+    pub(super) fn set_token(&mut self, payer: AccountId, token: TokenKey) {
+        let bytes = self.get_payer(payer).bytes;
+        self.token_totals.remove_amount(self.tokens.insert(payer, token), bytes);
+        self.token_totals.add_amount(Some(token), bytes);
+    }
+
     pub(super) fn add_bytes(&mut self, payer: AccountId, bytes: u64) {
         self.payers.entry(payer).or_default().bytes += bytes;
         self.total_bytes += bytes;
+        self.token_totals.add_amount(self.tokens.get(&payer).copied(), bytes);
     }
 
     /// Saturates, since another release may have estimated the same data as smaller.
@@ -111,6 +191,7 @@ impl MemoryUsage {
         let bytes = bytes.min(usage.bytes);
         usage.bytes -= bytes;
         self.total_bytes -= bytes;
+        self.token_totals.remove_amount(self.tokens.get(&payer).copied(), bytes);
     }
 
     pub(super) fn add_payments(&mut self, payer: AccountId, total: u128) {
@@ -158,6 +239,28 @@ mod tests {
         let mut usage = MemoryUsage::default();
         let quotas = [0, 1, 2, 3, 4].map(|payer| fill_quota(&mut usage, payer, Amount::MAX) >> 20);
         assert_eq!(quotas, [256, 256, 256, 128, 64]);
+    }
+
+    #[test]
+    fn one_token_leaves_room_for_its_commits_and_for_other_tokens() {
+        let mut usage = MemoryUsage::default();
+        let mut fill_token_quota = |token: u8, quota, payers: std::ops::Range<AccountId>| {
+            let token = Some(TokenKey::from_digest(&[token; 32]));
+            let mut reserved = MemoryReservation { token, ..Default::default() };
+            for payer in payers {
+                while usage.check_token_quota(&reserved, payer, quota, 1 << 20).is_ok()
+                    && usage.reserve_bytes(&mut reserved, payer, Amount::MAX, 1 << 20).is_ok()
+                {
+                }
+            }
+            reserved.added.payers.iter().for_each(|(&payer, it)| usage.add_bytes(payer, it.bytes));
+            reserved.added.tokens.iter().for_each(|(&payer, &token)| usage.set_token(payer, token));
+            reserved.added.total_bytes >> 20
+        };
+        assert_eq!(fill_token_quota(2, Quota::Drafts, 0..100), 767);
+        assert_eq!(fill_token_quota(2, Quota::Drafts, 100..200), 0);
+        assert_eq!(fill_token_quota(2, Quota::Payroll, 0..100), 128);
+        assert_eq!(fill_token_quota(4, Quota::Drafts, 200..201), 64);
     }
 
     #[test]

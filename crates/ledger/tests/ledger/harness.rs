@@ -22,6 +22,8 @@ pub struct Cluster {
     pub clock_offset_ms: u64,
     pub commit_ticks: u64,
     pub tick_ms: u64,
+    /// It sends the next requests.
+    pub token: Option<TokenKey>,
     options: LeaderOptions,
     tick: u64,
     next_nonce: u64,
@@ -216,6 +218,7 @@ impl Cluster {
             options,
             clock_offset_ms: 0,
             commit_ticks: 1,
+            token: None,
             tick_ms: u64::from(BLOCK_INTERVAL_MS) / TICKS_PER_BLOCK,
             tick: 0,
             next_nonce: 1,
@@ -385,7 +388,7 @@ impl Cluster {
         self.responses.push(Vec::new());
         let mut output = Output::default();
         if let Some(leader) = &mut self.shards[shard as usize].leader {
-            leader.submit_prefetched(request, operation, prefetched, &mut output);
+            leader.submit_prefetched(request, self.token, operation, prefetched, &mut output);
         }
         self.route_output(shard, output);
         request

@@ -1,12 +1,12 @@
 //! Holds: their funds, their one ending, and their ids.
 
-use bursa_ledger::{LeaderOptions, RequestId};
+use bursa_ledger::{LeaderOptions, RequestId, TokenKey};
 use bursa_protocol::HoldAction::{Capture, Create, Void};
 use bursa_protocol::{
-    ACCOUNT_HOLD_COUNT_MAX, AccountId, Amount, BATCH_LENGTH_MAX, HOLD_LIFETIME_MS_MAX, HoldAction,
-    HoldResult, HoldState, ISSUER_ACCOUNT, LedgerConfig, LedgerOperation,
-    RESERVED_ACCOUNT_HOLD_COUNT, RecordKind, RequestError, Response, SHARD_HOLD_COUNT_MAX,
-    Transfer, TransferResult, Wait, get_shard,
+    ACCOUNT_HOLD_COUNT_MAX, AccountId, Amount, BATCH_LENGTH_MAX, ClusterVersion,
+    HOLD_LIFETIME_MS_MAX, HoldAction, HoldResult, HoldState, ISSUER_ACCOUNT, LedgerConfig,
+    LedgerOperation, RESERVED_ACCOUNT_HOLD_COUNT, RecordKind, RequestError, Response,
+    SHARD_HOLD_COUNT_MAX, Transfer, TransferResult, Wait, get_shard,
 };
 
 use crate::harness::*;
@@ -342,6 +342,30 @@ fn open_holds_are_limited_per_account_and_per_shard() {
     }
     let row = create_hold(ACCOUNT_HOLD_COUNT_MAX as u64, 1, 1);
     assert_eq!(get_outcome(&mut cluster, row), "too_many_holds");
+}
+
+#[test]
+fn one_token_leaves_holds_for_the_others_also_after_a_failover() {
+    let mut cluster = Cluster::new(2, 100);
+    cluster.shards[0].leader.as_mut().unwrap().set_cluster_version(ClusterVersion::LATEST);
+    cluster.run_blocks(2);
+    let create_holds = |cluster: &mut Cluster, token: u8, from, ids: std::ops::Range<u64>| {
+        cluster.token = Some(TokenKey::from_digest(&[token; 32]));
+        let rows = ids.map(|id| Transfer { from, ..create_hold(id, 1, 1).1 }).collect();
+        let request = submit_rows(cluster, Create, rows);
+        let results = cluster.wait_for_results(request).into_iter();
+        results.filter(|&result| get_outcome_name(Create, result) == "held").count()
+    };
+    let length = BATCH_LENGTH_MAX as u64;
+    let counts = (0..60).map(|payer| create_holds(&mut cluster, 2, 2 * payer, 0..length));
+    let count: usize = counts.sum();
+    assert_eq!(count, SHARD_HOLD_COUNT_MAX / 8 * 7);
+
+    cluster.start_leader(0);
+    assert_eq!(create_holds(&mut cluster, 2, 180, 0..1), 0);
+    assert_eq!(get_outcome(&mut cluster, create_void(0)), "voided");
+    assert_eq!(create_holds(&mut cluster, 2, 180, 0..2), 1);
+    assert_eq!(create_holds(&mut cluster, 4, 182, 0..length), BATCH_LENGTH_MAX);
 }
 
 #[test]

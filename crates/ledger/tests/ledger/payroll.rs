@@ -279,6 +279,42 @@ fn a_similar_name_conflicts_for_ever_and_the_same_content_for_a_day() {
 }
 
 #[test]
+fn an_entry_takes_only_a_few_reviews_that_compare_many_long_names() {
+    let mut cluster = Cluster::new(2, 100);
+    // These names differ only in their zeros, so no fingerprint tells them apart.
+    let create_name = |number: u32| format!("{}{number:b}", "x".repeat(1000));
+    let mut names = (0_u32..).filter(|number| number.count_ones() == 4).map(create_name);
+    let mut open_batches = |cluster: &mut Cluster, count| {
+        for name in names.by_ref().take(count) {
+            let opening = PayrollOpening { allows_same_content: true, ..create_opening(&name, 1) };
+            assert_eq!(cluster.open_batch(&name, opening), []);
+        }
+    };
+    open_batches(&mut cluster, 40);
+    let name = create_name(0b1111 << 20);
+    let requests = [(); 8].map(|()| cluster.submit(0, create_check(&name, 2, false)));
+    cluster.wait_for_request(requests[0]);
+    assert!(!cluster.is_finished(requests[1]), "the next review belongs in a later entry");
+    for request in requests {
+        let response = cluster.wait_for_request(request);
+        let Response::Payroll(PayrollResponse::Review(review)) = response else {
+            panic!("{response:?}")
+        };
+        assert_eq!(review.similar_batch, None);
+    }
+
+    // Other names are not compared in full, so their reviews share an entry.
+    let name = create_name(0b111);
+    let requests = [(); 8].map(|()| cluster.submit(0, create_check(&name, 2, false)));
+    cluster.wait_for_request(requests[0]);
+    assert!(cluster.is_finished(requests[7]));
+
+    open_batches(&mut cluster, 217);
+    assert_eq!(cluster.review_file(&name, 2, false).similar_batch, None);
+    assert!(cluster.review_file(&create_name(0b1111 << 20), 2, false).similar_batch.is_some());
+}
+
+#[test]
 fn a_batch_opens_only_at_the_compared_revision_and_its_rows_expire_after_a_day() {
     let mut cluster = create_slow_cluster(create_config(2, 100));
     let length = cluster.get_snapshot_length();

@@ -24,6 +24,13 @@ impl BatchName<'_> {
             || is_joined_form(normalized, other_normalized)
             || is_joined_form(other_normalized, normalized)
     }
+
+    /// Returns two texts. Similar names have the same first one, or the same second one.
+    pub fn get_similarity_keys(self) -> [String; 2] {
+        let is_kept = |character: &char| character.is_alphanumeric() && *character != '0';
+        let folded = fold_lowercase_name(self.normalized_name);
+        [folded.chars().filter(is_kept).collect(), remove_punctuation(self.name).collect()]
+    }
 }
 
 fn remove_punctuation(name: &str) -> impl Iterator<Item = char> {

@@ -26,9 +26,10 @@ impl ShardPipeline {
             let now = context.node.get_time();
             return self.id_prefetch.submit(id, operation, first_event, &unresolved, now);
         }
+        let token = self.tokens.find_charged_token(id, &operation);
         self.run_leader(context, |leader, _, output| {
             let prefetched = PrefetchedIds { first_event, found: Vec::new() };
-            leader.submit_prefetched(id, operation, prefetched, output);
+            leader.submit_prefetched(id, token, operation, prefetched, output);
         });
     }
 
@@ -77,8 +78,11 @@ impl ShardPipeline {
         }
         prefetch.expire_requests(context.node.get_time(), history.get_event_count());
         for FinishedRequest { id, operation, prefetched } in prefetch.take_finished() {
+            let token = self.tokens.find_charged_token(id, &operation);
             self.run_leader(context, |leader, _, output| match prefetched {
-                Some(prefetched) => leader.submit_prefetched(id, operation, prefetched, output),
+                Some(prefetched) => {
+                    leader.submit_prefetched(id, token, operation, prefetched, output)
+                }
                 None => output.responses.push((id, Response::Failed(RequestError::Overloaded))),
             });
         }

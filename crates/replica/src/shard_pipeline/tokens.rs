@@ -9,10 +9,10 @@ mod audit_limit;
 use std::mem;
 use std::time::Duration;
 
-use bursa_ledger::RequestId;
+use bursa_ledger::{RequestId, TokenKey};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, Caller, ClusterMap, LedgerOperation, Operation, RecoveryPhase, RequestError,
-    Response, RunAction, Scope,
+    CLUSTER_MAP_SHARD, Caller, ClusterMap, HoldAction, LedgerOperation, Operation, RecoveryPhase,
+    RequestError, Response, RunAction, Scope,
 };
 
 use self::audit_limit::AuditLimit;
@@ -47,6 +47,20 @@ impl TokenState {
     pub fn into_held_requests(self) -> impl Iterator<Item = RequestId> {
         let confirmations = self.confirmations.into_iter().map(|confirmation| confirmation.request);
         self.deferred.into_iter().map(|(id, ..)| id).chain(confirmations)
+    }
+
+    /// Returns the token of the request `id`, if its `operation` can create state that has a quota.
+    pub fn find_charged_token(
+        &self,
+        id: RequestId,
+        operation: &LedgerOperation,
+    ) -> Option<TokenKey> {
+        let has_quota =
+            matches!(operation, LedgerOperation::Payroll(_) | LedgerOperation::PayrollRun(_))
+                || operation.get_hold_action() == Some(HoldAction::Create);
+        // It is the last one, unless it has waited for a prefetch.
+        let (_, caller) = has_quota.then(|| self.callers.iter().rfind(|it| it.0 == id))??;
+        Some(TokenKey::from_digest(&caller.token_digest))
     }
 
     pub fn add_confirmation(

@@ -132,6 +132,7 @@ impl PayrollBatches {
     /// Calls `change`, and updates everything that is derived from the payout.
     fn change_payout<T>(&mut self, key: &BatchKey, change: impl FnOnce(&mut Payout) -> T) -> T {
         let runs = &mut self.runs;
+        runs.search_cache.remove_payer(key.0);
         let payout = runs.payouts.entry(key.clone()).or_default();
         let describe = |payout: &Payout| {
             let summary = payout.get_unfinished_run().map(|run| &run.summary);

@@ -5,6 +5,7 @@ use bursa_protocol::*;
 use super::RunUpdate;
 use super::pages::{PaymentPage, list_segments};
 use super::state::{Draft, Payout, get_draft_page_bytes, get_object_bytes};
+use crate::Quota;
 use crate::builder::EntryBuilder;
 use crate::entry::{AccountUpdate, Header};
 use crate::leader::operations::{Query, check_range};
@@ -211,7 +212,7 @@ impl Planner<'_, '_> {
             revisions.includes_write(revision, revisions.terms.max(commit))
         });
         match draft.map(|draft| (draft.stage, draft.terms == terms)) {
-            None => self.reserve_memory(get_object_bytes(self.key))?,
+            None => self.reserve_memory(Quota::Drafts, get_object_bytes(self.key))?,
             Some((stage, true)) if !is_current && stage != DraftStage::Discarded => return Ok(()),
             Some(_) if !is_current => return Err(RunRefusal::RevisionConflict.into()),
             Some((DraftStage::Open | DraftStage::Discarded, _)) => {}
@@ -245,7 +246,10 @@ impl Planner<'_, '_> {
             return if draft.has_page(index, &page) { Ok(()) } else { Err(refusal.into()) };
         }
         let stored_bytes = stored.map_or(0, |(_, page)| get_draft_page_bytes(page));
-        self.reserve_memory(get_draft_page_bytes(&page).saturating_sub(stored_bytes))?;
+        self.reserve_memory(
+            Quota::Drafts,
+            get_draft_page_bytes(&page).saturating_sub(stored_bytes),
+        )?;
         self.add_update(RunUpdate::StoreDraftPage { index, page });
         Ok(())
     }
@@ -260,7 +264,7 @@ impl Planner<'_, '_> {
         if !self.is_latest_run(run_id) && !upload.is_some_and(|it| it.pages.contains_key(&index)) {
             let page = PaymentPage::new(transfers, self.builder.ledger.config.shard_count);
             let object_bytes = upload.map_or(get_object_bytes(self.key), |_| 0);
-            self.reserve_memory(object_bytes + page.get_bytes())?;
+            self.reserve_memory(Quota::Payroll, object_bytes + page.get_bytes())?;
             self.add_update(RunUpdate::StorePayments { run_id, index, page });
         }
         Ok(())
@@ -297,7 +301,9 @@ impl Planner<'_, '_> {
                 Err(_) if start.allows_partial => false,
                 result => result.map(|()| true)?,
             },
-            None => self.reserve_memory(get_object_bytes(self.key)).map(|()| false)?,
+            None => {
+                self.reserve_memory(Quota::Payroll, get_object_bytes(self.key)).map(|()| false)?
+            }
         };
         let is_from_file = start.draft_version.is_none();
         self.add_update(RunUpdate::Start { is_due: is_due(&start, now), has_reservation, start });
@@ -418,7 +424,7 @@ impl Planner<'_, '_> {
         self.payout.run.as_ref().is_some_and(|run| run.summary.start.id == id)
     }
 
-    fn reserve_memory(&mut self, bytes: u64) -> Result<(), Failure> {
+    fn reserve_memory(&mut self, quota: Quota, bytes: u64) -> Result<(), Failure> {
         let (ledger, payer) = (self.builder.ledger, self.key.0);
         if ledger.accounts.get_balance(payer).is_none() {
             Err(Failure::Error(RequestError::UnknownAccount(payer)))
@@ -427,7 +433,7 @@ impl Planner<'_, '_> {
         } else if self.builder.is_disk_full {
             Err(Failure::Error(RequestError::DiskFull))
         } else {
-            reserve_memory(ledger, &mut self.builder.claims.reserved, payer, bytes)
+            reserve_memory(ledger, &mut self.builder.claims.reserved, payer, (quota, bytes))
                 .map_err(|message| Failure::Error(RequestError::Invalid(message)))
         }
     }

@@ -91,6 +91,17 @@ pub fn read_transfers(pages: &[PaymentPage], rows: &[u32], max_fee: Amount) -> V
     transfers
 }
 
+/// Returns the rows that have `id`.
+pub fn find_rows(pages: &[PaymentPage], id: TransferId) -> Vec<u32> {
+    let (mut rows, mut buffer) = (Vec::new(), Vec::new());
+    for (index, page) in (0..).zip(pages) {
+        let receipts = EncodedReceipts::take(&mut &page.receipts[..], BATCH_LENGTH_MAX);
+        let offsets = receipts.expect("a leader has encoded the page").find_id(id, &mut buffer);
+        rows.extend(offsets.into_iter().map(|offset| index * PAGE_STRIDE + offset as u32));
+    }
+    rows
+}
+
 impl Eq for RowSet {}
 
 impl Hash for RowSet {

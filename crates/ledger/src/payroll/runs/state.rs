@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::pages::{PAGE_OVERHEAD_BYTES, PaymentPage, RowSet};
+use super::unpaid_rows::SearchCache;
 use crate::ledger::Ledger;
 use crate::payroll::{BatchKey, Cutoffs};
 
@@ -29,6 +30,8 @@ pub struct PayrollRuns {
     /// The token that started each unfinished run. Has its own section of a snapshot.
     #[serde(skip)]
     pub(crate) token_digests: TokenDigests,
+    #[serde(skip)]
+    pub(super) search_cache: SearchCache,
 }
 
 /// What the shard holds of one batch, besides its record.

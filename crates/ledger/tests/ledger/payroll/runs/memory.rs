@@ -1,5 +1,7 @@
 //! The memory limits of drafts and runs.
 
+use bursa_ledger::{StateSize, TokenKey};
+
 use super::*;
 
 impl Cluster {
@@ -38,6 +40,57 @@ fn a_committed_run_pays_every_row_while_another_draft_fills_the_memory_of_its_pa
     cluster.run_blocks(60_000 / u64::from(cluster.config.block_interval_ms) + 60);
     let run = cluster.get_run("jan");
     assert_eq!((run.state, run.paid.row_count), (RunState::Complete, 195), "{run:?}");
+}
+
+#[test]
+fn the_memory_of_a_payer_counts_for_the_token_that_last_added_to_it() {
+    let mut cluster = activate_runs(Cluster::new(2, 40));
+    let tokens = [2, 4].map(|byte| TokenKey::from_digest(&[byte; 32]));
+    let assert_token = |cluster: &Cluster, token| {
+        let ledger = cluster.get_ledger(0);
+        assert_ne!(ledger.get_state_size(), StateSize::default());
+        assert_eq!(ledger.list_token_sizes(), [(token, ledger.get_state_size())]);
+    };
+    for (token, name) in tokens.into_iter().zip(["a", "b"]) {
+        cluster.token = Some(token);
+        // The page shares an entry with another write of its batch, so it is planned a second time.
+        let revision = cluster.open_draft(name);
+        let cancel = RunAction::Cancel { run_id: Some(1) };
+        cluster.submit(0, create_run_operation(name, cancel));
+        cluster.send_action(name, create_page(1, revision)).unwrap();
+        cluster.start_leader(0);
+        assert_token(&cluster, token);
+    }
+    cluster.token = Some(tokens[0]);
+    cluster.send_action("b", RunAction::Cancel { run_id: None }).unwrap();
+    assert_token(&cluster, tokens[1]);
+}
+
+#[test]
+fn searches_for_an_unpaid_row_share_one_copy_of_the_runs_until_they_change() {
+    let mut cluster = activate_runs(Cluster::new(2, 40));
+    let create_id = |index| TransferId::from_u64_pair(0x8000, (1 << 63) + index);
+    cluster.open_batch("jan", create_opening("jan", 1));
+    for index in 0..2 {
+        let indexes = 100 * u64::from(index)..100 * u64::from(index + 1);
+        let create_row = |it| Transfer { id: create_id(it), ..create_transfer(0, PAYER, 2, 1) };
+        let transfers = indexes.map(create_row).collect();
+        cluster
+            .send_action("jan", RunAction::StorePayments { run_id: 1, index, transfers })
+            .unwrap();
+    }
+    let execute_at_ms = Some(cluster.get_time().unix_ms + DAY_MS);
+    cluster.start_run("jan", RunStart { execute_at_ms, page_count: 2, ..create_start(1) }).unwrap();
+    let plan_search = |cluster: &Cluster, index| {
+        cluster.get_ledger(0).plan_unpaid_row_search(PAYER, create_id(index)).unwrap()
+    };
+    let searches = [0, 199, 200].map(|index| plan_search(&cluster, index));
+    assert_eq!(searches.each_ref().map(|it| it.find_row().is_some()), [true, true, false]);
+    assert!(searches[0].shares_runs(&searches[2]));
+
+    cluster.schedule_run("feb", 10, DAY_MS);
+    cluster.send_action("jan", RunAction::Cancel { run_id: None }).unwrap();
+    assert!(plan_search(&cluster, 0).find_row().is_none());
 }
 
 #[test]
