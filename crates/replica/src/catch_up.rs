@@ -24,11 +24,14 @@ pub struct CatchUp {
     shard: ShardId,
     pub sender: Option<SnapshotSender>,
     pub receiver: Option<SnapshotReceiver>,
+    /// The bytes of the last snapshot's state that followers have fetched, until none needs the log
+    /// beyond its share. A link that can carry the load delivers them faster than the log grows.
+    pub served_state_bytes: usize,
 }
 
 impl CatchUp {
     pub fn new(shard: ShardId) -> Self {
-        Self { shard, sender: None, receiver: None }
+        Self { shard, sender: None, receiver: None, served_state_bytes: 0 }
     }
 
     /// Returns the job that encodes a snapshot, if a follower needs one.
@@ -49,6 +52,7 @@ impl CatchUp {
         let (mut state, last_entry) = (machine.copy_state(), raft.get_applied_position());
         state.history = state.history.without_archived_files();
         self.drop_sender(raft);
+        self.served_state_bytes = 0;
         self.sender = Some(SnapshotSender::new(
             last_entry,
             raft.get_membership().clone(),
@@ -95,6 +99,8 @@ impl CatchUp {
                 if let Some(data) =
                     get_sender(leader).and_then(|sender| sender.get_chunk(index, offset))
                 {
+                    self.served_state_bytes =
+                        self.served_state_bytes.max(offset as usize + data.len());
                     output.send(peer, ShardMessage::Fetched { part, data });
                 }
             }

@@ -26,6 +26,8 @@ pub struct ExecutorSummary {
     pub can_hand_over: bool,
     pub stalled_outbox_count: u32,
     pub log_bytes: usize,
+    /// The part of `log_bytes` that a snapshot transfer may add to the limit of the node.
+    pub catch_up_log_bytes: usize,
     pub state_size: StateSize,
     pub needed_wal_position: u64,
     /// What the snapshot needs, which a checkpoint advances.
@@ -72,6 +74,7 @@ impl ShardExecutor {
             can_hand_over: replica.can_hand_over(),
             stalled_outbox_count: self.follower_delivery.count_stalled_outboxes(replica, context),
             log_bytes: replica.get_log_bytes(),
+            catch_up_log_bytes: replica.get_log_bytes().min(replica.catch_up.served_state_bytes),
             state_size: replica.machine.iter().map(|it| it.ledger.get_state_size()).sum(),
             needed_wal_position: replica.get_needed_wal_position(),
             snapshot_wal_position: replica.files.wal_position,

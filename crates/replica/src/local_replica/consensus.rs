@@ -194,5 +194,8 @@ impl LocalReplica {
         let needed_index = self.consensus.get_oldest_needed_index().min(offered_index);
         self.consensus.raft.trim_log(needed_index, size_bytes);
         self.consensus.raft.trim_log(u64::MAX, size_bytes_max);
+        if self.catch_up.sender.is_none() && self.get_log_bytes() <= size_bytes {
+            self.catch_up.served_state_bytes = 0;
+        }
     }
 }

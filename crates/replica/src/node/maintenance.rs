@@ -20,6 +20,9 @@ use crate::shard_input::ShardInput;
 use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
 
 const TICKS_PER_REPORT: u64 = 10;
+
+/// What snapshot transfers may add to the logs of a node. One of 4 GiB has it to spare with full state.
+const CATCH_UP_LOG_BYTES_MAX: usize = 512 << 20;
 const TICKS_PER_DISK_CHECK: u64 = 2;
 
 /// Relays are chosen among the neighbors that were heard from, so each is sent something this
@@ -277,21 +280,33 @@ impl Node {
     }
 
     /// Trims every log by the same fraction, so that all cover about the same time. Entries that
-    /// followers lack may take the node to twice its budget.
+    /// followers lack may take the node to twice its budget, and beyond it by what they have fetched
+    /// of a snapshot, since they need every entry that is written meanwhile.
     fn trim_logs(&mut self, summaries: &[ExecutorSummary]) {
         let total_bytes: usize = summaries.iter().map(|summary| summary.log_bytes).sum();
         let budget_bytes = self.services.context.options.log_cache_bytes;
         if total_bytes > budget_bytes {
             // Idle logs grow slowly, and would otherwise be trimmed at every tick.
             let target_bytes = budget_bytes - budget_bytes / TRIM_MARGIN_DIVISOR;
-            for &ExecutorSummary { log_bytes, status: ReplicaStatus { shard, .. }, .. } in summaries
+            let catch_up_bytes: usize = summaries.iter().map(|it| it.catch_up_log_bytes).sum();
+            // Twice the budget already covers small snapshots.
+            let exempt_bytes =
+                catch_up_bytes.saturating_sub(budget_bytes).min(CATCH_UP_LOG_BYTES_MAX);
+            let compute_share = |bytes: usize, part: usize, total: usize| {
+                (bytes as u128 * part as u128 / total.max(1) as u128) as usize
+            };
+            for summary @ &ExecutorSummary {
+                log_bytes, status: ReplicaStatus { shard, .. }, ..
+            } in summaries
             {
-                let compute_share = |node_bytes: usize| {
-                    (log_bytes as u128 * node_bytes as u128 / total_bytes as u128) as usize
-                };
-                let size_bytes = compute_share(target_bytes);
-                let size_bytes_max = match total_bytes > 2 * budget_bytes {
-                    true => compute_share(2 * budget_bytes),
+                let size_bytes = compute_share(target_bytes, log_bytes, total_bytes);
+                let exempt =
+                    compute_share(exempt_bytes, summary.catch_up_log_bytes, catch_up_bytes);
+                let counted_bytes = total_bytes - exempt_bytes;
+                let size_bytes_max = match counted_bytes > 2 * budget_bytes {
+                    true => {
+                        exempt + compute_share(2 * budget_bytes, log_bytes - exempt, counted_bytes)
+                    }
                     false => usize::MAX,
                 };
                 self.dispatch(shard, ShardInput::TrimLog { size_bytes, size_bytes_max });

@@ -83,6 +83,31 @@ fn a_returned_leader_outruns_its_shard_from_the_other_follower_and_then_leads_ag
     scenario.assert_convergence();
 }
 
+#[test]
+fn a_follower_needs_one_snapshot_although_the_log_outgrows_its_limit_during_the_transfer() {
+    let mut options = create_busy_options(32 << 10);
+    options.ledger.account_count = u64::from(SHARD_COUNT) * 100_000;
+    options.costs.link_bytes_per_second = NonZeroU64::new(2 * BYTES_PER_SECOND);
+    let mut scenario = Scenario::with_options(options);
+    let [leader, returned, _] = scenario.get_replica_nodes(0);
+    scenario.cluster.stop_node(returned, Stop::Kill);
+    run_load(&mut scenario, 100);
+    scenario.cluster.start_node(returned);
+    let get_snapshot_count = |scenario: &Scenario| {
+        scenario.cluster.get_node_status(returned).map_or(0, |it| it.counters.snapshots_installed)
+    };
+    let deadline = scenario.get_time() + Duration::from_secs(90);
+    while get_event_lag(&scenario, leader, returned) > 3 * ROUND_LENGTH as u64 {
+        let snapshot_count = get_snapshot_count(&scenario);
+        assert!(scenario.get_time() < deadline, "not caught up after {snapshot_count} snapshots");
+        run_load(&mut scenario, 1);
+    }
+    assert!((1..=u64::from(SHARD_COUNT)).contains(&get_snapshot_count(&scenario)));
+    run_load(&mut scenario, 100);
+    assert!(scenario.cluster.get_node(leader).unwrap().get_log_bytes() < 3 * (32 << 10));
+    scenario.assert_convergence();
+}
+
 /// Another shard has the leader of shard 0, and without the third node its commits need the returned one.
 fn check_commits_beside_catch_up(log_cache_bytes: usize, lane: Lane) {
     let mut scenario = create_scenario(log_cache_bytes);
