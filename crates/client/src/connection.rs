@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bursa_protocol::wire::{self, RESPONSE_FRAME_BYTES_MAX, RequestFrame, ResponseFrame};
-use bursa_protocol::{NodeId, NodeInfo, Request, RequestError, Response};
+use bursa_protocol::{ClusterMap, NodeId, NodeInfo, Request, RequestError, Response};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -30,6 +30,11 @@ const UNPACED_BYTES_MIN: usize = 4 << 10;
 pub trait Connector: Send + Sync {
     /// An error that wraps a `RequestError` is reported to the caller as that error.
     fn connect(&self, node: NodeId, info: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>>;
+
+    /// Fetches the map from an address that need not be a known member's, if the connector has one.
+    fn fetch_endpoint_map(&self) -> BoxFuture<'_, Option<Arc<ClusterMap>>> {
+        Box::pin(async { None })
+    }
 
     /// Returns the nodes that are known to be slow or silent. Reads prefer other replicas.
     fn list_unhealthy_nodes(&self) -> Vec<NodeId> {

@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use http::header::{AUTHORIZATION, CONNECTION, HOST, UPGRADE};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
-use rand::seq::SliceRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -33,6 +33,7 @@ const ENDPOINT_STAGGER: Duration = Duration::from_millis(100);
 
 pub struct HttpConnector {
     dialer: Dialer,
+    endpoints: Vec<Address>,
     /// By node id: the endpoint to use instead of the map's address, as behind NAT.
     overrides: Vec<Option<Address>>,
 }
@@ -64,10 +65,10 @@ impl HttpConnector {
         // A partial or reordered list does not tell which node an endpoint belongs to.
         let is_complete = endpoints.len() == map.nodes.len();
         let advertised: foldhash::HashSet<_> = map.nodes.iter().map(Address::from_node).collect();
-        let overrides = endpoints
-            .into_iter()
-            .map(|endpoint| (is_complete && !advertised.contains(&endpoint)).then_some(endpoint));
-        Ok((Self { dialer, overrides: overrides.collect() }, map))
+        let overrides = endpoints.iter().map(|endpoint| {
+            (is_complete && !advertised.contains(endpoint)).then(|| endpoint.clone())
+        });
+        Ok((Self { dialer, overrides: overrides.collect(), endpoints }, map))
     }
 }
 
@@ -77,6 +78,13 @@ impl Connector for HttpConnector {
         let address = address.unwrap_or_else(|| Address::from_node(info));
         let dialer = self.dialer.clone();
         Box::pin(async move { Ok(dialer.open_connection(&address, Some(node)).await?.0) })
+    }
+
+    fn fetch_endpoint_map(&self) -> BoxFuture<'_, Option<Arc<ClusterMap>>> {
+        let address = self.endpoints.choose(&mut rand::rng());
+        Box::pin(async move {
+            timeout(CONNECT_TIMEOUT, self.dialer.fetch_map(address?)).await.ok()?.ok()
+        })
     }
 }
 

@@ -151,6 +151,12 @@ impl Pool {
         self.find_session((node, 0))?.get_last_response_time()
     }
 
+    pub async fn refresh_map_from_endpoint(&self) {
+        if let Some(map) = self.connector.fetch_endpoint_map().await {
+            self.set_map(map);
+        }
+    }
+
     pub fn list_unhealthy_nodes(&self) -> Vec<NodeId> {
         self.connector.list_unhealthy_nodes()
     }

@@ -327,7 +327,8 @@ impl Router {
         (node, timeout(PROBE_TIMEOUT, response).await.ok())
     }
 
-    /// Asks a random member for its map, in case a shard has moved to other nodes.
+    /// Asks a random member for its map, in case a shard has moved to other nodes. If it gives
+    /// none, asks an endpoint, since every known member may have been replaced.
     fn start_map_refresh(self: &Arc<Self>) {
         let mut next_map_refresh = self.next_map_refresh.lock();
         if Instant::now() < *next_map_refresh {
@@ -339,9 +340,10 @@ impl Router {
         };
         let router = Arc::clone(self);
         tokio::spawn(async move {
-            let response = router.pool.fetch_response(node, Request::GetClusterMap).await;
-            if let Ok(Response::ClusterMap(map)) = response {
-                router.pool.set_map(map);
+            let response = router.pool.fetch_response(node, Request::GetClusterMap);
+            match timeout(PROBE_TIMEOUT, response).await {
+                Ok(Ok(Response::ClusterMap(map))) => router.pool.set_map(map),
+                _ => router.pool.refresh_map_from_endpoint().await,
             }
         });
     }

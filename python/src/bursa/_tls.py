@@ -19,5 +19,7 @@ def create_tls_context(ca_file: str | Path | None, removed_nodes: Iterable[int])
                     )
 
     context = ssl.create_default_context(cafile=ca_file)
+    # Python 3.13 sets it, and then refuses CAs that `rotate-ca` and the other clients accept.
+    context.verify_flags &= ~ssl.VERIFY_X509_STRICT
     context.sslobject_class = NodeConnection
     return context

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 
 use bursa_client::{Client, ClientConfig};
-use bursa_server::get_client_config_path;
+use bursa_server::{find_free_base_port, get_client_config_path};
 
 use super::support::{LOG_FILE, Receiver, Relay, read_feed};
 use super::{FLAGS, pay_account};
@@ -36,6 +36,16 @@ fn assert_whole_feed_arrives(cluster: &mut TestCluster, receiver: &Receiver) {
         cluster.block_on(Client::connect(&config.unwrap())).unwrap().with_timeout(TIMEOUT);
     let expected = read_feed(cluster);
     wait_until("every event is delivered", || receiver.get_unique_events() == expected);
+}
+
+fn remove_first_nodes(cluster: &mut TestCluster) {
+    for node in 0..3 {
+        cluster.run_command("status --wait 60s").assert_code(0);
+        for command in ["drain-node", "remove-node"] {
+            cluster.run_command(&format!("cluster {command} {node} --timeout 60s")).assert_code(0);
+        }
+        cluster.nodes.kill_node(node).unwrap();
+    }
 }
 
 #[test]
@@ -81,13 +91,7 @@ fn a_relay_follows_a_move_to_other_nodes_while_its_receiver_is_down() {
     // One page is being delivered, and the next has been read.
     (0..3).for_each(|payee| pay_account(&cluster, payee, 3));
     assert_eq!([(); 3].map(|()| cluster.add_node()), [3, 4, 5]);
-    for node in 0..3 {
-        cluster.run_command("status --wait 60s").assert_code(0);
-        for command in ["drain-node", "remove-node"] {
-            cluster.run_command(&format!("cluster {command} {node} --timeout 60s")).assert_code(0);
-        }
-        cluster.nodes.kill_node(node).unwrap();
-    }
+    remove_first_nodes(&mut cluster);
     receiver.restart();
     assert_whole_feed_arrives(&mut cluster, &receiver);
 }
@@ -100,4 +104,19 @@ fn a_silent_node_does_not_hide_a_certificate_error() {
     cluster.nodes.pause_node(2).unwrap();
     let output = cluster.run_command(&format!("events {COPY_FLAG}"));
     output.assert_code(4).assert_contains("invalid peer certificate");
+}
+
+#[test]
+fn an_idle_client_finds_the_new_nodes_through_an_endpoint() {
+    let mut cluster = TestCluster::start(FLAGS);
+    // Like a load balancer's, this endpoint leads to a node that the client's map lacks.
+    let (mut config, port) =
+        (cluster.nodes.get_client_config().clone(), find_free_base_port(1).unwrap());
+    config.endpoints.push(format!("http://127.0.0.1:{port}"));
+    let client = cluster.block_on(Client::connect(&config)).unwrap().with_timeout(TIMEOUT);
+    cluster.run_json(&format!("cluster add-node --port {port}"), 0);
+    cluster.nodes.start_node(3).unwrap();
+    assert_eq!([(); 2].map(|()| cluster.add_node()), [4, 5]);
+    remove_first_nodes(&mut cluster);
+    assert_eq!(cluster.block_on(client.get_account(1)).unwrap().unwrap().balance, 100_000);
 }
