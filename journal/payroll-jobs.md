@@ -35,4 +35,4 @@ One run each of a development build, with one node and 2 million rows. The growt
 
 ## Still open
 
-A commit keeps its reservation while it waits for a payee's shard, for 4 s, or for 10 s with an external id. That counts for its token, and not for the shard.
+A job of over 240 MiB keeps its reservation while it waits for a stalled shard, for 4 s or 10 s. That counts only for its token. Smaller jobs and uploads count for the shard too.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::StateSize;
+use bursa_ledger::{ExhaustedQuotas, StateSize};
 use bursa_protocol::{
     Caller, ClusterMap, ClusterVersion, NodeId, RequestError, ShardId, Time, TokenInfo,
 };
@@ -85,6 +85,8 @@ pub struct NodeContext {
     pub stalled_outbox_count: u32,
     /// The sum over all replicas, as of the last tick.
     pub state_size: StateSize,
+    /// Of this node as of the last tick, and of each peer as of its last report.
+    pub exhausted_quotas: BTreeMap<NodeId, ExhaustedQuotas>,
     pub limits: SharedLimits,
 }
 
@@ -203,6 +205,14 @@ impl NodeContext {
         let reports = peers.filter(|peer| peer.is_reachable(self.get_time()));
         let own = self.options.state_size_max.saturating_sub(self.state_size);
         reports.filter_map(|peer| peer.free_state).fold(own, StateSize::min)
+    }
+
+    /// Returns the quotas that tokens have exhausted on this node or a reachable one of `peers`.
+    pub fn get_exhausted_quotas(&self, peers: impl IntoIterator<Item = NodeId>) -> ExhaustedQuotas {
+        let peers =
+            peers.into_iter().filter(|&it| self.peers.get(it).is_reachable(self.get_time()));
+        let reports = peers.chain([self.node]).filter_map(|node| self.exhausted_quotas.get(&node));
+        reports.flatten().copied().collect()
     }
 
     pub fn is_disk_full(&self) -> bool {

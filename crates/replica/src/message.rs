@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::{PairMessage, StateSize};
+use bursa_ledger::{ExhaustedQuotas, PairMessage, StateSize};
 use bursa_protocol::{
     ClusterMap, ClusterVersion, IdIndexState, MemberStatus, NodeId, NodeVersions, ShardId,
 };
@@ -92,8 +92,9 @@ pub enum Message {
     Archive(ArchiveMessage),
     /// The sender's wall clock. It precedes each health message to a peer that shares a shard.
     Clock(ClockReport),
-    /// How much more state the sender's replicas may take. Needs [`StateSize::REPORT_VERSION`].
-    FreeState(StateSize),
+    /// How much more state the sender's replicas may take, and which tokens get none of it.
+    /// Needs [`StateSize::REPORT_VERSION`].
+    FreeState(StateSize, ExhaustedQuotas),
     /// Follows each health message while the sender cannot reach some peer. Needs [`LINK_VIEW_VERSION`].
     UnreachablePeers(Vec<NodeId>),
     /// Answers the health message of a node that shares no shard with the sender: the sender has a

@@ -63,6 +63,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         unwritten_count_max: 0,
         stalled_outbox_count: 0,
         state_size: Default::default(),
+        exhausted_quotas: Default::default(),
         limits: Default::default(),
         options,
         initial_map: map.clone(),

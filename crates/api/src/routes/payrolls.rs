@@ -26,6 +26,7 @@ use super::DEFAULT_PAGE_LENGTH;
 use super::transfers::validate_ordinary_account;
 use crate::account_input::{AccountField, AccountParameter};
 use crate::auth::{ReadAccess, TransferAccess};
+use crate::budget::create_body_client;
 use crate::extract::{Json, Path, Query};
 use crate::json::{AmountInput, Batch, Object, create_json_response};
 use crate::schemas::{MinorUnits, OrdinaryAccount};
@@ -296,6 +297,7 @@ async fn upload_payroll_rows(
         tokio::task::spawn_blocking(encode_rows).await.map_err(Problem::unavailable)??;
     // Only the page and its copy in a frame wait for the shard.
     reservation.resize(reservation.get_bytes().min(2 * content.rows.len()));
+    let draft = draft.map_client(|client| create_body_client(client, &reservation));
     let progress = draft.store_page(page, content).await?;
     Ok(PayrollView::create_json(path.batch, progress))
 }

@@ -91,6 +91,13 @@ impl Draft {
         Self { memory, ..self }
     }
 
+    pub fn map_client(self, map: impl FnOnce(&Client) -> Client) -> Self {
+        let client = map(&self.client);
+        let batch_client =
+            client.create_payroll_client(self.payer, self.batch_client.get_batch_name());
+        Self { client, batch_client, ..self }
+    }
+
     async fn resolve_revision(&self) -> Result<u64, ClientError> {
         match self.revision {
             Some(revision) => Ok(revision),

@@ -1,6 +1,6 @@
 //! What the node needs to know about an executor, in a form that outlasts a borrow of it.
 
-use bursa_ledger::StateSize;
+use bursa_ledger::{StateSize, TokenKey};
 use bursa_protocol::{NodeId, ReplicaStatus, ShardId};
 
 use super::ShardExecutor;
@@ -29,6 +29,7 @@ pub struct ExecutorSummary {
     /// The part of `log_bytes` that a snapshot transfer may add to the limit of the node.
     pub catch_up_log_bytes: usize,
     pub state_size: StateSize,
+    pub token_sizes: Vec<(TokenKey, StateSize)>,
     pub needed_wal_position: u64,
     /// What the snapshot needs, which a checkpoint advances.
     pub snapshot_wal_position: u64,
@@ -76,6 +77,11 @@ impl ShardExecutor {
             log_bytes: replica.get_log_bytes(),
             catch_up_log_bytes: replica.get_log_bytes().min(replica.catch_up.served_state_bytes),
             state_size: replica.machine.iter().map(|it| it.ledger.get_state_size()).sum(),
+            token_sizes: replica
+                .machine
+                .iter()
+                .flat_map(|it| it.ledger.list_token_sizes())
+                .collect(),
             needed_wal_position: replica.get_needed_wal_position(),
             snapshot_wal_position: replica.files.wal_position,
             is_snapshot_outdated: replica.is_snapshot_outdated(),

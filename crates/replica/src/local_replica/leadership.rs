@@ -91,6 +91,9 @@ impl LocalReplica {
             leader.set_node_free_state(
                 context.get_free_state(self.consensus.get_peer_nodes(context)),
             );
+            leader.set_node_exhausted_quotas(
+                context.get_exhausted_quotas(self.consensus.get_peer_nodes(context)),
+            );
             leader.set_reopening_allowed(can_reopen);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use bursa_ledger::StateSize;
+use bursa_ledger::{StateSize, find_exhausted_quotas};
 use bursa_protocol::{CLUSTER_MAP_SHARD, IdIndexState, NodeId, NodeState, ReplicaStatus, ShardId};
 use bursa_storage::adjust_reserved_space;
 use rand::seq::IteratorRandom;
@@ -69,6 +69,9 @@ impl Node {
             writers.map(|summary| summary.history.unwritten_event_count).max().unwrap_or(0);
         context.stalled_outbox_count = summaries.iter().map(|it| it.stalled_outbox_count).sum();
         context.state_size = summaries.iter().map(|summary| summary.state_size).sum();
+        let token_sizes = summaries.iter().flat_map(|summary| &summary.token_sizes);
+        let quotas = find_exhausted_quotas(token_sizes, context.get_free_state([]));
+        context.exhausted_quotas.insert(context.node, quotas);
         self.send_health(summaries);
         self.store_map();
         self.file_writer.record_recovery_terms(&self.services);
@@ -186,7 +189,11 @@ impl Node {
                 services.send(peer, Message::Clock(report));
             }
             if services.context.map.cluster_version >= StateSize::REPORT_VERSION {
-                services.send(peer, Message::FreeState(services.context.get_free_state([])));
+                let (size, quotas) = (
+                    services.context.get_free_state([]),
+                    services.context.get_exhausted_quotas([]),
+                );
+                services.send(peer, Message::FreeState(size, quotas));
             }
             let link = services.health.create_link_report(peer, &services.context);
             services.send(peer, Message::Health(Box::new(Health { link, ..health.clone() })));

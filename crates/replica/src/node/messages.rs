@@ -70,7 +70,8 @@ impl Node {
             }
             Message::Health(health) => self.receive_health(peer, *health),
             Message::Clock(report) => services.context.peers.get_mut(peer).clock = Some(report),
-            Message::FreeState(size) => {
+            Message::FreeState(size, quotas) => {
+                services.context.exhausted_quotas.insert(peer, quotas);
                 services.context.peers.get_mut(peer).free_state = Some(size)
             }
             Message::Contact => self.contact_end = services.get_time() + CONTACT_DURATION,

@@ -164,6 +164,7 @@ impl Node {
             unwritten_count_max: 0,
             stalled_outbox_count: 0,
             state_size: Default::default(),
+            exhausted_quotas: Default::default(),
             limits: SharedLimits::default(),
             options,
             map: map.clone(),

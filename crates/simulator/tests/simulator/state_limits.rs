@@ -31,6 +31,27 @@ impl Scenario {
         }
     }
 
+    /// Returns whether the first token of the map could open a draft of `payer`.
+    fn open_draft_with_token(&mut self, payer: AccountId, batch_name: String) -> bool {
+        let terms = DraftTerms { row_count: 1, expected_total: 1, execute_at_ms: None, max_fee: 0 };
+        let action = RunAction::OpenDraft { terms, replaces_committed: false, revision: 0 };
+        let request = RunRequest { payer, batch_name, action };
+        let operation = Operation::Ledger(LedgerOperation::PayrollRun(request.into()));
+        let (shard, caller) = (
+            get_shard(payer, 2),
+            Caller { token_digest: [0; 32], map_version: 1, connection_id: 0 },
+        );
+        self.advance(REPORT_DELAY);
+        let leader = self.cluster.find_leader(shard).unwrap();
+        match self.request_node(leader, Request::Forwarded { shard, caller, operation }).unwrap() {
+            Response::Payroll(PayrollResponse::Status(_)) => true,
+            Response::Failed(RequestError::Invalid(text)) if text.contains("of this token") => {
+                false
+            }
+            response => panic!("{response:?}"),
+        }
+    }
+
     /// Returns the number of pages that were stored.
     fn fill_draft(&mut self, payer: AccountId) -> usize {
         let terms = DraftTerms { row_count: 1, expected_total: 1, execute_at_ms: None, max_fee: 0 };
@@ -76,6 +97,24 @@ fn a_leader_keeps_to_what_its_fullest_reachable_follower_has_free() {
     // Its replicas apply what was accepted, although that exceeds its limit.
     scenario.cluster.start_node(follower);
     scenario.assert_convergence();
+}
+
+#[test]
+fn a_token_leaves_a_quarter_of_a_follower_free_although_it_uses_all_its_shards() {
+    let mut scenario = Scenario::new(2, 3);
+    let leaders = [0, 1].map(|shard| scenario.get_replica_nodes(shard)[0]);
+    let follower = (0..3).find(|node| !leaders.contains(node)).unwrap();
+    scenario.cluster.stop_node(follower, Stop::Kill);
+    // A draft with a name of 512 bytes takes 2 KiB.
+    let size_max = StateSize { payroll_bytes: 32 << 10, ..StateSize::MAX };
+    scenario.cluster.get_node_options_mut().state_size_max = size_max;
+    scenario.cluster.start_node(follower);
+    scenario.assert_convergence();
+    let open_draft =
+        |&index: &u64| scenario.open_draft_with_token(index % 2, format!("{index:512}"));
+    assert_eq!((0..16).take_while(open_draft).count(), 12);
+    // A request without that token still opens one.
+    assert_eq!(scenario.fill_draft(2), 0);
 }
 
 #[test]

@@ -20,6 +20,10 @@ use crate::budget::reserve_memory;
 /// The largest reservation that the budget grants. It covers any draft that a shard accepts.
 const JOB_BYTES_MAX: u64 = PAYROLL_JOB_BYTES as u64 / 4 * 3;
 
+/// Such jobs wait for a stalled shard only within its share. A larger one would exceed that share by
+/// itself, and so fail in every election.
+const SHARED_JOB_BYTES_MAX: u64 = JOB_BYTES_MAX / 4;
+
 /// The first attempt assumes rows of ordinary length.
 const ROW_TEXT_BYTES: u64 = 64;
 const TEXT_BYTES_MIN: u64 = 1 << 20;
@@ -51,7 +55,11 @@ pub(super) async fn run_job<T: Send + 'static>(
     loop {
         let reservation = reserve_memory(memory, MemoryClass::Payroll, bytes as usize).await?;
         let limit = MemoryLimit::new(bytes);
-        let (job, draft) = (job.clone(), draft.clone().with_memory_limit(limit.clone()));
+        let (job, mut draft) = (job.clone(), draft.clone().with_memory_limit(limit.clone()));
+        if bytes <= SHARED_JOB_BYTES_MAX {
+            draft =
+                draft.map_client(|it| it.with_held_memory(MemoryClass::Payroll, bytes as usize));
+        }
         let attempt = async move || {
             let _reservation = reservation;
             job(draft).await
