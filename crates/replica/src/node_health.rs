@@ -72,9 +72,12 @@ pub struct NodeHealth {
     usual_poll_delay: Duration,
     /// With the time at which it ends, unless it is measured again.
     fault: Option<(NodeFault, Duration)>,
-    /// When a measurement last showed it.
-    fault_measured_at: Duration,
     has_healthy_majority: bool,
+    /// A node that is short of CPU time seems healthy once it has no clients, so after a relapse they stay
+    /// away until then. That is no fault to its peers, which may need it to lead.
+    unready_until: Duration,
+    /// Whether a majority has neither a fault nor a backoff, and so takes those clients.
+    has_unavoided_majority: bool,
     isolated_since: Option<Duration>,
     backoff: Duration,
     /// When the node may lead again, if it has ever had to stop.
@@ -151,7 +154,13 @@ impl NodeHealth {
 
     /// Whether the node should get no clients. An outlier keeps them while too few others are healthy.
     pub fn is_unready(&self, now: Duration) -> bool {
-        self.is_isolated(now) || self.fault.is_some() && self.has_healthy_majority
+        self.is_isolated(now)
+            || self.fault.is_some() && self.has_healthy_majority
+            || self.is_in_client_backoff(now)
+    }
+
+    fn is_in_client_backoff(&self, now: Duration) -> bool {
+        now < self.unready_until && self.has_unavoided_majority
     }
 
     fn is_isolated(&self, now: Duration) -> bool {
@@ -160,8 +169,10 @@ impl NodeHealth {
 
     pub fn get_status(&self, now: Duration) -> NodeHealthStatus {
         let Delays { scheduling, sync, round_trip, backlog } = self.sustained_delays;
+        let fault =
+            self.get_fault().or(self.is_in_client_backoff(now).then_some(NodeFault::SlowCpu));
         NodeHealthStatus {
-            fault: self.is_isolated(now).then_some(NodeFault::Isolated).or(self.get_fault()),
+            fault: self.is_isolated(now).then_some(NodeFault::Isolated).or(fault),
             sync_delay_us: sync.as_micros() as u64,
             network_delay_us: round_trip.max(backlog).as_micros() as u64,
             scheduling_delay_us: scheduling.as_micros() as u64,
@@ -225,6 +236,9 @@ impl NodeHealth {
         self.isolated_since = is_isolated.then(|| self.isolated_since.unwrap_or(now));
         let healthy_peers = live_peers.iter().filter(|&&node| !context.peers.get(node).has_fault);
         self.has_healthy_majority = is_majority(healthy_peers.count(), &live_peers);
+        let unavoided_peers =
+            live_peers.iter().filter(|&&node| !context.peers.get(node).is_avoided);
+        self.has_unavoided_majority = is_majority(unavoided_peers.count(), &live_peers);
         // Packet loss silences links for seconds, which must not pass for the end of the fault.
         let is_recent = |&node: &NodeId| {
             context.peers.get(node).last_received.is_some_and(|time| now < time + RECOVERY_DURATION)
@@ -269,9 +283,7 @@ impl NodeHealth {
             // Packet loss shows in some buckets only, so any delay prolongs a known fault. So does
             // half the usual margin, since the peers now have this node's load.
             let Measurement { sustained, peak } = measurements[index];
-            // A fault that is only held after a relapse needs a sustained delay again.
-            let is_known =
-                self.get_fault() == Some(fault) && now < self.fault_measured_at + RECOVERY_DURATION;
+            let is_known = self.get_fault() == Some(fault);
             let mut delay = if is_known { peak } else { sustained };
             if fault != SlowCpu {
                 // A busy core is late at both ends of an append or a round trip.
@@ -309,13 +321,10 @@ impl NodeHealth {
         if !self.is_avoided(now) {
             self.backoff = self.compute_backoff(now);
         }
-        // A node that is short of CPU time seems healthy once it has no clients, so after a relapse they
-        // stay away for longer too.
-        let client_backoff =
-            if fault == NodeFault::SlowCpu { self.backoff / 2 } else { Duration::ZERO };
-        let end = now + RECOVERY_DURATION.max(client_backoff);
-        self.fault = Some((fault, self.fault.map_or(end, |(_, old_end)| old_end.max(end))));
-        self.fault_measured_at = now;
+        if fault == NodeFault::SlowCpu {
+            self.unready_until = now + self.backoff / 2;
+        }
+        self.fault = Some((fault, now + RECOVERY_DURATION));
         self.avoided_until = Some(now + RECOVERY_DURATION + self.backoff);
     }
 

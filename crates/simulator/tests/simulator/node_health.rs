@@ -385,23 +385,44 @@ fn a_silent_leader_in_another_region_is_replaced_in_one_election() {
     }
 }
 
+fn has_fault(harness: &Harness, node: NodeId) -> bool {
+    harness.cluster.get_node_status(node).unwrap().health.fault.is_some()
+}
+
+fn cause_cpu_relapse(scenario: &mut Scenario, node: NodeId) {
+    for _ in 0..2 {
+        scenario.wait_until(|harness| !has_fault(harness, node));
+        scenario.advance(Duration::from_secs(5));
+        scenario.cluster.set_cpu_percent(node, 10);
+        scenario.wait_until(|harness| has_fault(harness, node));
+        scenario.cluster.set_cpu_percent(node, 100);
+    }
+}
+
+#[test]
+fn a_node_that_has_recovered_from_a_relapse_of_slow_cpu_takes_over_and_serves_if_it_is_needed() {
+    let mut scenario = Scenario::new(3, 3);
+    cause_cpu_relapse(&mut scenario, 0);
+    scenario.advance(Duration::from_secs(6));
+    assert!(!scenario.cluster.get_node_status(0).unwrap().ready);
+    scenario.cluster.begin_shutdown(1);
+    scenario.cluster.begin_shutdown(2);
+    scenario.advance(Duration::from_secs(1));
+    assert_eq!([0, 1, 2].map(|shard| scenario.cluster.find_leader(shard)), [Some(0); 3]);
+    scenario.cluster.stop_node(1, Stop::Kill);
+    scenario.advance(Duration::from_millis(1500));
+    assert!(scenario.cluster.get_node_status(0).unwrap().ready);
+}
+
 #[test]
 fn single_stalls_do_not_prolong_a_relapse_of_slow_cpu() {
     let mut scenario = Scenario::new(3, 3);
-    let has_fault =
-        |harness: &Harness| harness.cluster.get_node_status(0).unwrap().health.fault.is_some();
-    for _ in 0..2 {
-        scenario.wait_until(|harness| !has_fault(harness));
-        scenario.advance(Duration::from_secs(5));
-        scenario.cluster.set_cpu_percent(0, 10);
-        scenario.wait_until(has_fault);
-        scenario.cluster.set_cpu_percent(0, 100);
-    }
+    cause_cpu_relapse(&mut scenario, 0);
     for _ in 0..4 {
         scenario.advance(Duration::from_secs(10));
         scenario.cluster.set_paused(0, true);
         scenario.advance(Duration::from_millis(150));
         scenario.cluster.set_paused(0, false);
     }
-    assert!(!has_fault(&scenario));
+    assert!(!has_fault(&scenario, 0));
 }
