@@ -5,6 +5,7 @@ import json
 import random
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from functools import partial
@@ -717,11 +718,11 @@ def test_the_answer_to_a_hedged_transfer_is_true_of_both_copies(
 
 @contextmanager
 def run_silent_nodes(node_count: int) -> Iterator[tuple[list[str], list[int]]]:
-    """Yield their URLs, and the node of each request that was no probe."""
+    """Yield their URLs, and the node of each request or probe."""
     used_nodes, is_released = list[int](), threading.Event()
 
-    def hold_request(node: int, path: str, _forward: object) -> None:
-        used_nodes.extend([node] * (path != "/readyz"))
+    def hold_request(node: int, _path: str, _forward: object) -> None:
+        used_nodes.append(node)
         is_released.wait(120)
 
     with ExitStack() as stack:
@@ -733,13 +734,22 @@ def run_silent_nodes(node_count: int) -> Iterator[tuple[list[str], list[int]]]:
         yield urls, used_nodes
 
 
-def test_a_silent_zone_is_left_in_one_step(connect: Connect, cluster: LocalCluster) -> None:
-    with run_silent_nodes(8) as (urls, used_nodes):
-        for _ in range(6):
-            used_nodes.clear()
-            submit = connect(cluster, endpoints=[*urls, cluster.endpoints[0]])
-            assert get_balance(submit, 0) == INITIAL_BALANCE
-            assert len(used_nodes) <= 1
+def test_a_silent_zone_is_probed_at_once(connect: Connect, cluster: LocalCluster) -> None:
+    request_counts = []
+
+    def count_requests(_: str, forward: Callable[[], httpx.Response]) -> httpx.Response:
+        request_counts.append(max(Counter(used_nodes).values(), default=0))
+        return forward()
+
+    for _ in range(6):
+        with (
+            run_silent_nodes(8) as (urls, used_nodes),
+            run_proxy(cluster.endpoints[0], count_requests) as url,
+        ):
+            request_counts.clear()
+            assert get_balance(connect(cluster, endpoints=[*urls, url]), 0) == INITIAL_BALANCE
+            # The first node has the read and a probe per check. A busy client may need two checks.
+            assert request_counts[0] <= 3
 
 
 def test_calls_with_short_deadlines_leave_a_silent_node(
