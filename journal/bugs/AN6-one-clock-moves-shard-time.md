@@ -7,5 +7,5 @@
 - **Rejected on reading:** One corrected clock per node stalls a shard whose voters run while most of the node's other peers are dead. Extrapolating a report by the monotonic clock fails if that clock has jumped too.
 - **What failed:** The first version clamped to the last reports, whatever their age. A model tester paused all nodes for 8 s, and a capture was then paid 4 s after its expiry (VP1). A report now echoes the receiver's clock, and overrules that clock only if the echo is recent. Until then the leader builds no entry.
 - **Cost:** A few bytes per tick and peer, and up to two ticks after a long pause or a jump. The first entry after a start can wait for one tick.
-- **Remains:** A sole voter, or a majority with wrong clocks, cannot be told from the passing of time. Beside a dead voter, a clock that is behind holds the shard's time until it is corrected.
+- **Remains:** A sole voter, or a majority with wrong clocks, cannot be told from the passing of time. [RC1](RC1-slow-clock-beside-dead-voter.md) has the rest.
 - **Tests:** `crates/simulator/tests/simulator/clocks.rs`. Three tests that stopped a shard's time with one clock now move all clocks, and keep their checks.

@@ -8,7 +8,8 @@ use bursa_ledger::StateSize;
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
 use crate::Lane;
-use crate::message::{ClockReport, Health};
+use crate::clocks::Clocks;
+use crate::message::Health;
 
 /// A peer that sent nothing for this long counts as unreachable.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -18,6 +19,7 @@ const DRAIN_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default)]
 pub struct Peers {
+    pub clocks: Clocks,
     /// Indexed by node, and grown on demand.
     peers: Vec<Peer>,
     /// Has only the nodes with an id index that is not complete.
@@ -44,8 +46,6 @@ pub struct Peer {
     pub is_avoided: bool,
     /// See [`crate::message::Delays::sync`].
     pub sync_delay: Duration,
-    /// The last report of its wall clock.
-    pub clock: Option<ClockReport>,
     pub shortest_round_trip: Duration,
     /// When a part of a snapshot or a segment last arrived from it.
     pub last_part_received: Duration,

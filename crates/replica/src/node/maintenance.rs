@@ -9,12 +9,10 @@ use rand::seq::IteratorRandom;
 
 use super::Node;
 use crate::JobClass;
-use crate::clocks::CLOCK_REPORT_VERSION;
+use crate::clocks::{CLOCK_REPORT_VERSION, tick_clocks};
 use crate::executor::ExecutorSummary;
 use crate::io::Outcome;
-use crate::message::{
-    ClockReport, Health, LINK_VIEW_VERSION, Message, Report, ReportDetails, RoutedMessage,
-};
+use crate::message::{Health, LINK_VIEW_VERSION, Message, Report, ReportDetails, RoutedMessage};
 use crate::node_services::NodeServices;
 use crate::shard_input::ShardInput;
 use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
@@ -72,6 +70,7 @@ impl Node {
         let token_sizes = summaries.iter().flat_map(|summary| &summary.token_sizes);
         let quotas = find_exhausted_quotas(token_sizes, context.get_free_state([]));
         context.exhausted_quotas.insert(context.node, quotas);
+        tick_clocks(context);
         self.send_health(summaries);
         self.store_map();
         self.file_writer.record_recovery_terms(&self.services);
@@ -184,8 +183,8 @@ impl Node {
         services.context.peers.record_unreachable_peers(node, unreachable_peers.clone());
         for &peer in &self.raft_peers {
             if services.context.map.cluster_version >= CLOCK_REPORT_VERSION {
-                let echo_unix_ms = services.context.peers.get(peer).clock.map(|it| it.unix_ms);
-                let report = ClockReport { unix_ms: services.context.now.unix_ms, echo_unix_ms };
+                let report =
+                    services.context.peers.clocks.create_report(peer, services.context.now.unix_ms);
                 services.send(peer, Message::Clock(report));
             }
             if services.context.map.cluster_version >= StateSize::REPORT_VERSION {

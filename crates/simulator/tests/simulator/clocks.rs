@@ -70,6 +70,48 @@ fn nor_does_a_clock_that_is_ahead_beside_a_dead_voter() {
 }
 
 #[test]
+fn nor_does_a_clock_that_falls_behind_before_or_after_the_death_of_a_voter() {
+    for (is_leader, is_before) in [(false, false), (false, true), (true, false), (true, true)] {
+        assert_time_is_kept(|scenario, offset_ms| {
+            let [leader, follower, dead_node] = scenario.get_replica_nodes(0);
+            if !is_before {
+                scenario.cluster.stop_node(dead_node, Stop::Kill);
+                scenario.advance(Duration::from_secs(3));
+            }
+            let node = if is_leader { leader } else { follower };
+            let lag_ms = if offset_ms > 0 { 15_000 } else { MONTH_MS };
+            scenario.cluster.jump_clocks(node, -lag_ms, Duration::ZERO);
+            scenario.advance(Duration::from_secs(3));
+            if is_before {
+                scenario.cluster.stop_node(dead_node, Stop::Kill);
+            }
+        });
+    }
+}
+
+#[test]
+fn nor_does_the_last_report_of_a_dead_voter_confirm_a_later_jump() {
+    assert_time_is_kept(|scenario, offset_ms| {
+        let [leader, follower, _] = scenario.get_replica_nodes(0);
+        scenario.cluster.jump_clocks(follower, offset_ms.abs(), Duration::ZERO);
+        scenario.advance(Duration::from_secs(3));
+        scenario.cluster.stop_node(follower, Stop::Kill);
+        scenario.advance(Duration::from_secs(3));
+        scenario.cluster.jump_clocks(leader, offset_ms.abs() / 15, Duration::ZERO);
+    });
+}
+
+#[test]
+#[should_panic(expected = "moved the time by")]
+fn known_issue_a_clock_that_was_always_behind_beside_a_dead_voter_holds_the_time() {
+    assert_time_is_kept(|scenario, _| {
+        (0..3).for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+        scenario.cluster.jump_clocks(0, -15_000, Duration::ZERO);
+        (0..2).for_each(|node| scenario.cluster.start_node(node));
+    });
+}
+
+#[test]
 fn no_event_gets_the_time_from_before_a_pause_of_all_nodes() {
     let mut scenario = Scenario::new(1, 3);
     let (start_ms, [leader, followers @ ..]) =
