@@ -33,6 +33,8 @@ pub struct Observation {
     pub silent_shards: BTreeSet<ShardId>,
     /// Nodes that are much slower than their peers, so that others lead their shards meanwhile.
     pub slow_nodes: BTreeSet<NodeId>,
+    /// Those of them that have been slow for so long that a new replica may never catch up.
+    pub persistently_slow_nodes: BTreeSet<NodeId>,
     /// Nodes whose commits take longer than usual. That lowers their load, so they seem to have room.
     pub congested_nodes: BTreeSet<NodeId>,
     /// Further handovers would cost more than an even load gains, so only hot leaders may move.

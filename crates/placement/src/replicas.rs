@@ -103,7 +103,7 @@ fn has_voter(members: &[MemberStatus], node: NodeId) -> bool {
 }
 
 /// Returns a node that must leave `shard` although the shard has not converged, perhaps because of it:
-/// a draining node, or the target of a copy that a blocked link would cut off.
+/// a draining node, or the target of a copy that is too slow, or that a blocked link cuts off.
 fn find_replica_to_replace(
     layout: &Layout,
     observation: &Observation,
@@ -117,9 +117,10 @@ fn find_replica_to_replace(
     }
     targets.find(|&node| {
         let is_fit = |other| layout.is_fit_target(shard, Some(node), other);
+        let is_unfit = observation.persistently_slow_nodes.contains(&node)
+            || layout.count_blocked_links(shard, Some(node), node) > 0;
         !layout.is_eligible(node)
-            || layout.count_blocked_links(shard, Some(node), node) > 0
-                && layout.find_target(shard, Some(node)).is_some_and(is_fit)
+            || is_unfit && layout.find_target(shard, Some(node)).is_some_and(is_fit)
     })
 }
 

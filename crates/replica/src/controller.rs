@@ -59,6 +59,8 @@ struct NodeObservation {
     stalled_since: Option<Duration>,
     blocked_peers: Vec<NodeId>,
     is_avoided: bool,
+    /// Present while it is avoided without a download, which could be the cause.
+    slow_since: Option<Duration>,
     /// Absent before the first report.
     has_state: Option<bool>,
     /// Absent before the first report.
@@ -151,6 +153,8 @@ impl Controller {
         node.stalled_since = report.disk_stalled.then(|| node.stalled_since.unwrap_or(now));
         node.blocked_peers.clone_from(&details.blocked_peers);
         node.is_avoided = report.is_avoided;
+        let is_slow = report.is_avoided && !details.is_receiving_snapshot;
+        node.slow_since = is_slow.then(|| node.slow_since.unwrap_or(now));
         for &shard_report in &report.shards {
             let Some(observation) = self.shards.get_mut(shard_report.shard as usize) else {
                 continue;
@@ -245,11 +249,12 @@ impl Controller {
             };
         let silent_nodes = find_silent_nodes(REPORT_TIMEOUT);
         let mut dead_nodes = find_silent_nodes(context.options.dead_node_timeout);
+        let has_lasted = |node: &NodeObservation, since: Option<Duration>| {
+            since.is_some_and(|time| node.received >= time + context.options.dead_node_timeout)
+        };
         // A replica whose disk hangs is as lost as one on a silent node.
-        dead_nodes.extend(find_nodes(&|node| {
-            let deadline = node.stalled_since.map(|time| time + context.options.dead_node_timeout);
-            !node.disk_full && deadline.is_some_and(|time| node.received >= time)
-        }));
+        dead_nodes
+            .extend(find_nodes(&|node| !node.disk_full && has_lasted(node, node.stalled_since)));
         // A node that was removed once will not return.
         dead_nodes
             .extend(silent_nodes.iter().filter(|&&it| map.nodes[it as usize].state.has_removal()));
@@ -266,6 +271,7 @@ impl Controller {
                 .filter_map(|(shard, report)| report.is_none().then_some(shard))
                 .collect(),
             slow_nodes: find_nodes(&|node| node.is_avoided),
+            persistently_slow_nodes: find_nodes(&|node| has_lasted(node, node.slow_since)),
             congested_nodes: find_nodes(&|node| node.is_congested),
             are_cold_leaders_pinned: is_congestion_shared(&self.nodes, now) || now < settled_at,
             is_converged: recent_reports.zip(&self.placements).map(is_converged).collect(),

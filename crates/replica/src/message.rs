@@ -461,6 +461,7 @@ pub struct Report {
 pub struct ReportDetails {
     /// The peers that the node has not reached for seconds.
     pub blocked_peers: Vec<NodeId>,
+    pub is_receiving_snapshot: bool,
     /// For each of [`Report::shards`].
     pub members: Vec<Vec<MemberStatus>>,
 }

@@ -199,7 +199,7 @@ impl ConsensusReplica {
                 is_successor(&node)
                     // It cannot ask that node, but another that stays has its store.
                     || !context.peers.can_reach(get_node(voter), node) && placement.iter().any(is_successor)
-                    || !self.is_live(voter)
+                    || !(self.is_live(voter) && context.peers.can_reach(context.node, get_node(voter)))
                         && context.get_time() >= leadership.since + MEMBER_TIMEOUT
             })
         };

@@ -275,6 +275,7 @@ impl Node {
         let message = if services.context.map.cluster_version >= LINK_VIEW_VERSION {
             let details = ReportDetails {
                 blocked_peers: services.health.list_blocked_peers(),
+                is_receiving_snapshot: summaries.iter().any(|it| it.is_receiving_snapshot),
                 members: leaders.map(|summary| summary.status.members.clone()).collect(),
             };
             RoutedMessage::DetailedReport(Box::new((report, details)))

@@ -403,6 +403,8 @@ define_seed_tests! {
     seeds_30_to_39: 30..40,
     a_new_replica_serves_at_once_beside_a_dead_shard: [43, 241].into_iter(),
     a_voter_that_cannot_reach_its_successor_is_replaced_despite_an_archive: [60, 243].into_iter(),
+    a_voter_that_cannot_hear_its_leader_is_replaced_despite_an_archive: [954].into_iter(),
+    a_copy_moves_on_from_a_target_that_is_too_slow_to_catch_up: [913, 1253].into_iter(),
 }
 
 /// Runs the seeds of `BURSA_FAULT_PAIR_SEEDS`, such as `100..2000`, and lists all that fail.
