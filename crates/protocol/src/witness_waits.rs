@@ -6,6 +6,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, Extension, NodeId, NodeStatus, ShardId};
 
+const WITNESS_COUNT: u32 = 3;
+
+/// Returns the shards that `shard` reports its height to, which are those before it.
+pub fn list_witnesses(shard: ShardId, shard_count: u32) -> impl Iterator<Item = ShardId> {
+    let distances = 1..=WITNESS_COUNT.min(shard_count - 1);
+    distances.map(move |distance| (shard + shard_count - distance) % shard_count)
+}
+
 /// For each waiting shard that a node leads, the witnesses that have not answered.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WitnessWaits(pub BTreeMap<ShardId, Vec<ShardId>>);

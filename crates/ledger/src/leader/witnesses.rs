@@ -1,6 +1,6 @@
 //! Reports the shard's height to its witnesses, which are the shards before it.
 
-use bursa_protocol::{RecordBatch, RecordKind, ShardId};
+use bursa_protocol::{RecordBatch, RecordKind, ShardId, list_witnesses};
 
 use super::Leader;
 use super::sender::Sender;
@@ -9,8 +9,6 @@ use crate::entry::{AccountUpdate, Header};
 use crate::heights::HeightUpdate;
 use crate::ledger::Ledger;
 use crate::message::Feedback;
-
-const WITNESS_COUNT: u32 = 3;
 
 /// A report over an idle pair costs its witness an entry.
 const REPORT_INTERVAL_MS: u32 = 500;
@@ -42,13 +40,13 @@ impl Leader {
 
 impl Witnesses {
     pub fn new(ledger: &Ledger) -> Self {
-        let shard_count = ledger.config.shard_count;
-        let create_link = |distance| WitnessLink {
-            peer: (ledger.shard + shard_count - distance) % shard_count,
-            heard_height: None,
-            has_changes: ledger.get_height() > 0,
-        };
-        Self { links: (1..=WITNESS_COUNT.min(shard_count - 1)).map(create_link).collect() }
+        let create_link =
+            |peer| WitnessLink { peer, heard_height: None, has_changes: ledger.get_height() > 0 };
+        Self {
+            links: list_witnesses(ledger.shard, ledger.config.shard_count)
+                .map(create_link)
+                .collect(),
+        }
     }
 
     /// Returns whether `feedback` proves that the shard was rolled back. As with any contradiction, a

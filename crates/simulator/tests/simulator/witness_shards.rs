@@ -168,6 +168,24 @@ fn a_witness_without_a_leader_exposes_old_copies() {
     assert!(!scenario.plan_recovery(1, &nodes).unwrap().plan.is_lossless);
 }
 
+/// The files equal those of a cluster that was stopped and moved at the time of the images.
+#[test]
+#[should_panic(expected = "old copies pass for moved files")]
+fn known_issue_old_copies_of_a_shard_and_its_witness_pass_for_moved_ones() {
+    let mut scenario = Scenario::new(2, 6);
+    scenario.advance(REPORT_DURATION);
+    let images = ALL_NODES.map(|node| (node, scenario.cluster.get_disk(node).get_image()));
+    scenario.settle_new_transfers(1, 3, 8);
+    scenario.advance(REPORT_DURATION);
+    scenario.expect_loss([0, 1], Loss::Noticed).unwrap();
+    stop_nodes(&mut scenario, &ALL_NODES, Stop::Reboot);
+    images.into_iter().for_each(|(node, image)| scenario.cluster.get_disk(node).copy_image(image));
+    start_nodes(&mut scenario, &ALL_NODES);
+    assert_no_leader(&mut scenario, 1);
+    let plan = scenario.plan_recovery(1, &ALL_NODES).unwrap().plan;
+    assert!(!plan.is_lossless, "old copies pass for moved files");
+}
+
 /// The copies hold every entry, but may not know yet that the last report is committed.
 #[test]
 fn current_copies_pass_for_moved_ones_right_after_a_report() {

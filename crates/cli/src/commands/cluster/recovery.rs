@@ -8,7 +8,7 @@ use anyhow::{bail, ensure};
 use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
 use bursa_protocol::{
     LedgerOperation, LogCondition, NodeId, Operation, RecoveryCommand, ReplicaStatus, RequestError,
-    Response, ShardCondition, ShardId, ShardSurvey, get_recovery_epoch,
+    Response, ShardCondition, ShardId, ShardSurvey, get_recovery_epoch, list_witnesses,
 };
 use bursa_server::clear_node_removal;
 use futures::future::{join_all, try_join_all};
@@ -223,6 +223,30 @@ fn check_lost_nodes(survey: &ShardSurvey, lost_nodes: &[NodeId]) -> Result<(), R
     }
 }
 
+/// Only a witness exposes old copies, and without a working majority, any of its nodes may know most.
+fn check_witnesses(
+    overview: &Overview,
+    shard: ShardId,
+    lost_nodes: &[NodeId],
+) -> Result<(), Refusal> {
+    for witness in list_witnesses(shard, overview.leaders.len() as u32) {
+        let survey = overview.survey_shard(witness);
+        let has_leader = matches!(
+            survey.get_condition(),
+            ShardCondition::Open { .. } | ShardCondition::Reconciling { .. }
+        ) && !survey.is_condition_transient();
+        let mut nodes = survey.unreached_nodes;
+        nodes.retain(|node| !lost_nodes.contains(node));
+        if !has_leader && !nodes.is_empty() {
+            return Err(Refusal(format!(
+                "only its witness, shard {witness}, can tell whether the copies of shard {shard} are \
+                 old. Start nodes {nodes:?}, or add them to --lost-nodes if they will not return."
+            )));
+        }
+    }
+    Ok(())
+}
+
 fn plan_resumptions<'a>(
     session: &KeySession,
     surveys: Vec<ShardSurvey<'a>>,
@@ -245,6 +269,9 @@ fn plan_resumptions<'a>(
                 describe_survey(&session.unknown_nodes, &survey, None)
             ))
         );
+        if survey.get_condition() == ShardCondition::Moved {
+            check_witnesses(&session.overview, survey.shard, &selection.key.lost_nodes)?;
+        }
         steps.push(plan_step(&session.unknown_nodes, survey, None)?);
     }
     Ok(steps)
