@@ -622,3 +622,12 @@ No second model has read these changes.
 | The shared suite's HTTP proxy keeps connections alive | Without that, no test could show a client that stays on a failed connection |
 | The proxy of `test_delayed_requests_neither_change_nor_commit_a_corrected_payroll` answers `/readyz` with 503 | On a slow machine, [a copy](client-failover-behind-a-balancer.md) of a write would be recorded as a fourth |
 | Scripted nodes replace the connection instead of the HTTP client | That client is gone |
+
+## What `resend` resumes
+
+No second model has read these changes.
+
+| Change | Reason |
+|---|---|
+| `a_restored_closure_is_swept_only_after_its_lost_capture_is_paid` expects two accounts to keep 40 and 30 until the release, instead of 0. The final balances are the same | Their early sweep was [OP3](bugs/OP3-resend-sweeps-before-lost-freeze.md) |
+| `details_survive_the_archive_a_restore_and_a_resend` expects the same two reasons in the other order | A split with a missing leg is [reported in the order of the list](bugs/OP2-resend-resumes-closure-of-withheld-capture.md) |

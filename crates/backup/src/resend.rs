@@ -29,8 +29,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ResendOutcome {
     Sent(TransferResult),
-    /// It was not sent, because it is a payroll row that is paid, perhaps under another id.
+    /// It was not sent, because it is paid: a split of which the list lacks a leg, or a payroll row,
+    /// perhaps under another id.
     Replayed,
+    /// It was not sent, because the list lacks one of its legs.
+    MissingLeg,
     /// The ledger cannot pay it now, for this reason. Its id is still unused.
     Withheld(RejectReason),
     /// A payer cannot fund both this transfer and its earlier ones that are unpaid.
@@ -44,7 +47,7 @@ pub enum ResendOutcome {
     Postponed,
 }
 
-/// How a transfer with a payroll id is resent.
+/// How a transfer with a payroll id or with a missing leg is resent.
 #[derive(Clone, Copy)]
 pub enum RowPlan<'a> {
     /// As a row of this batch.
@@ -197,8 +200,6 @@ impl Resender<'_> {
         let mut unlisted_totals = PayerTotals::new();
         loop {
             while self.run_pass().await? {}
-            self.may_have_late_credits |=
-                paused_closures::resume_sweeps(self.client, &self.rows).await?;
             if !self.rows.iter().any(Row::awaits_other_rows) {
                 return Ok(borrowers);
             } else if std::mem::take(&mut self.may_have_late_credits) {
@@ -218,7 +219,13 @@ impl Resender<'_> {
             attempts.retain(|&(index, _)| self.can_send(&self.rows[index]));
             attempts.truncate(CALL_LENGTH_MAX);
             borrowers.extend(attempts.iter().flat_map(|(_, bounds)| &bounds.0).map(|it| it.0));
-            if !self.run_round(attempts).await? {
+            if self.run_round(attempts).await? {
+                continue;
+            }
+            // A sweep cannot be undone, so it is the last source of funds.
+            self.may_have_late_credits =
+                paused_closures::resume_sweeps(self.client, &self.rows, restored_legs).await?;
+            if !self.may_have_late_credits {
                 return Ok(borrowers);
             }
         }

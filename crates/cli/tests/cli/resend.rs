@@ -75,6 +75,43 @@ fn a_misspelled_optional_column_is_refused() {
     assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
 }
 
+#[test]
+fn a_file_that_may_be_cut_inside_its_last_cell_is_refused() {
+    let (cluster, id) = (TestCluster::start(INIT_FLAGS), create_transfer_id());
+    for text in [
+        format!("id,from,to,amount\n{id},0,2,0.2"),
+        format!("id,from,amount,to\n{id},0,0.25,2"),
+        format!("id,from,to,amount,reference\n{id},0,2,0.25,order 1"),
+    ] {
+        cluster.directory.write_file("sent.csv", text);
+        cluster.run_command("resend sent.csv").assert_code(2).assert_contains("may be cut off");
+    }
+    cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{id},0,2,0.25"));
+    for (text, message) in [
+        ("account,external_id\n1000,an", "may be cut off"),
+        ("account,external_id\n1000,cash\n1002,cash\n", "former_account"),
+    ] {
+        cluster.directory.write_file("accounts.csv", text);
+        let output = cluster.run_command("resend sent.csv --accounts accounts.csv");
+        output.assert_code(2).assert_contains(message);
+    }
+    assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
+    assert_eq!(cluster.get_balance(2), 125);
+}
+
+#[test]
+fn a_later_row_leaves_the_funds_of_a_split_that_lacks_a_leg() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let [split, purchase] = [(); 2].map(|()| create_transfer_id());
+    let rows = format!("{split},0,2,0.50,0,2\n{purchase},0,3,1,,\n");
+    cluster
+        .directory
+        .write_file("sent.csv", format!("id,from,to,amount,leg_index,leg_count\n{rows}"));
+    let report = cluster.run_json("resend sent.csv", 1);
+    let reasons = [0, 1].map(|index| &report["unpaid"][index]["reason"]);
+    assert_eq!(reasons, ["missing_leg", "earlier_row_unpaid"]);
+}
+
 /// Forwards each request, and pays `debit` before any resent row.
 #[derive(Clone)]
 struct DebitingProxy {

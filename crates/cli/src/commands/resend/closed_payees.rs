@@ -22,6 +22,7 @@ pub struct RedirectedLeg {
 pub async fn redirect_lost_legs(
     client: &Client,
     transfers: &mut [DetailedTransfer],
+    incomplete_splits: &BTreeSet<(AccountId, TransferId)>,
 ) -> Result<Vec<RedirectedLeg>, ClientError> {
     let payees = transfers.iter().flat_map(|it| &it.details.legs).map(|leg| leg.to);
     let mut closed_payees = BTreeSet::new();
@@ -33,6 +34,7 @@ pub async fn redirect_lost_legs(
     let closed_payees = &closed_payees;
     let redirections = transfers
         .iter_mut()
+        .filter(|it| !incomplete_splits.contains(&(it.transfer.from, it.transfer.id)))
         .filter(|it| it.details.legs.iter().any(|leg| closed_payees.contains(&leg.to)))
         .map(|transaction| redirect_transaction(client, transaction, closed_payees));
     stream::iter(redirections).buffered(CONCURRENT_LOOKUPS_MAX).try_concat().await

@@ -1,6 +1,6 @@
 //! The CSV files that `resend` reads.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
@@ -9,8 +9,7 @@ use bursa_payroll::RowId;
 use bursa_protocol::{
     AccountGroup, AccountId, AccountKey, Amount, Asset, AssetId, DetailedTransfer, Details,
     FeeScale, LEG_COUNT_MAX, LegPosition, PostingSource, RecordKind, ShardId, TransactionPosting,
-    Transfer, TransferId, get_asset, have_same_asset, is_payroll_id, is_system_account,
-    parse_account,
+    Transfer, TransferId, is_payroll_id, is_system_account, parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -46,9 +45,10 @@ struct TransferRow {
 
 #[derive(Default)]
 pub struct ListedTransfers {
-    pub complete: Vec<DetailedTransfer>,
-    /// The payer and the id of each split of which the files lack a leg.
-    pub incomplete_splits: Vec<(AccountId, TransferId)>,
+    pub transfers: Vec<DetailedTransfer>,
+    /// The payer and the id of each split of which the files lack a leg. `transfers` has
+    /// its other legs.
+    pub incomplete_splits: BTreeSet<(AccountId, TransferId)>,
     /// The payer and the id of each payment that the files declare to be a capture.
     pub captures: BTreeSet<(AccountId, TransferId)>,
     pub declarations: Declarations,
@@ -57,10 +57,15 @@ pub struct ListedTransfers {
 /// The rows of one id: one for each source of each leg, or else one.
 type TransferRows = Vec<(Transfer, Details)>;
 
+/// The name of a cell's column, and its text.
+type NamedCell<'a> = (&'a str, &'a str);
+
 #[derive(Deserialize)]
 struct AccountRow {
     external_id: String,
     account: String,
+    /// The id that an earlier command has replaced with `account`.
+    former_account: Option<String>,
     group: Option<String>,
     house_shard: Option<ShardId>,
     asset: Option<String>,
@@ -68,10 +73,10 @@ struct AccountRow {
 
 #[derive(Default)]
 pub struct ListedAccounts {
-    /// By former id.
+    /// By former id. The ids of one account from before and after a recovery have the same key.
     pub keys: BTreeMap<AccountId, AccountKey>,
-    /// By the asset's former id.
-    pub asset_codes: BTreeMap<AssetId, String>,
+    /// By former id.
+    pub asset_codes: BTreeMap<AccountId, String>,
 }
 
 const OPTIONAL_COLUMNS: [&str; 13] = [
@@ -108,7 +113,7 @@ pub fn read_transfers(
             path,
             &["id", "from", "to", "amount"],
             &OPTIONAL_COLUMNS,
-            |row: TransferRow| {
+            |row: TransferRow, unterminated_cell| {
                 let list = match row.kind.as_deref() {
                     None | Some("transfer") => &mut transfers,
                     Some("credit") => &mut credits,
@@ -119,10 +124,11 @@ pub fn read_transfers(
                 };
                 let id = TransferId::parse_str(&row.id)
                     .with_context(|| format!("id is {:?}", row.id))?;
-                let (from, to) = (parse_cell("from", &row.from)?, parse_cell("to", &row.to)?);
-                let (amount, max_fee) =
-                    parse_amounts(&assets, asset_ids.get_new_asset(from), &row.amount, max_fee)?;
-                ensure!(have_same_asset(from, to), "from and to are of different assets");
+                let accounts = [parse_cell("from", &row.from)?, parse_cell("to", &row.to)?];
+                let (asset, [from, to]) = asset_ids.convert_row(accounts)?;
+                let (amount, max_fee) = parse_amounts(&assets, asset, &row.amount, max_fee)?;
+                let decimals = assets[usize::from(asset)].decimals;
+                check_file_end(unterminated_cell.filter(|&cell| may_be_cut(cell, decimals)))?;
                 ensure!(amount > 0, "amount must be greater than zero");
                 ensure!(from != to, "from and to are the same account");
                 ensure!(
@@ -160,11 +166,11 @@ pub fn read_transfers(
         )?;
     }
     for rows in group_rows(transfers.into_iter().chain(credits))? {
-        let (Transfer { id, from, .. }, details) = rows[0];
-        match join_rows(rows) {
-            Some(transfer) => listed.complete.push(transfer),
-            None => listed.incomplete_splits.push((details.get_id_owner(from), id)),
-        }
+        let (row, is_complete) = join_rows(rows);
+        listed
+            .incomplete_splits
+            .extend((!is_complete).then_some((row.transfer.from, row.transfer.id)));
+        listed.transfers.push(row);
     }
     Ok(listed)
 }
@@ -311,13 +317,13 @@ fn group_rows(
     Ok(groups)
 }
 
-/// Returns `None` for a transaction that lacks a leg, or the last source of one.
-fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
+/// Also returns whether the transfer has every leg, and the last source of each.
+fn join_rows(mut rows: TransferRows) -> (DetailedTransfer, bool) {
     let (first @ Transfer { id, from, max_fee, .. }, details) = rows[0];
     let Some(leg) = details.leg else {
         let mut transfer = DetailedTransfer::from(first).with_refund_of(details.refund_of);
         transfer.details.is_seizure = details.is_seizure;
-        return Some(transfer.with_memo(details.get_memo()));
+        return (transfer.with_memo(details.get_memo()), true);
     };
     rows.sort_by_key(|(_, details)| (details.leg.map(|leg| leg.index), !details.is_partial));
     let join_sources = |rows: &[(Transfer, Details)]| {
@@ -325,55 +331,68 @@ fn join_rows(mut rows: TransferRows) -> Option<DetailedTransfer> {
             account: row.from,
             max: (rows.len() > 1).then_some(row.amount),
         };
-        let (&(Transfer { to, .. }, _), amounts) = (
-            rows.last().filter(|(_, last)| !last.is_partial)?,
-            rows.iter().map(|(row, _)| row.amount),
-        );
+        let amount = rows.iter().map(|(row, _)| row.amount).fold(0, Amount::saturating_add);
         let sources = rows.iter().map(create_source).collect();
-        Some(TransactionPosting { sources, to, amount: amounts.fold(0, Amount::saturating_add) })
+        TransactionPosting { sources, to: rows[0].0.to, amount }
     };
     let legs = rows.chunk_by(|left, right| left.1.leg == right.1.leg);
-    let mut postings = legs.map(join_sources).collect::<Option<Vec<_>>>()?;
-    if postings.len() < leg.count.into() {
-        return None;
-    }
+    let complete_legs = legs.clone().filter(|rows| rows.iter().any(|(_, it)| !it.is_partial));
+    let is_complete = complete_legs.count() == usize::from(leg.count);
+    let mut postings = Vec::from_iter(legs.map(join_sources));
     // The id is scoped to the first source, also if that paid nothing.
     let (first_payer, sources) = (details.get_id_owner(from), &mut postings[0].sources);
     match sources.iter().position(|source| source.account == first_payer) {
         Some(position) => sources[..=position].rotate_right(1),
         None => sources.insert(0, PostingSource { account: first_payer, max: Some(0) }),
     }
-    Some(DetailedTransfer::from_postings(id, &postings, max_fee)?.with_memo(details.get_memo()))
+    let transaction = DetailedTransfer::from_postings(id, &postings, max_fee);
+    (transaction.expect("each row is a source").with_memo(details.get_memo()), is_complete)
 }
 
 pub fn read_accounts(path: &Path) -> anyhow::Result<ListedAccounts> {
-    let (mut keys, mut accounts) = (BTreeMap::new(), HashMap::new());
-    let (mut asset_codes, mut asset_ids) = (BTreeMap::new(), HashMap::new());
-    let optional_columns = ["group", "house_shard", "asset"];
-    visit_rows(path, &["external_id", "account"], &optional_columns, |row: AccountRow| {
-        let account = parse_cell("account", &row.account)?;
-        if let Some(code) = row.asset.map(|code| code.to_ascii_uppercase()) {
-            let id = get_asset(account);
+    let (mut listed, mut seen_keys) = (ListedAccounts::default(), HashSet::new());
+    let optional_columns = ["group", "house_shard", "asset", "former_account"];
+    visit_rows(
+        path,
+        &["external_id", "account"],
+        &optional_columns,
+        |row: AccountRow, unterminated_cell| {
+            check_file_end(unterminated_cell)?;
+            let mut ids = vec![parse_cell("account", &row.account)?];
+            ids.extend(row.former_account.map(|it| parse_cell("former_account", &it)).transpose()?);
             ensure!(
-                *asset_ids.entry(code.clone()).or_insert(id) == id
-                    && *asset_codes.entry(id).or_insert(code.clone()) == code,
-                "account {account} is of asset {id}, and an earlier row pairs that or {code:?} with another"
+                row.group.is_none() || row.house_shard.is_none(),
+                "it has group and house_shard"
             );
-        }
-        ensure!(row.group.is_none() || row.house_shard.is_none(), "it has group and house_shard");
-        let group = row.group.map(|name| AccountGroup::Named(unescape_cell(&name).into_owned()));
-        let group = group.or(row.house_shard.map(AccountGroup::House));
-        let key = AccountKey { group, external_id: unescape_cell(&row.external_id).into_owned() }
-            .normalize();
-        ensure!(
-            *accounts.entry(key.clone()).or_insert(account) == account
-                && *keys.entry(account).or_insert(key.clone()) == key,
-            "an earlier row pairs account {account} or external_id {:?} with another",
-            key.external_id
-        );
-        Ok(())
-    })?;
-    Ok(ListedAccounts { keys, asset_codes })
+            let group =
+                row.group.map(|name| AccountGroup::Named(unescape_cell(&name).into_owned()));
+            let group = group.or(row.house_shard.map(AccountGroup::House));
+            let key =
+                AccountKey { group, external_id: unescape_cell(&row.external_id).into_owned() }
+                    .normalize();
+            // A missing column group would otherwise merge the accounts of several customers.
+            ensure!(
+                seen_keys.insert(key.clone()) || ids.iter().any(|id| listed.keys.contains_key(id)),
+                "an earlier row pairs external_id {:?} with another account; if this one has replaced \
+             it, name it in the column former_account",
+                key.external_id
+            );
+            for id in ids {
+                ensure!(
+                    *listed.keys.entry(id).or_insert(key.clone()) == key,
+                    "an earlier row pairs account {id} with another external_id or group"
+                );
+                if let Some(code) = row.asset.as_deref().map(str::to_ascii_uppercase) {
+                    ensure!(
+                        *listed.asset_codes.entry(id).or_insert(code.clone()) == code,
+                        "an earlier row pairs account {id} with another asset than {code:?}"
+                    );
+                }
+            }
+            Ok(())
+        },
+    )?;
+    Ok(listed)
 }
 
 fn parse_cell(column: &str, text: &str) -> anyhow::Result<AccountId> {
@@ -386,14 +405,35 @@ fn normalize_header(name: &str) -> String {
     name.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase).collect()
 }
 
+/// Whether a cell of a transfer can be the start of another valid one.
+fn may_be_cut((column, text): NamedCell, decimals: u8) -> bool {
+    match column {
+        "amount" => text.split_once('.').is_none_or(|(_, it)| it.len() < decimals.into()),
+        "from" | "to" | "first_payer" | "reference" | "code" | "leg_index" | "leg_count" => {
+            !text.is_empty()
+        }
+        _ => false,
+    }
+}
+
+fn check_file_end(unterminated_cell: Option<NamedCell>) -> anyhow::Result<()> {
+    let Some((column, _)) = unterminated_cell else { return Ok(()) };
+    anyhow::bail!(
+        "{column} ends the file without a line break, so it may be cut off; if it is complete, add \
+         a line break at the end of the file"
+    )
+}
+
+/// `visit` also gets the cell that ends the file without a line break, if its column is read.
 fn visit_rows<T: DeserializeOwned>(
     path: &Path,
     required_columns: &[&str],
     optional_columns: &[&str],
-    mut visit: impl FnMut(T) -> anyhow::Result<()>,
+    mut visit: impl FnMut(T, Option<NamedCell>) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     let mut read = || {
-        let mut reader = csv::Reader::from_path(path)?;
+        let bytes = std::fs::read(path)?;
+        let mut reader = csv::Reader::from_reader(&bytes[..]);
         let header = reader.headers()?.clone();
         let has_column = |column: &&str| header.iter().any(|it| it == *column);
         for column in required_columns {
@@ -412,11 +452,18 @@ fn visit_rows<T: DeserializeOwned>(
             !STATEMENT_COLUMNS.iter().all(has_column),
             "it is a statement, whose amounts are in minor units, but amount must be in major units"
         );
-        reader.records().try_for_each(|record| {
-            let record = record?;
+        let unterminated_column = header.iter().next_back().filter(|column| {
+            !matches!(bytes.last(), Some(b'\n' | b'\r'))
+                && (required_columns.contains(column) || optional_columns.contains(column))
+        });
+        let mut records = reader.records().peekable();
+        while let Some(record) = records.next().transpose()? {
             let line = record.position().map_or(0, csv::Position::line);
-            visit(record.deserialize(Some(&header))?).with_context(|| format!("line {line}"))
-        })
+            let column = unterminated_column.filter(|_| records.peek().is_none());
+            visit(record.deserialize(Some(&header))?, column.zip(record.iter().next_back()))
+                .with_context(|| format!("line {line}"))?;
+        }
+        Ok(())
     };
     read().with_context(|| format!("nothing was sent, because of {}", path.display()))
 }

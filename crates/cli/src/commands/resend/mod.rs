@@ -1,15 +1,16 @@
 mod accounts;
 mod assets;
 mod closed_payees;
-mod earlier_ids;
+mod current_ids;
 mod files;
+mod paid_ids;
 mod payroll_rows;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use bursa_backup::{ResendOutcome, resend_transfers};
-use bursa_client::ClientError;
+use bursa_backup::{ResendOutcome, RowPlan, resend_transfers};
+use bursa_client::{Client, ClientError};
 use bursa_protocol::{
     AccountId, ClusterVersion, DetailedTransfer, RejectReason, Transfer, TransferId,
     TransferResult, format_account,
@@ -38,14 +39,26 @@ const PRINTED_ROWS_MAX: usize = 20;
 
 const UNIDENTIFIED_REASON: &str = "possible_payroll_row";
 const HELD_BACK_REASON: &str = "earlier_row_unpaid";
+const MISSING_LEG_REASON: &str = "missing_leg";
 const OTHER_BATCH_REASON: &str = "paid_by_other_batch";
 
 /// By the reason of a withheld transfer.
-const ADVICE: [(&str, &str); 7] = [
+const ADVICE: [(&str, &str); 9] = [
     (
         RejectReason::InsufficientFunds.get_name(),
         "Add the missing transfers that funded the payer, or repeat the lost voids of its holds and \
-         the lost closures that swept money to it. Then repeat this command.",
+         the lost closures that swept money to it. If a closure that sweeps to it is \
+         awaiting_resend, repeat that account's lost freezes and limits, and run `bursa cluster \
+         release-payroll`. Then repeat this command.",
+    ),
+    (
+        RejectReason::UnknownAccount.get_name(),
+        "Add a row for the lost account to --accounts. If an earlier resend gave that id to a listed \
+         account, name the listed id in the column former_account. Then repeat this command.",
+    ),
+    (
+        MISSING_LEG_REASON,
+        "FILE lacks a leg of it, or the last source of one. Add those rows, and repeat this command.",
     ),
     (
         HELD_BACK_REASON,
@@ -89,7 +102,7 @@ pub struct Arguments {
     /// needs is_payroll=false, or the batch and the row_reference of its payroll row
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
-    /// A CSV file with the columns external_id and account, and optionally asset, and group or house_shard.
+    /// A CSV file with the columns external_id and account, and optionally asset, former_account, and group or house_shard.
     /// Each lost account is created again, and its new id replaces the former one in the transfers
     #[arg(long, value_name = "FILE")]
     accounts: Option<PathBuf>,
@@ -131,18 +144,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let accounts = arguments.accounts.as_deref().map(files::read_accounts).transpose()?;
     let accounts = accounts.unwrap_or_default();
     let asset_ids = AssetIds::resolve(&context.client, &accounts).await?;
-    let files::ListedTransfers {
-        complete: mut transfers,
-        incomplete_splits,
-        captures,
-        declarations,
-    } = files::read_transfers(&context, &arguments.files, &asset_ids, max_fee)?;
+    let files::ListedTransfers { mut transfers, incomplete_splits, captures, declarations } =
+        files::read_transfers(&context, &arguments.files, &asset_ids, max_fee)?;
     let renumbered_accounts =
         recreate_accounts(&context.client, &accounts.keys, &asset_ids, &transfers).await?;
     let new_ids = BTreeMap::from_iter(renumbered_accounts.iter().map(|it| (it.former_id, it.id)));
-    let get_new_id = |account| {
-        new_ids.get(&account).copied().unwrap_or_else(|| asset_ids.convert_system_account(account))
-    };
+    let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
     for DetailedTransfer { transfer, details } in &mut transfers {
         // As in the ledger, only a capture with other details is marked.
         details.is_capture =
@@ -155,7 +162,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
             .for_each(|it| *it = get_new_id(*it));
     }
 
-    let redirected_legs = redirect_lost_legs(&context.client, &mut transfers).await?;
+    let incomplete_splits = incomplete_splits.into_iter().map(|(from, id)| (get_new_id(from), id));
+    let incomplete_splits = incomplete_splits.collect();
+    let redirected_legs =
+        redirect_lost_legs(&context.client, &mut transfers, &incomplete_splits).await?;
     let declarations = declarations.into_iter();
     let declarations = declarations.map(|((from, id), it)| ((get_new_id(from), id), it)).collect();
     let planner = RowPlanner::prepare(
@@ -165,35 +175,34 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         arguments.allow_paid_payee,
     )
     .await?;
-    let outcomes = resend_transfers(&context.client, &transfers, &planner.get_plans()).await?;
+    let mut plans = planner.get_plans();
+    plans.extend(plan_incomplete_splits(&context.client, &transfers, &incomplete_splits).await?);
+    let outcomes = resend_transfers(&context.client, &transfers, &plans).await?;
     let mut report = Report { renumbered_accounts, redirected_legs, ..Report::default() };
     let exits = transfers
         .iter()
         .zip(outcomes)
         .map(|(it, outcome)| report.add_outcome(&it.transfer, outcome));
-    let mut exit = exits.max().unwrap_or(Exit::Done);
-    // An export has only some credits of a split that was in flight at the cut.
-    let find_split = async |(from, id)| {
-        let (from, client) = (get_new_id(from), &context.client);
-        anyhow::Ok((from, id, client.get_legs(from, id).await?))
-    };
-    let mut splits =
-        stream::iter(incomplete_splits).map(find_split).buffered(CONCURRENT_LOOKUPS_MAX);
-    while let Some((from, id, legs)) = splits.try_next().await? {
-        if !legs.is_empty() && legs.iter().all(Option::is_some) {
-            report.replayed_count += 1;
-        } else {
-            report.unpaid.push(UnpaidTransfer {
-                id,
-                from,
-                status: "withheld",
-                reason: Some("missing_leg"),
-            });
-            exit = exit.max(Exit::Failed);
-        }
-    }
+    let exit = exits.max().unwrap_or(Exit::Done);
     report.print_summary(&context)?;
     Ok(exit)
+}
+
+/// An export has only some credits of a split that was in flight at the cut, and that is paid.
+async fn plan_incomplete_splits(
+    client: &Client,
+    transfers: &[DetailedTransfer],
+    incomplete_splits: &BTreeSet<(AccountId, TransferId)>,
+) -> Result<Vec<(usize, RowPlan<'static>)>, ClientError> {
+    let keys = transfers.iter().map(|row| (row.transfer.from, row.transfer.id)).enumerate();
+    let plan_split = async |(index, (from, id))| {
+        let legs = client.get_legs(from, id).await?;
+        let is_paid = !legs.is_empty() && legs.iter().all(Option::is_some);
+        let outcome = if is_paid { ResendOutcome::Replayed } else { ResendOutcome::MissingLeg };
+        Ok((index, RowPlan::Report(outcome)))
+    };
+    let splits = stream::iter(keys.filter(|(_, key)| incomplete_splits.contains(key)));
+    splits.map(plan_split).buffer_unordered(CONCURRENT_LOOKUPS_MAX).try_collect().await
 }
 
 impl Report {
@@ -209,6 +218,7 @@ impl Report {
                 return Exit::Done;
             }
             ResendOutcome::Unidentified => ("withheld", Some(UNIDENTIFIED_REASON), Exit::Failed),
+            ResendOutcome::MissingLeg => ("withheld", Some(MISSING_LEG_REASON), Exit::Failed),
             ResendOutcome::HeldBack => ("withheld", Some(HELD_BACK_REASON), Exit::Failed),
             ResendOutcome::PaidByOtherBatch => ("withheld", Some(OTHER_BATCH_REASON), Exit::Failed),
             ResendOutcome::Sent(result) => {

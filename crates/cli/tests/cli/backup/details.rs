@@ -133,6 +133,6 @@ fn details_survive_the_archive_a_restore_and_a_resend() {
         .directory
         .write_file("part.csv", format!("id,from,to,amount,refund_of,leg_index,leg_count\n{rows}"));
     let unpaid = restored.run_json("resend part.csv", 1)["unpaid"].take();
-    assert_eq!([&unpaid[0]["reason"], &unpaid[1]["reason"]], ["unknown_original", "missing_leg"]);
+    assert_eq!([&unpaid[0]["reason"], &unpaid[1]["reason"]], ["missing_leg", "unknown_original"]);
     restored.assert_audit(ACCOUNT_COUNT * BALANCE);
 }

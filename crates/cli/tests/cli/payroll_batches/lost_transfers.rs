@@ -162,6 +162,21 @@ fn resend_keeps_the_new_id_of_an_account_whose_former_id_has_returned() {
 }
 
 #[test]
+#[should_panic(expected = "the rerun paid the restored row again")]
+fn known_issue_a_rerun_pays_again_from_a_new_account_with_the_payers_lost_external_id() {
+    let [external_id, _] = list_external_ids();
+    let run_from_new_account = |cluster: &TestCluster| {
+        let payer = create_account(cluster, &external_id);
+        cluster.run_json(&format!("mint --to {payer} --amount 2"), 0);
+        cluster.directory.write_file("jan.csv", "reference,account,amount\na,1,2\n");
+        cluster.run_command(&format!("payroll run jan.csv --from @{external_id} --batch jan"))
+    };
+    let cluster = recover_after(1, |cluster| _ = run_from_new_account(cluster).assert_code(0));
+    run_from_new_account(&cluster);
+    assert_eq!(cluster.get_balance(1), 200, "the rerun paid the restored row again");
+}
+
+#[test]
 fn resend_withholds_the_rows_of_two_accounts_that_have_lost_one_external_id() {
     let [external_id, _] = list_external_ids();
     let (mut cluster, first_account) = drop_external_id(&external_id);

@@ -5,6 +5,7 @@ use bursa_protocol::{AccountId, AccountStatus, Amount, Capture, Hold, SweepBlock
 use bursa_server::find_free_base_port;
 
 use super::unlisted_debits::pay_transfer;
+use crate::payroll_batches::rewind_shard;
 use crate::support::{TestCluster, TestDirectory, wait_until};
 
 const INIT_FLAGS: &str = "--shards 2 --accounts 16 --initial-balance 100 --block-interval-ms 100";
@@ -63,7 +64,7 @@ fn a_restored_closure_is_swept_only_after_its_lost_capture_is_paid() {
     assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
     assert_eq!(
         [captured, voided, unlisted, frozen].map(|id| cluster.get_balance(id)),
-        [0, 0, 100, 0]
+        [40, 0, 100, 30]
     );
 
     cluster.run_json("cluster release-payroll", 0);
@@ -72,4 +73,75 @@ fn a_restored_closure_is_swept_only_after_its_lost_capture_is_paid() {
     });
     assert_eq!(customers.map(|id| cluster.get_balance(id + 1)), [140, 0, 200, 130]);
     assert_eq!(cluster.get_balance(SHOP), 430);
+}
+
+/// Returns a cluster that has paused the closures of `customers`, with their funds available. The
+/// sweep target has a balance of 100.
+fn pause_closures(customers: &[AccountId], sweep_to: AccountId) -> TestCluster {
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, INIT_FLAGS));
+    let create_hold = |&from| Hold {
+        id: create_transfer_id(),
+        from,
+        to: SHOP,
+        amount: 100,
+        expires_in_ms: 3_600_000,
+    };
+    let holds = Vec::from_iter(customers.iter().map(create_hold));
+    cluster.block_on(cluster.client.create_holds(holds.clone())).unwrap();
+    for &customer in customers {
+        cluster.block_on(cluster.client.start_closure(customer, sweep_to)).unwrap();
+    }
+    rewind_shard(&mut cluster, |_| {});
+    let voids = holds.iter().map(|hold| (hold.from, hold.id)).collect();
+    cluster.block_on(cluster.client.void_holds(voids)).unwrap();
+    cluster
+}
+
+#[test]
+fn a_closure_is_resumed_only_if_its_target_provably_needs_it_and_it_has_no_unpaid_row() {
+    let (customers, target) = ([0, 2], 1);
+    let cluster = pause_closures(&customers, target);
+    let [payment, split] = [(); 2].map(|()| create_transfer_id());
+    let resend_rows = |rows: String, expected_code| {
+        let text = format!("id,from,to,amount,leg_index,leg_count,is_capture\n{rows}");
+        cluster.directory.write_file("sent.csv", text);
+        cluster.run_json("resend sent.csv", expected_code);
+        customers.map(|id| cluster.get_balance(id))
+    };
+    // Either closure may have funded the first amount, and both cannot fund the second.
+    for amount in ["2.00", "3.01"] {
+        assert_eq!(resend_rows(format!("{payment},{target},{SHOP},{amount},,,\n"), 1), [100, 100]);
+    }
+    let rows = format!("{payment},{target},{SHOP},2.50,,,\n{split},0,{SHOP},0.10,0,2,true\n");
+    assert_eq!(resend_rows(rows.clone(), 1), [100, 0]);
+    assert_eq!(resend_rows(format!("{rows}{split},0,12,0.10,1,2,true\n"), 0), [0, 0]);
+}
+
+#[test]
+fn a_lost_change_of_the_sweep_target_can_be_repeated_after_the_resend() {
+    let [customer, first_target, second_target] = [0, 2, 4];
+    let mut cluster = TestCluster::launch(TestDirectory::init_cluster(6, INIT_FLAGS));
+    let hold = Hold {
+        id: create_transfer_id(),
+        from: customer,
+        to: SHOP,
+        amount: 100,
+        expires_in_ms: 3_600_000,
+    };
+    cluster.block_on(cluster.client.create_holds(vec![hold])).unwrap();
+    cluster.block_on(cluster.client.start_closure(customer, first_target)).unwrap();
+    let change_target = |cluster: &TestCluster| {
+        cluster.block_on(cluster.client.close_account(first_target, 6)).unwrap();
+        cluster.block_on(cluster.client.start_closure(customer, second_target)).unwrap();
+    };
+    rewind_shard(&mut cluster, |cluster| {
+        change_target(cluster);
+        let row = capture_hold(cluster, hold, 60);
+        cluster.directory.write_file("sent.csv", format!("id,from,to,amount\n{row}"));
+    });
+    cluster.run_json("resend sent.csv", 0);
+    assert_eq!(cluster.get_balance(customer), 40);
+    change_target(&cluster);
+    cluster.run_json("cluster release-payroll", 0);
+    wait_until("the second target has the rest", || cluster.get_balance(second_target) == 140);
 }

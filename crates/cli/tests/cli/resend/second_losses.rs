@@ -11,6 +11,7 @@ use crate::support::{TestCluster, TestDirectory, wait_until};
 
 const INIT_FLAGS: &str = "--shards 2 --accounts 16 --initial-balance 100 --block-interval-ms 100";
 const HEADER: &str = "id,from,to,amount\n";
+const RESEND: &str = "resend sent.csv --accounts accounts.csv";
 
 /// The even accounts are on the shard that is recovered, which shares no node with the other.
 fn start_cluster() -> TestCluster {
@@ -113,6 +114,83 @@ fn a_renumbered_account_keeps_its_new_id_if_a_second_recovery_loses_the_resend()
     assert_eq!([0, 1, 3].map(|id| cluster.get_balance(id)), [30, 160, 80]);
 }
 
+/// Has the first command give account 1000 a new id, which a second recovery restores without its
+/// external id. Returns that id.
+fn lose_renumbered_account(
+    cluster: &mut TestCluster,
+    send_requests: impl FnOnce(&TestCluster, AccountId),
+) -> AccountId {
+    cluster.directory.write_file("accounts.csv", "external_id,account,house_shard\nann,1000,0\n");
+    rewind_shard(cluster, |_| {});
+    let mut new_id = 0;
+    rewind_shard(cluster, |cluster| {
+        let report = cluster.run_json(RESEND, 0);
+        new_id = report["renumbered_accounts"][0]["id"].as_u64().unwrap();
+        send_requests(cluster, new_id);
+    });
+    new_id
+}
+
+#[test]
+fn an_account_that_may_be_an_earlier_new_id_stops_the_resend_until_it_is_listed() {
+    let mut cluster = start_cluster();
+    let mut rows = format!("{HEADER}{},0,1000,0.40\n", create_transfer_id());
+    cluster.directory.write_file("sent.csv", &rows);
+    let new_id = lose_renumbered_account(&mut cluster, |cluster, new_id| {
+        rows += &pay_transfer(cluster, new_id, 1, 30);
+    });
+    cluster.directory.write_file("sent.csv", rows);
+    cluster
+        .run_command(RESEND)
+        .assert_code(2)
+        .assert_contains(&format!("account {new_id} has lost"));
+    let accounts = format!(
+        "external_id,account,house_shard,former_account\nann,1000,0,\nann,{new_id},0,1000\n"
+    );
+    cluster.directory.write_file("accounts.csv", accounts);
+    for expected_count in [1, 0] {
+        assert_eq!(cluster.run_json(RESEND, 0)["paid_count"], expected_count);
+    }
+    wait_until("a seal has repaid the debt", || cluster.get_balance(new_id) == 10);
+    assert_adjustment(&cluster, 0);
+}
+
+#[test]
+fn a_renumbered_first_payer_that_paid_nothing_keeps_its_new_id() {
+    let mut cluster = start_cluster();
+    let cash = open_account(&cluster, "cash", 0);
+    pay_transfer(&cluster, 0, cash, 50);
+    let header = "id,from,to,amount,leg_index,leg_count,first_payer";
+    let text = format!("{header}\n{},{cash},1,0.30,0,1,1000\n", create_transfer_id());
+    cluster.directory.write_file("sent.csv", text);
+    let new_id = lose_renumbered_account(&mut cluster, |_, _| {});
+    let report = cluster.run_json(RESEND, 0);
+    assert_eq!([&report["replayed_count"], &report["renumbered_accounts"][0]["id"]], [1, new_id]);
+}
+
+#[test]
+fn a_payment_to_the_new_owner_of_an_external_id_renumbers_no_account() {
+    let mut cluster = start_cluster();
+    let (mut customer, mut rows) = (0, String::new());
+    rewind_shard(&mut cluster, |cluster| {
+        customer = open_account(cluster, "ann", 0);
+        rows = pay_transfer(cluster, 1, customer, 90) + &pay_transfer(cluster, customer, 2, 30);
+    });
+    let accounts = format!("external_id,account,house_shard\nann,{customer},0\n");
+    cluster.directory.write_file("accounts.csv", accounts);
+    resend_rows(&cluster, &rows, "--accounts accounts.csv", 0);
+    let successor = open_account(&cluster, "ann", 0);
+    rows += &pay_transfer(&cluster, customer, successor, 60);
+    assert_eq!(resend_rows(&cluster, &rows, "--accounts accounts.csv", 0)["replayed_count"], 3);
+
+    // A row that only the successor has paid contradicts those that the former id has paid.
+    let row = pay_transfer(&cluster, successor, 4, 10);
+    rows += &row.replace(&format!(",{successor},"), &format!(",{customer},"));
+    cluster.directory.write_file("sent.csv", format!("{HEADER}{rows}"));
+    cluster.run_command(RESEND).assert_code(2).assert_contains("are paid as the accounts");
+    assert_eq!([2, successor].map(|id| cluster.get_balance(id)), [130, 50]);
+}
+
 #[test]
 fn lost_assets_are_identified_by_their_codes() {
     let cluster = TestCluster::start(INIT_FLAGS);
@@ -163,4 +241,17 @@ fn lost_assets_are_identified_by_their_codes() {
     let accounts =
         [("yen", 2), ("dollars", 1)].map(|(id, asset)| open_account(&cluster, id, asset));
     assert_eq!(accounts.map(|id| cluster.get_balance(id)), [1000, 700]);
+
+    // Rows from after the first command have the new ids, which `accounts.csv` may list too.
+    let later_rows = format_mint(accounts[0], 500) + &format_mint(accounts[1], 2);
+    resend_rows(&cluster, &(rows.clone() + &later_rows), "--accounts accounts.csv", 0);
+    assert_eq!(accounts.map(|id| cluster.get_balance(id)), [1500, 900]);
+    let [new_yen, new_dollars] = accounts;
+    let text = format!(
+        "external_id,account,house_shard,asset,former_account\n\
+         yen,{new_yen},0,JPY,{yen}\ndollars,{new_dollars},0,USD,{dollars}\n"
+    );
+    cluster.directory.write_file("accounts.csv", text);
+    let report = resend_rows(&cluster, &(rows + &later_rows), "--accounts accounts.csv", 0);
+    assert_eq!(report["replayed_count"], 4);
 }
