@@ -139,7 +139,7 @@ are no fault, and a lasting change of route is one until the node restarts.
 | Reads | The gateways of its peers use other replicas, as they do for a silent node |
 | `/readyz` | 503, unless its healthy peers are no majority without it |
 | Recovery | The fault ends 3 s after its last sign, which stays in the window for 1.6 s. The leaderships return 3 s later. |
-| Relapse | A fault within 60 s of that keeps them away for 30 s more, and for twice as long each time, up to 10 minutes. Meanwhile it still takes over from a node that has a fault, fills its disk or stops. A relapse of `slow_cpu` itself lasts for half of that time ([why](slow-replicas.md)). |
+| Relapse | A fault within 60 s of that keeps them away for 30 s more, and for twice as long each time, up to 10 minutes. Meanwhile it still takes over from a node that has a fault, fills its disk or stops. A relapse of `slow_cpu` also keeps clients away for half of that time ([why](slow-replicas.md)). |
 | Reports | `bursa status`, the dashboard and `/v1/status` show the fault as the node's state, and the cluster as `degraded`. See also `bursa_node_fault` and the alert `BursaNodeFault` |
 
 ### Failover

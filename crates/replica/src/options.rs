@@ -66,7 +66,7 @@ pub struct NodeOptions {
     /// needs only a majority after a power loss, but a restored disk image can lose confirmed transfers.
     /// Only for operators who never restore images. See journal/verification.md.
     pub trusts_rebooted_disks: bool,
-    /// The replicas of a node that is silent for this long are rebuilt elsewhere.
+    /// The replicas of a node that is silent or stalled for this long are rebuilt elsewhere.
     pub dead_node_timeout: Duration,
     pub scrub: ScrubOptions,
     pub open_store: OpenStore,
