@@ -111,3 +111,25 @@ fn validate_limit(limit: Option<u32>) -> Result<u32, Problem> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn exactly_the_routes_that_read_with_a_token_can_be_shed() {
+        let document = crate::openapi::complete_document(create_routes().into_openapi());
+        for (path, operations) in document["paths"].as_object().unwrap() {
+            for (method, operation) in operations.as_object().unwrap() {
+                let is_read = method == "get" || operation["security"][0]["token"][0] == "read";
+                let is_probe =
+                    ["/healthz", "/readyz", "/metrics", "/openapi.json"].contains(&&**path);
+                let request = Request::builder()
+                    .method(&*method.to_uppercase())
+                    .uri(path.replace(['{', '}'], ""));
+                let request = request.body(Default::default()).unwrap();
+                assert_eq!(is_sheddable_read(&request), is_read && !is_probe, "{method} {path}");
+            }
+        }
+    }
+}

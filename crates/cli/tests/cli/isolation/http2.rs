@@ -19,7 +19,7 @@ use super::heavy_clients::{FULL_PAGE_PATH, INIT_FLAGS, Target};
 use super::{
     PEAK_MEMORY_BYTES_MAX, assert_bystander_is_served, create_target, start_node_with_history,
 };
-use crate::support::{TIMEOUT, TestCluster, TestDirectory};
+use crate::support::{TIMEOUT, TestCluster, TestDirectory, wait_until};
 
 struct Http2Connection {
     target: Target,
@@ -211,6 +211,51 @@ fn readers_that_grant_no_window_are_evicted_and_take_bounded_memory() {
         assert_eq!((status, page.matches("\"debit\"").count()), (200, 65_536));
     });
     assert!(cluster.nodes.get_peak_rss_bytes(0) < PEAK_MEMORY_BYTES_MAX);
+}
+
+/// Each read of the dead shard reserves 608 KB, so together they exceed the budget.
+#[test]
+fn statements_of_a_dead_shard_leave_memory_for_those_of_the_others() {
+    let directory = TestDirectory::init_cluster(5, "--shards 8 --accounts 8 --initial-balance 1");
+    let mut cluster = TestCluster::launch(directory);
+    let map = cluster.client.get_map();
+    let dead_nodes = &map.get_replica_nodes(1)[..2];
+    let is_healthy =
+        |&shard: &u32| !dead_nodes.iter().all(|it| map.get_replica_nodes(shard).contains(it));
+    let healthy_path =
+        format!("/v1/accounts/{}/statement?reference=a", (0..8).find(is_healthy).unwrap());
+    let mut config = cluster.nodes.get_client_config().clone();
+    config.endpoints.swap(0, map.get_replica_nodes(1)[2] as usize);
+    let target = create_target(&config);
+    dead_nodes.iter().for_each(|&node| cluster.nodes.kill_node(node).unwrap());
+    wait_until("the other shard has a leader", || {
+        target.connect().unwrap().fetch_text("GET", &healthy_path, "").is_ok()
+    });
+    cluster.block_on(async {
+        let first_connection = Http2Connection::open(&target, &Builder::new()).await;
+        let first_response = first_connection.send_get("/v1/accounts/1/statement").await;
+        // It joins the shard's share once it has waited, and before the node answers a later request.
+        first_connection.get_json(&healthy_path).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        first_connection.get_json(&healthy_path).await;
+        let mut responses = FuturesUnordered::new();
+        for _ in 0..4 {
+            let connection = Http2Connection::open(&target, &Builder::new()).await;
+            for _ in 0..100 {
+                responses.push(connection.send_get("/v1/accounts/1/statement").await);
+            }
+        }
+        // The reads beyond the shard's share end before the first, which waits for its whole timeout.
+        let read_healthy_shard = async {
+            assert_eq!(responses.next().await.unwrap().unwrap().status(), 503);
+            first_connection.get_json(&healthy_path).await;
+        };
+        tokio::select! {
+            biased;
+            response = first_response => panic!("the dead shard kept all memory: {response:?}"),
+            () = read_healthy_shard => {}
+        }
+    });
 }
 
 /// The bodies exceed the budget, and each needs as much again for its parsing.

@@ -1,5 +1,7 @@
 //! One client cannot take a node down or lock the others out. `examples/isolation.rs` times this.
 
+mod every_request;
+mod flood;
 mod heavy_clients;
 mod http1;
 mod http2;
