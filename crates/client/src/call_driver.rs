@@ -1,5 +1,6 @@
 //! Runs the attempts of one [`Call`] over the client's connections.
 
+use bursa_budget::{ANONYMOUS_CLIENT, get_client_key};
 use bursa_client_core::{
     Attempt, AttemptEnd, Call, CallOptions, CallUpdates, Contradiction, Verdict,
 };
@@ -61,10 +62,11 @@ pub async fn run_observed_call(
     let flow = client.get_flow(shard)?;
     let _open_request = client.replica_reader.as_ref().map(|reader| reader.pacer.open_request());
     let options = create_options(client, flow, wait, resend_count, deadline);
-    let (call, _guard) = flow.open_call(transfers, options);
+    let token = client.caller.map_or(ANONYMOUS_CLIENT, |it| get_client_key(&it.token_digest));
+    let (call, guard) = flow.open_call(token, transfers, options);
     let (state, deferral) = (Mutex::new((call, on_updates)), Notify::new());
     let write_log = WriteLog::default();
-    CallDriver {
+    let driver = CallDriver {
         client,
         flow,
         shard,
@@ -75,9 +77,8 @@ pub async fn run_observed_call(
         state,
         deferral,
         write_log,
-    }
-    .run()
-    .await
+    };
+    if guard.is_light { driver.run_in_sequence().await } else { driver.run().await }
 }
 
 /// Like [`run_call`] for one transfer, which bypasses the client's window. For a gateway, whose edge

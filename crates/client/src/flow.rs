@@ -19,12 +19,18 @@ pub struct Flow {
 struct FlowState {
     core: ClientCore,
     waiters: HashMap<TicketId, oneshot::Sender<Verdict>>,
+    /// The transfers of the open calls, by token. Has no zero.
+    open_counts: HashMap<u64, usize>,
 }
 
 /// Closes a call when it is dropped.
 pub struct CallGuard<'a> {
     flow: &'a Flow,
+    token: u64,
     transfer_count: usize,
+    /// Another token has more than twice as many transfers open. It could fill the window and its queue,
+    /// which know only payers, so the call should bypass them. The leader's queue is shared by token.
+    pub is_light: bool,
 }
 
 /// Releases an attempt's ticket when it is dropped.
@@ -37,7 +43,11 @@ pub struct TicketGuard<'a> {
 impl Flow {
     pub fn new(policy: FlowPolicy) -> Self {
         let core = ClientCore::new(policy);
-        let state = Mutex::new(FlowState { core, waiters: HashMap::default() });
+        let state = Mutex::new(FlowState {
+            core,
+            waiters: HashMap::default(),
+            open_counts: HashMap::default(),
+        });
         Self { origin: Instant::now(), state }
     }
 
@@ -67,11 +77,16 @@ impl Flow {
 
     pub fn open_call(
         &self,
+        token: u64,
         transfers: Vec<Transfer>,
         options: CallOptions,
     ) -> (Call, CallGuard<'_>) {
-        let guard = CallGuard { flow: self, transfer_count: transfers.len() };
-        (self.state.lock().core.open_call(transfers, options), guard)
+        let (mut state, transfer_count) = (self.state.lock(), transfers.len());
+        let token_count = state.open_counts.get(&token).unwrap_or(&0) + transfer_count;
+        let is_light = state.open_counts.values().any(|&count| count > 2 * token_count);
+        state.set_open_count(token, token_count);
+        let guard = CallGuard { flow: self, token, transfer_count, is_light };
+        (state.core.open_call(transfers, options), guard)
     }
 
     pub fn start_attempt(&self, call: &mut Call) -> Option<(Attempt, TicketGuard<'_>)> {
@@ -95,6 +110,15 @@ impl Flow {
             let _ = waiter.send(verdict);
         }
         output
+    }
+}
+
+impl FlowState {
+    fn set_open_count(&mut self, token: u64, count: usize) {
+        match count {
+            0 => self.open_counts.remove(&token),
+            _ => self.open_counts.insert(token, count),
+        };
     }
 }
 
@@ -125,6 +149,9 @@ impl Drop for TicketGuard<'_> {
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
-        self.flow.state.lock().core.close_call(self.transfer_count);
+        let mut state = self.flow.state.lock();
+        let token_count = state.open_counts.get(&self.token).unwrap_or(&0) - self.transfer_count;
+        state.set_open_count(self.token, token_count);
+        state.core.close_call(self.transfer_count);
     }
 }

@@ -94,3 +94,32 @@ async fn statements_of_a_stalled_shard_leave_memory_for_the_later_ones() {
         assert_requests_find_memory(fault, MemoryClass::Page, read_page).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_token_with_many_payers_does_not_take_the_gateway_s_whole_queue() {
+    const LATENCY: Duration = Duration::from_millis(900);
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().shard_handler = Some(Box::new(|_, _, operation| match operation {
+        Operation::Ledger(LedgerOperation::Transfer { transfers, .. }) => {
+            let results = (0..transfers.len() as u32).map(|index| (index, create_credited(1)));
+            (LATENCY, create_updates(results, &[], true))
+        }
+        _ => (Duration::ZERO, Response::Blocks(Vec::new())),
+    }));
+    let send_batch = async |token: u8, first_index: u64, length: u64| {
+        let caller = Caller { token_digest: [token; 32], map_version: 1, connection_id: 0 };
+        let client = client.with_caller(caller).with_overload_timeout(Duration::from_millis(150));
+        let payers =
+            (first_index..first_index + length).map(|index| index * u64::from(mock::SHARD_COUNT));
+        let rows = payers.map(|payer| create_transfer(payer, 1)).collect();
+        client.transfer(rows, Wait::Credited).await.unwrap()
+    };
+    let flood = join_all((1..25).map(|index| send_batch(2, index << 14, 1 << 14)));
+    let light_batch = async {
+        sleep(Duration::from_millis(10)).await;
+        send_batch(4, 0, 100).await
+    };
+    let (flood_results, results) = tokio::join!(flood, light_batch);
+    assert!(flood_results.iter().flatten().any(|it| matches!(it, TransferResult::Unknown { .. })));
+    assert!(results.iter().all(|&it| it == create_credited(1)), "{:?}", results[0]);
+}

@@ -70,8 +70,8 @@ impl Fixture {
         flood.wait_until_served(name);
         let mut connection = self.other_target.connect().unwrap();
         connection.send_transfers(4, 5, 2000).unwrap_or_else(|error| panic!("{name}: {error}"));
-        let search = connection.fetch_text("GET", "/v1/accounts/6/statement?reference=a", "");
-        search.unwrap_or_else(|error| panic!("{name}: {error}"));
+        let page = connection.fetch_text("GET", FULL_PAGE_PATH, "");
+        page.unwrap_or_else(|error| panic!("{name}: {error}"));
         let transfer = Transfer { id: create_transfer_id(), from: 4, to: 5, amount: 1, max_fee: 0 };
         let results =
             self.cluster.block_on(self.other_client.transfer(vec![transfer], Wait::Credited));

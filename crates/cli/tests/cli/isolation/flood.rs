@@ -24,9 +24,12 @@ const CONNECTION_COUNT: usize = 48;
 const CONNECTION_BYTES: usize = 1 << 20;
 const REQUEST_COUNT_MAX: usize = 64;
 
-/// A slow reader takes 4 KiB in this time.
+/// The first connections, which get the memory, read slowly, but too fast to be evicted as stalled.
+const SLOW_READER_COUNT: usize = 24;
+
+/// A slow reader takes `READ_BYTES` in this time.
 const READ_INTERVAL: Duration = Duration::from_millis(10);
-const READ_BYTES: usize = 4 << 10;
+const READ_BYTES: usize = 8 << 10;
 
 #[derive(Clone)]
 pub struct HttpRequest {
@@ -68,15 +71,15 @@ impl Flood {
         Self::start_sockets(connect, [head.as_bytes(), body].concat().into())
     }
 
-    /// A third of the connections reset their streams at once.
+    /// Half of the connections that do not read reset their streams at once.
     pub fn start_http2(target: &Target, request: &HttpRequest) -> Self {
         let flood = Self::new();
         for index in 0..CONNECTION_COUNT {
             let (target, request, counts) = (target.clone(), request.clone(), flood.counts.clone());
             flood.runtime.spawn(async move {
                 let socket = TcpStream::connect(&target.address).await.unwrap();
-                let mut builder = Builder::new();
-                builder.initial_window_size(if index % 3 == 0 { 0 } else { READ_BYTES as u32 });
+                let (mut builder, is_reader) = (Builder::new(), index < SLOW_READER_COUNT);
+                builder.initial_window_size(if is_reader { READ_BYTES as u32 } else { 0 });
                 let (mut sender, driver) = builder.handshake(socket).await.unwrap();
                 tokio::spawn(driver);
                 let mut streams = Vec::new();
@@ -98,7 +101,7 @@ impl Flood {
                     streams.push(Box::pin(response));
                 }
                 counts[0].fetch_add(1, Ordering::Relaxed);
-                if index % 3 == 2 || streams.is_empty() {
+                if !is_reader && index % 2 == 0 || streams.is_empty() {
                     sleep(READ_INTERVAL).await;
                     streams.clear();
                     return pending().await;
@@ -146,7 +149,7 @@ impl Flood {
                 let mut buffer = [0; READ_BYTES];
                 let _ = socket.peek(&mut buffer).await;
                 counts[1].fetch_add(1, Ordering::Relaxed);
-                while index % 2 == 0
+                while index < SLOW_READER_COUNT
                     && socket.read(&mut buffer).await.is_ok_and(|length| length > 0)
                 {
                     sleep(READ_INTERVAL).await;
