@@ -63,3 +63,15 @@ Its uploads have no `revision`, so they now wait for the 428's current one and n
 -f"{draft_path}/rows/{page}"
 +f"{draft_path}/rows/{page}?revision=1"
 ```
+
+## EX11
+
+It writes HTTP/2 frames itself, so the wrapper above adds no `revision`. The check is the same. The copy fails before the fix, and passes after it.
+
+```diff
+-    require_setup(send_puts(cluster.get_port(0), cluster.token, [(PAYROLL_PATH, terms.encode())]) == (1, 1), "an open draft")
+-    pages = [(f"{PAYROLL_PATH}/rows/{page_index}", create_page(page_index)) for page_index in range(PAGE_COUNT)]
++    require_setup(send_puts(cluster.get_port(0), cluster.token, [(f"{PAYROLL_PATH}?revision=0", terms.encode())]) == (1, 1), "an open draft")
++    revision = cluster.require_response(PAYROLL_PATH)["revision"]
++    pages = [(f"{PAYROLL_PATH}/rows/{page_index}?revision={revision}", create_page(page_index)) for page_index in range(PAGE_COUNT)]
+```

@@ -631,3 +631,13 @@ No second model has read these changes.
 |---|---|
 | `a_restored_closure_is_swept_only_after_its_lost_capture_is_paid` expects two accounts to keep 40 and 30 until the release, instead of 0. The final balances are the same | Their early sweep was [OP3](bugs/OP3-resend-sweeps-before-lost-freeze.md) |
 | `details_survive_the_archive_a_restore_and_a_resend` expects the same two reasons in the other order | A split with a missing leg is [reported in the order of the list](bugs/OP2-resend-resumes-closure-of-withheld-capture.md) |
+
+## Shares by token
+
+The [shares of client memory](client-memory.md) changed these checks. Only the model that made the changes has read them.
+
+| Check | Change |
+|---|---|
+| The unit tests of `MemoryBudget` | They fill one token's share instead of the whole class, so their exact counts differ. The heavy token's waiters compete with a class that three tokens have filled. |
+| `an_event_does_not_wait_behind_a_full_queue` | Its one token is refused at 80% of the queue, instead of 100% |
+| `each_binary_request_is_allowed_to_exactly_the_tokens_of_its_row` | The new `CancelRead` has no row, since it has no response |

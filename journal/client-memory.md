@@ -30,7 +30,7 @@ The queues follow the same order, first by token and then by connection: admissi
 | Keep a cancelled read charged at the gateway | It needs no new request, but the leader would still scan for nobody. |
 | Let an HTTP/2 upload wait for memory | hyper cannot withhold one stream's window, and windows for 256 streams would take 32 MiB per connection. |
 
-**Wrong guesses.** The flood test first passed on the old binary, because its unread connections were evicted as stalled. It needs readers that are just fast enough. The leader's queues were not the only ones that
+**Wrong guesses.** The flood test first passed on the old binary, because its unread connections were evicted as stalled. With readers that are just fast enough, its HTTP/1.1 part fails there, and the other two still pass. The leader's queues were not the only ones that
 ignored tokens: a gateway's queue knew only payers, so a token with many payers took all of it.
 
 **Cost.** One token's share of a class is 112 MiB instead of 144. Machines above 4.5 GiB give admitted transfers 1/24 of their memory instead of 1/32, which keeps that share. Open HTTP/2 streams are a new class.
