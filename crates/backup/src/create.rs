@@ -3,6 +3,7 @@
 use anyhow::{Context, anyhow, ensure};
 use bursa_client::{Client, ClientError};
 use bursa_protocol::{BackupProgress, ClusterMap, ObjectCheck, UploadTarget};
+use bursa_replica::Checkpoint;
 use rayon::prelude::*;
 use tokio::task::spawn_blocking;
 
@@ -70,12 +71,16 @@ fn prepare_store(store: &BackupStore, map: &ClusterMap) -> anyhow::Result<()> {
 /// Completes `manifest` with what only the checkpoints know.
 fn check_checkpoints(store: &BackupStore, manifest: &mut Manifest) -> anyhow::Result<()> {
     let results = (0..manifest.ledger.shard_count).into_par_iter().map(|shard| {
-        let ledger = store.inspect_checkpoint(manifest, shard)?.ledger;
+        let Checkpoint { ledger, history } = store.inspect_checkpoint(manifest, shard)?;
+        let lost_ranges = history.get_manifest().get_lost_segments().to_vec();
         let recovery_count = u64::from(ledger.get_summary().recovery.recovery_count);
-        Ok((ledger.capture_audit(), (recovery_count, ledger.get_stamp().unix_ms)))
+        Ok((ledger.capture_audit(), lost_ranges, recovery_count, ledger.get_stamp().unix_ms))
     });
-    let (captures, (recovery_counts, stamps_ms)): (Vec<_>, (Vec<_>, Vec<_>)) =
+    let results: Vec<_> =
         crate::create_reader_pool()?.install(|| results.collect::<anyhow::Result<_>>())?;
+    let (captures, lost_ranges, recovery_counts, stamps_ms): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) =
+        results.into_iter().collect();
+    manifest.lost_segments = lost_ranges.into_iter().collect();
     manifest.recovery_count = recovery_counts.iter().sum();
     manifest.limit_cut_time(stamps_ms.into_iter().max().unwrap_or_default());
     manifest.check_audit(captures).map(drop)

@@ -103,6 +103,9 @@ async fn run_attempt(
         BackupStep::Upload { target: UploadTarget::Archive { .. }, .. } => {
             find_leaders_if_cut_is_blocked(client).await?
         }
+        BackupStep::Upload { target: UploadTarget::LossRecord { .. }, .. } => {
+            Some(fetch_shard_statuses(client).await?.iter().map(|status| status.leader).collect())
+        }
         _ => None,
     };
     let attempt = &match leaders {
@@ -125,12 +128,15 @@ async fn run_attempt(
 /// Returns the node that has answered a read of each shard, if a shard would answer no audit. A
 /// recovered shard can need the archive in order to open, so a copy of that must not wait for it.
 async fn find_leaders_if_cut_is_blocked(client: &Client) -> anyhow::Result<Option<Vec<NodeId>>> {
-    let reads = (0..client.get_shard_count()).map(|shard| client.get_shard_status(shard));
-    let statuses = try_join_all(reads).await?;
+    let statuses = fetch_shard_statuses(client).await?;
     let is_blocked = statuses.iter().any(|ShardStatus { summary, .. }| {
         summary.recovery.phase != RecoveryPhase::Open || summary.halted_pair_count > 0
     });
     Ok(is_blocked.then(|| statuses.iter().map(|status| status.leader).collect()))
+}
+
+async fn fetch_shard_statuses(client: &Client) -> Result<Vec<ShardStatus>, ClientError> {
+    try_join_all((0..client.get_shard_count()).map(|shard| client.get_shard_status(shard))).await
 }
 
 impl<'a> Attempt<'a> {

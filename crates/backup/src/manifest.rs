@@ -10,6 +10,8 @@ use bursa_protocol::{
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
+use crate::LostSegments;
+
 /// Format 1 lacks `archive_url` and `recovery_count`.
 const FORMAT: u32 = 2;
 
@@ -44,6 +46,9 @@ pub struct Manifest {
     /// recovery.
     #[serde(default)]
     pub(crate) recovery_count: u64,
+    /// What the backup may lack, because the cluster had lost it.
+    #[serde(default, skip_serializing_if = "LostSegments::is_empty")]
+    pub lost_segments: LostSegments,
     /// Indexed by shard.
     pub shards: Vec<ShardBackup>,
 }
@@ -67,6 +72,7 @@ impl Manifest {
             archive_url: map.archive.as_ref().map(|archive| archive.url.clone()),
             archive: map.archive.clone(),
             recovery_count: 0,
+            lost_segments: LostSegments::default(),
             shards,
         }
     }

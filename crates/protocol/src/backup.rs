@@ -8,9 +8,14 @@
 //! A shard that is closed or has a halted pair answers no audit. A copy of the archive then does
 //! without a cut: see [`BackupRequest::NO_CUT_EPOCH`].
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchiveConfig, ArchiveMove};
+use crate::{ArchiveConfig, ArchiveMove, ClusterVersion};
+
+/// From this version on, a shard's log records the archived segments whose loss was accepted.
+pub const LOST_SEGMENTS_VERSION: ClusterVersion = ClusterVersion(9);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BackupRequest {
@@ -41,6 +46,9 @@ pub enum UploadTarget {
     /// The history goes to the store at `url`, which must hold the probe `nonce`. What is not on
     /// the replica's disk is read from `source`, or from a store of its moves.
     Archive { url: String, nonce: uuid::Uuid, source: ArchiveConfig },
+    /// Like `Archive`, for a leader, which then commits the segments that the store still lacks as
+    /// lost. Without `accepts_loss`, it can only drop some. It needs [`LOST_SEGMENTS_VERSION`].
+    LossRecord { url: String, nonce: uuid::Uuid, source: ArchiveConfig, accepts_loss: bool },
 }
 
 /// What a node, and not one of its replicas, does with a store.
@@ -94,6 +102,8 @@ pub enum BackupProgress {
     MovesRead(Vec<ArchiveMove>),
     /// Only a new cut can succeed.
     Failed(String),
+    /// For [`UploadTarget::LossRecord`], with the shard's lost segments.
+    LossRecorded(Vec<Range<u64>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -258,6 +258,9 @@ pub enum IdIndexState {
     Behind,
     /// A segment that is not indexed is damaged or only in the archive, so a check may fail.
     Missing,
+    /// Only lost segments are not indexed, so no repair is due, but a check of an id in their range
+    /// fails. It needs [`crate::LOST_SEGMENTS_VERSION`].
+    Lost,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

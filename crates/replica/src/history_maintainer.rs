@@ -308,7 +308,10 @@ impl HistoryMaintainer {
                 tracing::error!(shard, %error, "a read failed");
             }
             StorageError::DamagedObject { object, .. } => {
-                if self.archiver.damaged_objects.insert_name(object) {
+                let manifest = replica.get_history().map(History::get_manifest);
+                if !manifest.is_some_and(|it| it.is_lost_object(object))
+                    && self.archiver.damaged_objects.insert_name(object)
+                {
                     tracing::error!(shard, %error, "the archive needs repair");
                 }
             }

@@ -80,6 +80,9 @@ async fn create(options: &ClientOptions, url: &str, check: ObjectCheck) -> anyho
     if let Err(error) = record_backup(&context.client, &manifest).await {
         eprintln!("warning: the backup is complete, but the cluster has not recorded it: {error}");
     }
+    if !manifest.lost_segments.is_empty() {
+        eprintln!("warning: the backup lacks the lost {}", manifest.lost_segments);
+    }
     context.print_result(&create_json(&manifest), || {
         format!(
             "Created backup {} with {} events up to {}. It added {} to the store.",
@@ -144,6 +147,7 @@ fn verify(url: &str, id: Option<&str>, is_json: bool) -> anyhow::Result<Exit> {
 pub fn create_json(manifest: &Manifest) -> Value {
     json!({
         "id": manifest.id,
+        "lost_segments": manifest.lost_segments,
         "time": format_time(manifest.cut_unix_ms),
         "cluster_id": manifest.cluster_id,
         "shard_count": manifest.ledger.shard_count,

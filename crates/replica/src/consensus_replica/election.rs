@@ -181,7 +181,7 @@ impl ConsensusReplica {
         let get_order = |voter: ReplicaId| {
             let index = placement.iter().position(|&node| node == get_node(voter));
             let lacks_id_index =
-                self.get_member_id_index(voter, id_index, context) == IdIndexState::Missing;
+                self.get_member_id_index(voter, id_index, context) >= IdIndexState::Missing;
             let is_avoided = match voter == self.raft.get_id() {
                 true => context.is_avoided,
                 false => context.peers.get(get_node(voter)).is_avoided,
@@ -310,7 +310,7 @@ impl ConsensusReplica {
                 || context.router.get_leader(self.shard).term < self.raft.get_term()
                     && self.raft.get_recent_vote().is_some();
             // Without its id index it waits for the timeout, so it wins only if no other voter can.
-            let is_fit = self.can_campaign() && id_index != IdIndexState::Missing;
+            let is_fit = self.can_campaign() && id_index < IdIndexState::Missing;
             is_campaigning = is_fit && !is_election_open && !self.is_election_in_grace(context);
             if is_campaigning {
                 self.raft.campaign();

@@ -1,6 +1,7 @@
 //! The two stores between which a node copies a history, to move the archive or to complete it.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::{ArchiveConfig, ObjectCheck};
@@ -41,6 +42,16 @@ impl ArchiveCopy {
     ) -> Result<u64, StorageError> {
         let history = history.with_archive(self.source.clone());
         Ok(history.copy_objects_with_check(self.destination.get_store(), check)?.byte_count)
+    }
+
+    /// See [`HistoryView::find_lost_segments`].
+    pub fn find_lost_segments(
+        &self,
+        history: &HistoryView,
+        accepts_loss: bool,
+    ) -> Result<Vec<Range<u64>>, StorageError> {
+        let history = history.with_archive(self.source.clone());
+        history.find_lost_segments(self.destination.get_store(), accepts_loss)
     }
 }
 

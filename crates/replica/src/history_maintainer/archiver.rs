@@ -154,6 +154,8 @@ impl Archiver {
         if replica.leader_phase == LeaderPhase::Serving {
             self.damaged_objects.remove_segments(|number| number >= archived_count);
         }
+        self.damaged_objects
+            .remove_names(|name| machine.history.get_manifest().is_lost_object(name));
         if archived_count > 0 && self.damaged_objects.start_load() {
             let (disk, shard) = (context.store.disk.clone(), replica.shard);
             output.run_job(JobClass::Read, move || {

@@ -2,15 +2,17 @@
 //! node need not. Backups do not exclude each other, so an interrupted one blocks no other.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bursa_protocol::{
-    BackupProgress, BackupRequest, BackupStep, ObjectCheck, ShardId, UploadTarget,
+    BackupProgress, BackupRequest, BackupStep, LOST_SEGMENTS_VERSION, ObjectCheck, ShardId,
+    UploadTarget,
 };
-use bursa_storage::{Archive, StorageError};
+use bursa_storage::{Archive, ManifestUpdate, StorageError};
 use uuid::Uuid;
 
-use super::output::{MaintenanceOutcome, MaintenanceOutput};
+use super::output::{MaintenanceAction, MaintenanceOutcome, MaintenanceOutput};
 use super::replica_view::{LeaderPhase, ReplicaView};
 use crate::checkpoint::Checkpoint;
 use crate::context::NodeContext;
@@ -116,8 +118,12 @@ impl Backups {
         if previous_index != backup.polled_index || !matches!(cut, Some(Cut::Armed)) {
             backup.deadline = context.get_time() + CLIENT_TIMEOUT;
         }
-        if let Some(progress) = &backup.progress {
-            return progress.clone();
+        match &backup.progress {
+            Some(BackupProgress::LossRecorded(ranges)) => {
+                return commit_lost_segments(ranges, replica, output);
+            }
+            Some(progress) => return progress.clone(),
+            None => {}
         }
         let Some(machine) = replica.machine.as_mut().filter(|it| it.cuts.contains_key(&key)) else {
             return lost();
@@ -131,7 +137,9 @@ impl Backups {
             }
             backup.progress = Some(BackupProgress::Pending);
             let (shard, cluster_id) = (replica.shard, context.map.cluster_id);
-            let (UploadTarget::Backup { url } | UploadTarget::Archive { url, .. }) = &target;
+            let (UploadTarget::Backup { url }
+            | UploadTarget::Archive { url, .. }
+            | UploadTarget::LossRecord { url, .. }) = &target;
             tracing::info!(shard, backup = %key.backup, url, "copying the shard to a store");
             let open_store = context.options.open_store.clone();
             let upload = Upload { shard, checkpoint, target, check, cluster_id, open_store };
@@ -169,6 +177,27 @@ impl Backups {
     }
 }
 
+/// Proposes `ranges` on each call until the replica has applied them.
+fn commit_lost_segments(
+    ranges: &[Range<u64>],
+    replica: &ReplicaView,
+    output: &mut MaintenanceOutput,
+) -> BackupProgress {
+    let is_serving = replica.leader_phase == LeaderPhase::Serving;
+    let Some(machine) = replica.machine.as_ref().filter(|_| is_serving) else {
+        return BackupProgress::Failed("the replica no longer leads the shard".into());
+    };
+    if machine.history.get_manifest().get_lost_segments() == ranges {
+        return BackupProgress::LossRecorded(ranges.into());
+    }
+    if let Err(error) = LOST_SEGMENTS_VERSION.require_active(machine.ledger.get_cluster_version()) {
+        return BackupProgress::Failed(error.to_string());
+    }
+    tracing::warn!(shard = replica.shard, ?ranges, "recording the lost segments of the archive");
+    output.push(MaintenanceAction::ProposeUpdate(ManifestUpdate::SetLostSegments(ranges.into())));
+    BackupProgress::Pending
+}
+
 impl Upload {
     fn run(&self) -> BackupResult {
         match &self.target {
@@ -187,6 +216,14 @@ impl Upload {
                 let copy = ArchiveCopy::open(&self.open_store, source, url, *nonce)?;
                 let written_bytes = copy.copy_history(&self.checkpoint.history, self.check)?;
                 Ok(BackupProgress::HistoryCopied { written_bytes })
+            }
+            UploadTarget::LossRecord { url, nonce, source, accepts_loss } => {
+                let history = &self.checkpoint.history;
+                if !accepts_loss && history.get_manifest().get_lost_segments().is_empty() {
+                    return Ok(BackupProgress::LossRecorded(Vec::new()));
+                }
+                let copy = ArchiveCopy::open(&self.open_store, source, url, *nonce)?;
+                copy.find_lost_segments(history, *accepts_loss).map(BackupProgress::LossRecorded)
             }
         }
     }

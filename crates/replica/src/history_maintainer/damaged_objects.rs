@@ -49,8 +49,13 @@ impl DamagedObjects {
 
     /// Removes the objects whose verification is that of a matching segment. Returns whether any did.
     pub fn remove_segments(&mut self, is_match: impl Fn(u64) -> bool) -> bool {
+        self.remove_names(|name| parse_object_name(name).is_some_and(&is_match))
+    }
+
+    /// Returns whether any name matched.
+    pub fn remove_names(&mut self, is_match: impl Fn(&str) -> bool) -> bool {
         let previous_count = self.names.len();
-        self.names.retain(|name| !parse_object_name(name).is_some_and(&is_match));
+        self.names.retain(|name| !is_match(name));
         self.is_changed |= self.names.len() < previous_count;
         self.names.len() < previous_count
     }

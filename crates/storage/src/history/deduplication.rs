@@ -215,8 +215,11 @@ impl History {
 
     /// Returns how well ids that are not ordered can be checked.
     pub fn get_id_index_state(&self) -> IdIndexState {
-        if self.merged.get_view().has_unreadable_gap(self.get_manifest().get_first_local()) {
+        let (merged, manifest) = (self.merged.get_view(), self.get_manifest());
+        if merged.has_unreadable_gap(manifest) {
             IdIndexState::Missing
+        } else if merged.has_lost_gap(manifest) {
+            IdIndexState::Lost
         } else if self.is_id_index_behind() {
             IdIndexState::Behind
         } else {

@@ -19,8 +19,15 @@ const SNAPSHOT_VERSION: u32 = 3;
 /// Starts with the manifest's `previous_digest`, and is written only if there is one.
 const DIGEST_VERSION: u32 = 4;
 
+/// Is followed by the lost segments, and then by a snapshot of another version. It is written only
+/// if there are any.
+const LOSS_VERSION: u32 = 5;
+
 impl HistoryView {
     pub fn encode_snapshot(&self, output: &mut Vec<u8>) {
+        if !self.segments.lost_segments.is_empty() {
+            encode_value(&(LOSS_VERSION, &self.segments.lost_segments), output);
+        }
         match self.segments.previous_digest {
             Some(digest) => encode_value(&(DIGEST_VERSION, digest), output),
             None => encode_value(&SNAPSHOT_VERSION, output),
@@ -41,7 +48,11 @@ impl HistoryView {
     ) -> Result<Self, StorageError> {
         let name = format!("history snapshot of shard {shard}");
         let damaged = |error| StorageError::damaged(&name, error);
-        let version = take_value(&mut input).map_err(damaged)?;
+        let (mut version, mut lost_segments) =
+            (take_value(&mut input).map_err(damaged)?, Vec::new());
+        if version == LOSS_VERSION {
+            (lost_segments, version) = take_value(&mut input).map_err(damaged)?;
+        }
         let previous_digest = (version == DIGEST_VERSION).then(|| take_value(&mut input));
         let previous_digest = previous_digest.transpose().map_err(damaged)?;
         let balance_samples = match version {
@@ -58,6 +69,7 @@ impl HistoryView {
         let mut view = decode_view(disk, shard, shard_count, manifest, input).map_err(damaged)?;
         view.balance_samples = balance_samples;
         view.segments.previous_digest = previous_digest;
+        view.segments.lost_segments = lost_segments.into();
         Ok(view)
     }
 }

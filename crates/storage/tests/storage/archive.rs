@@ -14,20 +14,20 @@ use rand::Rng;
 
 use crate::history_model::{HistoryModel, SHARD};
 
-struct ArchivedModel {
-    model: HistoryModel,
-    store: MemoryObjectStore,
+pub struct ArchivedModel {
+    pub model: HistoryModel,
+    pub store: MemoryObjectStore,
 }
 
 impl ArchivedModel {
-    fn new(seed: u64, segment_length: usize) -> Self {
+    pub fn new(seed: u64, segment_length: usize) -> Self {
         let model = HistoryModel::new(seed, segment_length, 0);
         Archive::new(Arc::new(model.store.clone()), 7).write_marker().unwrap();
         Self { store: model.store.clone(), model }
     }
 
     /// Has segments of 10 events, all of them archived and still local.
-    fn with_segments(seed: u64, segment_count: usize) -> Self {
+    pub fn with_segments(seed: u64, segment_count: usize) -> Self {
         let mut archived = Self::new(seed, 10);
         archived.model.append(10 * segment_count);
         archived.upload_all();
@@ -35,19 +35,19 @@ impl ArchivedModel {
     }
 
     /// The view has an empty cache.
-    fn get_view(&self) -> HistoryView {
+    pub fn get_view(&self) -> HistoryView {
         let archive = Archive::new(Arc::new(self.store.clone()), 7);
         self.model.history.get_view().with_archive(Arc::new(archive))
     }
 
-    fn upload_all(&mut self) {
+    pub fn upload_all(&mut self) {
         self.model.write_segments().unwrap();
         while let Some(update) = self.get_view().upload_next(u64::MAX).unwrap() {
             self.model.history.apply_manifest_update(&update);
         }
     }
 
-    fn evict_segments(&mut self, end: u64) {
+    pub fn evict_segments(&mut self, end: u64) {
         let first_local = self.model.history.get_manifest().get_first_local();
         self.model.history.release_local_segments(end);
         for number in first_local..self.model.history.get_manifest().get_first_local() {
@@ -55,7 +55,7 @@ impl ArchivedModel {
         }
     }
 
-    fn list_objects(&self) -> Vec<String> {
+    pub fn list_objects(&self) -> Vec<String> {
         [self.store.list("manifests").unwrap(), self.store.list("segments").unwrap()].concat()
     }
 
@@ -161,8 +161,7 @@ fn a_copy_has_every_archived_segment_however_far_the_writes_lag() {
 }
 
 #[test]
-#[should_panic(expected = "the manifest node is not rebuilt; is_written is false")]
-fn known_issue_a_lost_manifest_node_is_not_rebuilt_from_unwritten_segments() {
+fn a_lost_manifest_node_is_rebuilt_from_unwritten_segments() {
     for is_written in [true, false] {
         let (mut leader, mut follower) = (ArchivedModel::new(0, 10), ArchivedModel::new(0, 10));
         follower.store = leader.store.clone();
@@ -178,12 +177,8 @@ fn known_issue_a_lost_manifest_node_is_not_rebuilt_from_unwritten_segments() {
         }
         let lost_names = leader.list_objects();
         leader.store.edit_objects(|objects| objects.retain(|name, _| !lost_names.contains(name)));
-        match follower.get_view().copy_objects(&follower.store) {
-            Err(error) if error.is_object_damage() && error.to_string().contains("manifests/") => {
-                panic!("the manifest node is not rebuilt; is_written is {is_written}: {error}")
-            }
-            result => assert_eq!(result.unwrap().object_count, lost_names.len() as u64),
-        }
+        follower.get_view().copy_objects(&follower.store).unwrap();
+        assert_eq!(follower.list_objects(), lost_names, "is_written is {is_written}");
     }
 }
 

@@ -10,6 +10,7 @@ mod history;
 mod history_model;
 mod id_index;
 mod late_ids;
+mod lost_segments;
 mod past;
 mod repair;
 mod restore;

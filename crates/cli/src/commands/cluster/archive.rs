@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, anyhow, bail, ensure};
 use bursa_archive::{StoreLocation, open_store};
-use bursa_backup::{UploadFailure, complete_archive_copy};
+use bursa_backup::{LostSegments, UploadFailure, complete_archive_copy, record_lost_segments};
 use bursa_protocol::{
-    ArchiveConfig, ArchiveMove, ArchiveStep, BackupProgress, ClusterMap, NodeId, ObjectCheck,
-    Request, Response, StoreRole,
+    ArchiveConfig, ArchiveMove, ArchiveStep, BackupProgress, ClusterMap, LOST_SEGMENTS_VERSION,
+    NodeId, ObjectCheck, Request, Response, StoreRole,
 };
 use bursa_storage::{Archive, ObjectStore, StorageError, copy_object, get_object, list_objects};
 use futures::future::join_all;
@@ -28,6 +28,9 @@ const FORMER_STORE_ATTEMPT_COUNT: usize = 2;
 
 const INCOMPLETE_REPLACEMENT: &str = "The store has no marker, so the nodes do not use it. If the real \
     archive is only unmounted, mount it. Otherwise repeat this with a later backup, or with --accept-data-loss.";
+
+const UNRECORDED_LOSS: &str = "Backups fail until the shards have recorded the loss. Run `bursa cluster \
+    finalize-upgrade`, and repeat this command.";
 
 const SHARED_SOURCE_ADVICE: &str =
     "Other clusters may have used --from, so the nodes read it themselves, and each must reach it.";
@@ -56,7 +59,8 @@ pub struct RepairArguments {
     /// nodes must reach it
     #[arg(long)]
     all: bool,
-    /// Use a replaced store even if a part of the history is in neither it nor --from
+    /// Use the store even if a part of the history is in neither it nor --from. Backups and the
+    /// cluster's health then ignore that part, and requests that need it still fail
     #[arg(long, requires = "all")]
     accept_data_loss: bool,
 }
@@ -399,7 +403,7 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         replicas.flat_map(|replica| replica.damaged_objects.iter().cloned()).collect();
     let to_refusal = |error: StorageError| Refusal(error.to_string());
 
-    let mut copied_bytes = 0;
+    let (mut copied_bytes, mut lost_segments) = (0, LostSegments::default());
     let (repaired, failures) = if arguments.all {
         let has_marker = block_in_place(|| archive.has_marker()).map_err(to_refusal)?;
         let marker_ids = [overview.map.cluster_id, config.id];
@@ -430,13 +434,33 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         };
         let (mut repaired, failures) =
             block_in_place(|| repair_objects(&*source, archive.get_store(), names));
-        let result = store.complete_history(&node_source, ObjectCheck::Digest).await?;
+        let mut result = store.complete_history(&node_source, ObjectCheck::Digest).await?;
         copied_bytes = *result.as_ref().unwrap_or(&0);
         // The nodes may have supplied an object that `source` lacks.
         let (late_names, failures) =
             block_in_place(|| repair_objects(&*source, archive.get_store(), failures.into_keys()));
         repaired.extend(late_names);
         let mut failures = Vec::from_iter(failures.into_values());
+        // Every replica has had its turn, so the leader finds only what none of them has.
+        let accepts_loss = result.is_err() && arguments.accept_data_loss;
+        if overview.map.cluster_version < LOST_SEGMENTS_VERSION {
+            failures.extend(accepts_loss.then(|| UNRECORDED_LOSS.into()));
+        } else if result.is_ok() || accepts_loss {
+            let destination = (config, store.nonce);
+            lost_segments =
+                record_lost_segments(&context.client, &node_source, destination, accepts_loss)
+                    .await
+                    .context("repeat this command")?;
+            if accepts_loss {
+                // A retained history has a manifest of its own, and may lack an object too.
+                result = store.complete_history(&node_source, ObjectCheck::Presence).await?;
+            }
+        }
+        if !lost_segments.is_empty() {
+            failures.push(format!(
+                "The {lost_segments} are lost. Backups omit them, and requests that need them fail."
+            ));
+        }
         failures.extend(result.as_ref().err().map(ToString::to_string));
         if is_shared && result.is_err() {
             failures.push(SHARED_SOURCE_ADVICE.into());
@@ -459,7 +483,12 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
             block_in_place(|| repair_objects(&*source, archive.get_store(), names));
         (repaired, failures.into_values().collect())
     };
-    let json = json!({"repaired": repaired, "copied_bytes": copied_bytes, "failures": failures});
+    let json = json!({
+        "repaired": repaired,
+        "copied_bytes": copied_bytes,
+        "lost_segments": lost_segments,
+        "failures": failures,
+    });
     context.print_result(&json, || {
         let copied = match copied_bytes {
             0 => String::new(),

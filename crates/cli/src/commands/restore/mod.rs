@@ -74,6 +74,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<Exit> {
         archive: nodes.get_archive(),
     };
 
+    ensure!(
+        manifest.lost_segments.is_empty() || options.archive.is_some() || arguments.dry_run,
+        "backup {} lacks the lost {}. Only an archive can have a gap, so pass --archive URL",
+        manifest.id,
+        manifest.lost_segments
+    );
     if let Some(archive) = options.archive.as_ref().filter(|_| !arguments.dry_run) {
         ensure!(
             !BackupStore::open(&archive.url)?.is_origin_of(&manifest)?,
@@ -204,6 +210,9 @@ impl Report<'_> {
             format_time(*cut_unix_ms),
             self.manifest.get_event_count()
         )];
+        if !self.manifest.lost_segments.is_empty() {
+            lines.push(format!("It lacks the lost {}.", self.manifest.lost_segments));
+        }
         lines.extend(self.archive.as_ref().map(ArchiveReport::format_text));
         lines.extend(self.export_path.map(|path| format!("Exported them to {}", path.display())));
         if !self.kept_tokens.is_empty() {

@@ -474,23 +474,3 @@ fn a_backup_refills_a_lost_archive_and_an_incomplete_one_only_if_told_to() {
     cluster.run_command(&format!("{command} --accept-data-loss")).assert_code(1);
     assert_eq!(archive.list_objects("markers").len(), 1);
 }
-
-#[test]
-#[should_panic(expected = "the accepted loss of a segment stops backups")]
-fn known_issue_no_backup_succeeds_after_an_accepted_loss_of_archived_history() {
-    let [archive, store] = [(); 2].map(|()| Store::create());
-    let (cluster, _) = start_archived_cluster(&archive, 1, 0, 0);
-    create_backup(&cluster, &store);
-    send_credited_transfers(&cluster, 140_000);
-    cluster.wait_for_eviction(1);
-    let lost_name = archive.get_object_name(&archive.list_objects("segments")[0]);
-    run_script(archive.0.path(), "rm -r markers segments");
-    let url = store.get_url();
-    cluster.run_command(&format!("cluster repair-archive --all --accept-data-loss --from {url}"));
-    assert_eq!(archive.list_objects("markers").len(), 1);
-
-    let output = cluster.run_command(&format!("backup create {url}"));
-    let is_stopped = output.code != 0 && output.stderr.contains(&lost_name);
-    assert!(!is_stopped, "the accepted loss of a segment stops backups: {}", output.stderr);
-    output.assert_code(0);
-}

@@ -7,6 +7,7 @@ mod details;
 mod export;
 mod fixture;
 mod holds;
+mod lost_segments;
 mod mock_s3;
 mod moves;
 mod recovery;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 
 use bursa_protocol::ObjectCheck;
 use bytes::Bytes;
@@ -21,6 +22,9 @@ pub struct CopyReport {
 /// By path, each segment that has been read, and its damage if it has any.
 pub type SegmentVerdicts = BTreeMap<String, Option<String>>;
 
+/// The segments of an object that has no intact copy, and its damage.
+type CopyFailure = (Range<u64>, StorageError);
+
 impl HistoryView {
     /// [`Self::copy_objects_with_check`] with [`ObjectCheck::Digest`].
     pub fn copy_objects(&self, destination: &dyn ObjectStore) -> Result<CopyReport, StorageError> {
@@ -30,13 +34,49 @@ impl HistoryView {
     /// Makes `destination` hold every segment and manifest node, under the name that it has, or will
     /// have, in the archive. Writes only the objects that fail `check`, and reads each one back.
     ///
-    /// [`StorageError::DamagedObject`] means that neither store has that object intact. The other
-    /// objects are copied first, since a repair may have to accept that loss.
+    /// [`StorageError::DamagedObject`] means that neither store has that object intact, and that it is
+    /// not lost. The other objects are copied first, since a repair may have to accept that loss.
     pub fn copy_objects_with_check(
         &self,
         destination: &dyn ObjectStore,
         check: ObjectCheck,
     ) -> Result<CopyReport, StorageError> {
+        let (report, failures) = self.copy_intact_objects(destination, check)?;
+        let mut failures = failures.into_iter();
+        match failures.find(|(segments, _)| !self.segments.is_lost(segments)) {
+            Some((_, error)) => Err(error),
+            None => Ok(report),
+        }
+    }
+
+    /// Completes `destination` as far as possible, and returns the archived segments that it still
+    /// lacks, or whose node it lacks. Unless `accepts_loss`, they must be lost already.
+    pub fn find_lost_segments(
+        &self,
+        destination: &dyn ObjectStore,
+        accepts_loss: bool,
+    ) -> Result<Vec<Range<u64>>, StorageError> {
+        let (mut view, mut ranges) = (self.clone(), Vec::<Range<u64>>::new());
+        // The segments of a lost node may have returned.
+        view.segments.lost_segments = Default::default();
+        for (segments, error) in view.copy_intact_objects(destination, ObjectCheck::Digest)?.1 {
+            let is_acceptable = accepts_loss && segments.end <= self.segments.get_archived_count();
+            if !is_acceptable && !self.segments.is_lost(&segments) {
+                return Err(error);
+            }
+            match ranges.last_mut() {
+                Some(last) if last.end >= segments.start => last.end = last.end.max(segments.end),
+                _ => ranges.push(segments),
+            }
+        }
+        Ok(ranges)
+    }
+
+    fn copy_intact_objects(
+        &self,
+        destination: &dyn ObjectStore,
+        check: ObjectCheck,
+    ) -> Result<(CopyReport, Vec<CopyFailure>), StorageError> {
         let listed_names = match check {
             ObjectCheck::Digest => Vec::new(),
             ObjectCheck::Presence => {
@@ -47,7 +87,7 @@ impl HistoryView {
             let index = listed_names.partition_point(|name| *name < path);
             listed_names.get(index).is_some_and(|name| name.starts_with(&path))
         };
-        let (mut report, mut first_damage) = (CopyReport::default(), None);
+        let (mut report, mut failures) = (CopyReport::default(), Vec::new());
         let mut copy_object = |object: &HistoryObject| {
             if is_listed(object.get_path()) {
                 return Ok(None);
@@ -57,8 +97,8 @@ impl HistoryView {
                 result => return result.map(Some),
             }
             let contents = match self.read_source_object(object) {
-                Err(error) if error.is_object_damage() => {
-                    first_damage.get_or_insert(error);
+                Err(error) if error.is_object_damage() || error.is_damage() => {
+                    failures.push((object.get_segments(), error));
                     return Ok(None);
                 }
                 result => result?,
@@ -71,7 +111,16 @@ impl HistoryView {
                 StorageError::StoreUnavailable(io::Error::other(message))
             })
         };
-        self.visit_objects(&mut copy_object)?;
+        self.visit_objects(|object| {
+            let contents = copy_object(object)?;
+            // A later repair can rebuild the node only from all of its segments.
+            if contents.is_none() && object.as_segment().is_none() {
+                for local in object.get_segments().filter_map(|it| self.find_local_segment(it)) {
+                    copy_object(&HistoryObject::Unarchived(local.info))?;
+                }
+            }
+            Ok(contents)
+        })?;
         // The log can show that a segment is archived before this replica has written it.
         for number in self.get_segment_count()..self.segments.get_archived_count() {
             if let Some(digest) = self.segments.find_unfolded_object(number) {
@@ -83,7 +132,7 @@ impl HistoryView {
                 copy_object(&HistoryObject::Archived(Child::Segment(segment, digest)))?;
             }
         }
-        first_damage.map_or(Ok(report), Err)
+        Ok((report, failures))
     }
 
     /// Prefers the local copy, which spares a download. A segment that is unarchived in this view
@@ -150,12 +199,13 @@ impl HistoryView {
     }
 
     /// Reads every object of the history from the view's archive, except the segments in `verdicts`,
-    /// and describes the damaged or missing ones. Fails only if the store does not answer.
+    /// and describes the damaged or missing ones that are not lost. Fails only if the store does not answer.
     pub fn verify_copy(&self, verdicts: &mut SegmentVerdicts) -> Result<Vec<String>, StorageError> {
         let (store, mut problems) = (self.get_archive()?.get_store(), Vec::new());
         self.visit_objects(|object| {
+            let is_required = !self.segments.is_lost(&object.get_segments());
             if let Some(verdict) = verdicts.get(&object.get_path()) {
-                problems.extend(verdict.clone());
+                problems.extend(verdict.clone().filter(|_| is_required));
                 return Ok(None);
             }
             let (contents, problem) = match self.read_object(store, object) {
@@ -165,7 +215,7 @@ impl HistoryView {
             if object.as_segment().is_some() {
                 verdicts.insert(object.get_path(), problem.clone());
             }
-            problems.extend(problem);
+            problems.extend(problem.filter(|_| is_required));
             Ok(contents)
         })?;
         Ok(problems)

@@ -22,7 +22,7 @@ use lru::LruCache;
 pub use self::copy::CopyReport;
 use self::moves::create_object;
 pub use self::moves::{MoveRecords, parse_retired_marker};
-pub use self::verify::parse_object_name;
+pub use self::verify::{parse_object_name, parse_object_segments};
 use super::Layout;
 use super::manifest::{Node, NodeInfo};
 use crate::object_store::read_ranges;

@@ -1,5 +1,7 @@
 //! The objects that make up a history in a store, and the walk over them.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::history::manifest::{Child, Node};
@@ -28,6 +30,13 @@ impl HistoryObject {
             Self::Archived(Child::Segment(segment, _)) | Self::Unarchived(segment) => {
                 segment.get_directory()
             }
+        }
+    }
+
+    pub fn get_segments(&self) -> Range<u64> {
+        match self {
+            Self::Archived(child) => child.get_segments(),
+            Self::Unarchived(segment) => segment.get_number()..segment.get_number() + 1,
         }
     }
 

@@ -13,7 +13,7 @@ use super::parse_object_name;
 use crate::history::HistoryView;
 use crate::history::manifest::{Child, FAN_OUT, Node, NodeInfo};
 use crate::history::segment::{IndexKind, Segment};
-use crate::{ObjectDigest, StorageError, get_object, list_objects};
+use crate::{ObjectDigest, StorageError, get_object, list_objects, put_object};
 
 struct ChildFinder<'a> {
     view: &'a HistoryView,
@@ -24,6 +24,10 @@ struct ChildFinder<'a> {
 impl HistoryView {
     /// Returns the contents of the node's object, or `None` if a child is damaged too.
     pub(super) fn rebuild_node(&self, info: &NodeInfo) -> Result<Option<Bytes>, StorageError> {
+        // Each scrub and backup would read the node's remaining segments.
+        if self.segments.is_lost(&info.segments) {
+            return Ok(None);
+        }
         let (selections, masks) = match skip_damage(self.load_nodes(&[info]))? {
             Some(nodes) => (vec![nodes[0].children.clone()], vec![nodes[0].unindexed_children]),
             None => {
@@ -92,6 +96,11 @@ impl ChildFinder<'_> {
             return Ok(Vec::from_iter(skip_damage(result)?.map(|it| (create_child(it), 0))));
         }
         let store = view.get_archive()?.get_store();
+        if let Some((segment, payload)) = view.encode_unwritten_segment(number) {
+            // The node's account index is built from the file or the object.
+            let digest = put_object(store, &segment.get_directory(), payload)?;
+            return Ok(vec![(Child::Segment(segment, digest), 0)]);
+        }
         let names = match self.segment_names.get() {
             Some(names) => names,
             None => {

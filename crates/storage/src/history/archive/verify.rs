@@ -1,6 +1,7 @@
 //! Reads archived objects back, to scrub them and to allow the deletion of local files.
 
 use std::io;
+use std::ops::Range;
 
 use bursa_protocol::ShardId;
 use bytes::Bytes;
@@ -17,10 +18,28 @@ impl HistoryView {
     /// Verifies the object of the archived segment `number`, and those of the nodes that end with
     /// it, so that a pass over all segments reads each object once. Repairs an object from a former
     /// store, or else a segment's from the local file and a node's from its children. Returns the number of bytes read and the
-    /// names of the repaired objects.
+    /// names of the repaired objects. A lost object is no error.
     pub fn verify_archived(&self, number: u64) -> Result<(usize, Vec<String>), StorageError> {
         let archive = self.get_archive()?;
         archive.check_marker()?;
+        match self.verify_path(archive, number) {
+            Err(StorageError::DamagedObject { object, .. })
+                if self.segments.is_lost_object(&object) =>
+            {
+                // The caller may delete the file of a segment that is lost only with its node.
+                let options = HistoryOptions { segment_length: self.layout.segment_length };
+                archive.ensure_file_archived(&*self.disk, (self.shard, number), options)?;
+                Ok((0, Vec::new()))
+            }
+            result => result,
+        }
+    }
+
+    fn verify_path(
+        &self,
+        archive: &Archive,
+        number: u64,
+    ) -> Result<(usize, Vec<String>), StorageError> {
         let (mut byte_count, mut repaired_objects) = (0, Vec::new());
         let mut repair_object = |child: &Child, damage| {
             self.upload_again(child).ok().filter(|&is_repaired| is_repaired).ok_or(damage)?;
@@ -136,7 +155,13 @@ impl Archive {
 
 /// Returns the segment whose verification covers the object `name`.
 pub fn parse_object_name(name: &str) -> Option<u64> {
+    parse_object_segments(name).map(|segments| segments.end - 1)
+}
+
+/// Returns the segments that the object `name` holds or describes.
+pub fn parse_object_segments(name: &str) -> Option<Range<u64>> {
     let mut parts = name.split('/');
     let (kind, (first, second)) = (parts.next()?, parts.nth(1)?.split_once('-')?);
-    if kind == "segments" { first.parse().ok() } else { second.parse().ok() }
+    let last: u64 = if kind == "segments" { first } else { second }.parse().ok()?;
+    Some(first.parse().ok()?..last.checked_add(1)?)
 }

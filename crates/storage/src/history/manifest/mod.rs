@@ -8,6 +8,7 @@ mod node;
 mod search;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bursa_protocol::ShardId;
@@ -16,19 +17,23 @@ use serde::{Deserialize, Serialize};
 
 pub use self::account_index::{AccountCollector, AccountEntry};
 pub use self::node::{Child, FAN_OUT, Node, NodeInfo};
+use super::archive::parse_object_segments;
 use super::key::{IdRange, ORDERED_SKEW_MS_MAX};
 use super::segment::IndexKind;
 use super::{Layout, SegmentInfo};
 use crate::ObjectDigest;
 
-/// Cheap to clone. `roots` and `objects` are replicated through [`ManifestUpdate`]s. The rest
-/// follows this replica's own writes and deletions, so it can lag behind them.
+/// Cheap to clone. `roots`, `objects` and `lost_segments` are replicated through [`ManifestUpdate`]s.
+/// The rest follows this replica's own writes and deletions, so it can lag behind them.
 #[derive(Clone, Debug, Default)]
 pub struct SegmentManifest {
     /// Cover consecutive segments from 0 on, which are called folded.
     roots: Arc<Vec<NodeInfo>>,
     /// The archived segments after the folded ones.
     objects: Arc<Vec<ObjectDigest>>,
+    /// The archived segments whose loss the operator has accepted. Copies and checks tolerate their
+    /// absence. Queries still read them, and so fail instead of omitting an event.
+    pub(super) lost_segments: Arc<Vec<Range<u64>>>,
     /// Segments below this one are read from the archive.
     first_local: u64,
     /// The written segments that are local or not folded.
@@ -47,11 +52,13 @@ pub enum ManifestUpdate {
     },
     /// Replaces the last [`FAN_OUT`] objects or roots with their parent.
     Fold(NodeInfo),
+    /// Replaces the lost segments. It needs [`bursa_protocol::LOST_SEGMENTS_VERSION`].
+    SetLostSegments(Vec<Range<u64>>),
 }
 
 /// What has to be uploaded next.
 pub enum Upload {
-    Segments(std::ops::Range<u64>),
+    Segments(Range<u64>),
     Node(Vec<Child>),
 }
 
@@ -71,6 +78,26 @@ impl SegmentManifest {
 
     pub fn has_pending_upload(&self, now_unix_ms: u64) -> bool {
         self.get_next_upload(now_unix_ms).is_some()
+    }
+
+    /// Returns ascending ranges, of which no two are adjacent.
+    pub fn get_lost_segments(&self) -> &[Range<u64>] {
+        &self.lost_segments
+    }
+
+    /// Returns the lost range that has all of `segments`.
+    pub(super) fn find_lost_range(&self, segments: &Range<u64>) -> Option<&Range<u64>> {
+        let index = self.lost_segments.partition_point(|range| range.end < segments.end);
+        self.lost_segments.get(index).filter(|range| range.start <= segments.start)
+    }
+
+    pub(super) fn is_lost(&self, segments: &Range<u64>) -> bool {
+        self.find_lost_range(segments).is_some()
+    }
+
+    /// Whether the object `name` is a lost segment, or a node over only such segments.
+    pub fn is_lost_object(&self, name: &str) -> bool {
+        parse_object_segments(name).is_some_and(|segments| self.is_lost(&segments))
     }
 
     pub(super) fn get_folded_count(&self) -> u64 {
@@ -179,6 +206,7 @@ impl SegmentManifest {
                     self.trim_resident(first_resident);
                 }
             }
+            ManifestUpdate::SetLostSegments(ranges) => self.lost_segments = ranges.clone().into(),
         }
     }
 

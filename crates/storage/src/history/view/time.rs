@@ -17,10 +17,7 @@ impl HistoryView {
         if let Some(count) = cached_count.filter(|&count| count <= self.event_count) {
             return Ok(count);
         }
-        let is_earlier = |index| -> Result<bool, StorageError> {
-            let events = self.get_events(index, 1)?;
-            Ok(events.first().is_some_and(|event| event.stamp.unix_ms < unix_ms))
-        };
+        let is_earlier = |index| self.is_event_earlier(index, unix_ms);
         // A time in the local history does not depend on the archive.
         let first_local = self.get_first_local_index();
         let known_earlier = if is_earlier(first_local)? { first_local } else { 0 };
@@ -42,5 +39,23 @@ impl HistoryView {
             self.query_cache.insert_event_count(unix_ms, count);
         }
         Ok(count)
+    }
+
+    /// The neighbors of a lost range answer for it, unless `unix_ms` is between them.
+    fn is_event_earlier(&self, index: u64, unix_ms: u64) -> Result<bool, StorageError> {
+        let is_earlier = |index| -> Result<bool, StorageError> {
+            let events = self.get_events(index, 1)?;
+            Ok(events.first().is_some_and(|event| event.stamp.unix_ms < unix_ms))
+        };
+        let (number, ..) = self.layout.locate_event(index);
+        if let Some(lost) = self.segments.find_lost_range(&(number..number + 1)) {
+            let [start, end] = [lost.start, lost.end].map(|it| self.layout.get_first_index(it, 0));
+            if is_earlier(end)? {
+                return Ok(true);
+            } else if start > 0 && !is_earlier(start - 1)? {
+                return Ok(false);
+            }
+        }
+        is_earlier(index)
     }
 }

@@ -102,6 +102,7 @@ impl Manifest {
             let later_count = (view.get_segment_count() - 1 - number) as usize;
             let digest = match view.segments.get_last_digests().nth_back(later_count) {
                 Some(digest) => digest,
+                None if view.segments.is_lost(&(number..number + 1)) => continue,
                 None => view.get_segment(number)?.digest,
             };
             if digest == self.digests[(number - first) as usize] {

@@ -160,7 +160,7 @@ impl MergedIndex {
                 self.turn += 1;
                 let (set, files) = (&mut self.sets[self.turn / 2 % 2], &mut self.files);
                 let task = match self.turn % 2 {
-                    0 => set.plan_flush(files, view.get_manifest().get_first_local()),
+                    0 => set.plan_flush(files, view.get_manifest()),
                     _ => set.plan_merge(files, spare_bytes),
                 };
                 if task.is_some() {

@@ -15,11 +15,11 @@ use super::manifest::StoredSet;
 use super::merge::{Merge, Progress, get_segments};
 use super::{Files, IdClass};
 use crate::StorageError;
-use crate::history::HistoryCache;
 use crate::history::cache::Demand;
 use crate::history::ids::filter::Filter;
 use crate::history::ids::run::{Run, RunFile, SEGMENT_COUNT_MAX};
 use crate::history::key::IdRange;
+use crate::history::{HistoryCache, SegmentManifest};
 
 /// A run is never rewritten to absorb less than this fraction of its size. That bounds the write
 /// amplification, at about the point where a second page read per lookup is cheaper.
@@ -131,8 +131,10 @@ impl RunSet {
     /// Flushes the newest gap first, since its tables are about to leave memory, and damaged ones
     /// last. The segments from `first_local` on go before the archived ones of their gap, because
     /// their eviction waits for the index.
-    pub fn plan_flush(&mut self, files: &mut Files, first_local: u64) -> Option<Task> {
-        let gaps = self.contents.gaps.iter().filter(|gap| !gap.has_failed);
+    pub fn plan_flush(&mut self, files: &mut Files, manifest: &SegmentManifest) -> Option<Task> {
+        let first_local = manifest.get_first_local();
+        let gaps =
+            self.contents.gaps.iter().filter(|gap| !gap.has_failed && !gap.is_lost(manifest));
         let gap = gaps.max_by_key(|gap| (!gap.is_damaged, gap.segments.start))?;
         let mut segments = gap.segments.clone();
         if segments.contains(&first_local) {
@@ -268,6 +270,11 @@ impl RunSet {
 impl Gap {
     fn new(segments: Range<u64>) -> Self {
         Self { segments, damaged_run: None, is_damaged: false, has_failed: false }
+    }
+
+    /// Such a gap stays, so a lookup that it concerns fails.
+    pub fn is_lost(&self, manifest: &SegmentManifest) -> bool {
+        self.is_damaged && manifest.is_lost(&self.segments)
     }
 
     fn is_joinable(&self) -> bool {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::IdClass;
 use super::run_set::Contents;
+use crate::history::SegmentManifest;
 use crate::history::ids::run::{Run, search_run};
 use crate::history::key::{IdRange, Probe};
 use crate::history::lookup::Search;
@@ -37,10 +38,14 @@ impl MergedView {
         gaps.map(|gap| gap.segments.start.max(start)).min()
     }
 
-    /// Whether a lookup has to read a segment that is damaged, or is below `first_local`.
-    pub fn has_unreadable_gap(&self, first_local: u64) -> bool {
-        let mut gaps = self.0.iter().flat_map(|set| &set.gaps);
-        gaps.any(|gap| gap.is_damaged || gap.segments.start < first_local)
+    /// Whether a lookup has to read a segment that is damaged or not local, apart from lost ones.
+    pub fn has_unreadable_gap(&self, manifest: &SegmentManifest) -> bool {
+        let mut gaps = self.0.iter().flat_map(|set| &set.gaps).filter(|gap| !gap.is_lost(manifest));
+        gaps.any(|gap| gap.is_damaged || gap.segments.start < manifest.get_first_local())
+    }
+
+    pub fn has_lost_gap(&self, manifest: &SegmentManifest) -> bool {
+        self.0.iter().flat_map(|set| &set.gaps).any(|gap| gap.is_lost(manifest))
     }
 
     /// Returns the first segment that is not indexed, but ignores older gaps, such as a rebuild's.
