@@ -1,9 +1,8 @@
-# No backup succeeds after an accepted loss of archived history (open)
+# No backup succeeded after an accepted loss of archived history
 
 - **Found by:** a model tester, on real nodes.
-- **Trigger:** Create a cluster with `--archive` and `--local-history-mib 1`, and back it up. Write segments, wait for their eviction, and delete the archive. Run `repair-archive --from BACKUP --all --accept-data-loss`, as the command advises. In the control, the backup has those segments.
-- **Showed as:** Transfers continue, but every `backup create` exits with 3 (retry later), with or without `--quick`. So no later transfer or balance can be backed up. The cluster never becomes `healthy`, which each restart and upgrade waits for.
-- **Promise:** `--accept-data-loss` puts a replaced store to use. No document says that backups end. The loss itself is no bug.
-- **Cause:** `repair_archive` writes only the store's marker, and no shard records the accepted gap. So `copy_objects_with_check` in `history/archive/copy.rs` ends every copy with the damage of the first lost segment.
-- **Fix to try:** Commit the lost ranges to the shard's manifest, under a new cluster version. Copies, verification, restores, the scrubber and health then skip them. A lookup of an id that may be in a gap must still get no answer, or a resend could pay twice. No fix has been attempted.
-- **Test:** `known_issue_no_backup_succeeds_after_an_accepted_loss_of_archived_history`.
+- **Showed as:** After `repair-archive --all --accept-data-loss` had left a gap, every `backup create` exited with 3, and the cluster never became `healthy`.
+- **Cause:** The command wrote only the store's marker. No shard recorded the gap, so each copy ended with the damage of the first lost segment.
+- **Fix:** Each shard [commits its lost segments](../lost-segments.md) from cluster version 9. Copies, verification, restores, moves, evictions, the scrubber and health tolerate them. Queries do not, so a resend of a lost id gets no answer.
+- **Cost:** The command reads the archive once more while there is a gap, and still exits with 1. Such a backup restores only with `--archive`.
+- **Tests:** `an_accepted_loss_stops_no_backup_restore_or_move`, and `crates/storage/tests/storage/lost_segments.rs`.

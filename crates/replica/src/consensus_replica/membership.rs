@@ -301,7 +301,7 @@ impl ConsensusReplica {
             {
                 peer.can_lead_for(Duration::ZERO, now)
             } else if must_leave
-                || own_id_index == IdIndexState::Missing && get_id_index(voter) < own_id_index
+                || own_id_index >= IdIndexState::Missing && get_id_index(voter) < own_id_index
             {
                 peer.can_lead_for(URGENT_FITNESS_DURATION, now)
             } else {
