@@ -102,7 +102,7 @@ groups:
         expr: bursa_disk_full == 1
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} is below its disk reserve and refuses new transfers."
+          summary: "{{ $labels.instance }} is below its disk reserve. A shard whose leader or majority is full refuses new transfers."
           description: Add disk space or nodes, or set an archive. Never delete files in the state directory.
 
       - alert: BursaDiskFilling

@@ -102,7 +102,7 @@ pub struct Account {
     pub id: AccountId,
     /// Includes `held`.
     pub balance: Amount,
-    /// The sum of the account's open holds.
+    /// The sum of the account's open holds and payroll reservations.
     pub held: Amount,
     /// The shortfalls that the account has yet to return to the recovery account.
     pub debt: Amount,

@@ -40,7 +40,7 @@ pub(super) struct AccountView {
     name: Option<String>,
     /// Includes `held`.
     balance: Decimal,
-    /// The sum of the account's open holds.
+    /// The sum of the account's open holds and payroll reservations.
     held: Decimal,
     /// What the account owes the recovery account for shortfalls. Its next funds repay that.
     debt: Decimal,
