@@ -14,6 +14,7 @@ from socketserver import BaseRequestHandler, ThreadingTCPServer
 
 import httpx
 import pytest
+from faulty_network import Fault, run_tcp_proxy
 from local_cluster import LocalCluster, find_free_ports, get_binary, run_cluster
 
 from bursa import Client, Transfer, UnavailableError
@@ -90,6 +91,20 @@ def test_names_are_added_to_a_running_cluster(data_directory: Path) -> None:
             cluster.start_node(node)
             assert cluster.run_command("status --wait 60s").returncode == 0
         assert_each_node_pays(cluster, cluster.endpoints)
+
+
+@pytest.mark.parametrize("fault", ["drop", "reset", "corrupt", "stall"])
+def test_a_command_retries_its_first_connection(data_directory: Path, fault: Fault) -> None:
+    with (
+        run_cluster(data_directory, f"{OPTIONS} --tls") as cluster,
+        run_tcp_proxy(cluster.endpoints[0]) as proxy,
+    ):
+        faults = [fault] * 3
+        proxy.select_fault = lambda is_response: faults.pop() if is_response and faults else None
+        config = f'endpoints = ["{proxy.url}"]\ntoken = "{cluster.token}"\nca_file = "ca.pem"\n'
+        cluster.config_path.write_text(config)
+        result = cluster.run_command("balance 2 --json --timeout 60")
+        assert (result.returncode, result.stderr, faults) == (0, "", [])
 
 
 @pytest.mark.parametrize("name", ["lb:443", "*.example.com", "NODE-1.bursa.invalid.", ""])

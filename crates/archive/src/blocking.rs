@@ -50,6 +50,8 @@ pub struct Backend {
     pub store: Arc<DynObjectStore>,
     /// The root of a store in the file system.
     pub directory: Option<PathBuf>,
+    /// That of a bucket's server.
+    pub host: Option<Arc<str>>,
 }
 
 impl BlockingStore {
@@ -66,6 +68,11 @@ impl BlockingStore {
 
     fn run_task<T: Send + 'static>(&self, task: impl Future<Output = T> + Send + 'static) -> T {
         let runtime = self.runtime.as_ref().expect("the store is not being dropped");
+        if let Some(host) = &self.backend.host {
+            // The timeouts of `task` are shorter than a lookup beside a silent nameserver.
+            bursa_dial::start_first_lookup(host);
+            executor::block_on(bursa_dial::wait_for_first_lookup(host));
+        }
         executor::block_on(runtime.spawn(task)).expect("a store's task does not panic")
     }
 }

@@ -6,10 +6,12 @@ use std::time::Duration;
 use std::{env, io};
 
 use object_store::aws::AmazonS3Builder;
+use object_store::client::{DnsFuture, DnsResolver};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{BackoffConfig, ClientOptions, RetryConfig};
+use rand::seq::SliceRandom;
 use url::Url;
 
 use crate::blocking::Backend;
@@ -126,7 +128,7 @@ impl StoreLocation {
         let Some(bucket) = &self.bucket else {
             let directory = Some(format!("/{prefix}").into());
             let store = Arc::new(PrefixStore::new(LocalFileSystem::new(), prefix));
-            return Ok(Backend { store, directory });
+            return Ok(Backend { store, directory, host: None });
         };
         let Credentials { access_key_id, secret_access_key, session_token } = credentials
             .ok_or_else(|| {
@@ -143,6 +145,7 @@ impl StoreLocation {
         let options = ClientOptions::new()
             .with_timeout_disabled()
             .with_connect_timeout(CONNECT_TIMEOUT)
+            .with_dns_resolver(Arc::new(SharedResolver))
             .with_allow_http(is_plain_http)
             .with_no_system_certificates(is_plain_http);
         let mut builder = AmazonS3Builder::new()
@@ -162,6 +165,26 @@ impl StoreLocation {
         #[expect(deprecated, reason = "the other providers need a C toolchain")]
         let _ = rustls::crypto::ring::default_provider().install_default();
         let store = Arc::new(PrefixStore::new(builder.build().map_err(io::Error::other)?, prefix));
-        Ok(Backend { store, directory: None })
+        let host = match bucket.endpoint.as_ref().and_then(Url::host_str) {
+            Some(host) => host.trim_matches(['[', ']']).into(),
+            None => format!("s3.{}.amazonaws.com", bucket.region).into(),
+        };
+        Ok(Backend { store, directory: None, host: Some(host) })
+    }
+}
+
+/// Its lookups outlive [`CONNECT_TIMEOUT`], which includes them.
+#[derive(Debug)]
+struct SharedResolver;
+
+impl DnsResolver for SharedResolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let host = host.to_owned();
+        Box::pin(async move {
+            let mut addresses = bursa_dial::resolve_host(&host).await?;
+            // This spreads the connections over the store's servers.
+            addresses.shuffle(&mut rand::rng());
+            Ok(addresses.iter().map(|address| address.ip()).collect())
+        })
     }
 }

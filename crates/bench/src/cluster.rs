@@ -110,7 +110,10 @@ impl Cluster {
         if self.has_other_executable {
             return None;
         }
-        timeout(CONNECT_TIMEOUT, self.connect()).await.ok()?.ok()
+        timeout(CONNECT_TIMEOUT, Client::connect_within(&self.config, Duration::ZERO))
+            .await
+            .ok()?
+            .ok()
     }
 
     /// Stops all nodes of a local cluster, so that they lose their caches, and starts them again.

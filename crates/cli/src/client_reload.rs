@@ -116,13 +116,13 @@ async fn connect_to_cluster(
     config: &ClientConfig,
     map: &ClusterMap,
 ) -> Result<Client, ClientError> {
-    if let Ok(client) = Client::connect(config).await {
+    if let Ok(client) = Client::connect_within(config, Duration::ZERO).await {
         return Ok(client);
     }
     let (mut config, has_tls) = (config.clone(), config.ca_file.is_some());
     config.endpoints = map.get_members().map(|(_, info)| format_endpoint(info, has_tls)).collect();
     config.removed_nodes.extend((0..map.nodes.len() as NodeId).filter(|&it| !map.is_member(it)));
-    Client::connect(&config).await
+    Client::connect_within(&config, Duration::ZERO).await
 }
 
 fn is_certificate_error(error: &ClientError) -> bool {

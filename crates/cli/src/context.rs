@@ -42,7 +42,12 @@ pub struct Context {
 
 impl ClientOptions {
     pub async fn connect(&self) -> anyhow::Result<Context> {
-        let client = Client::connect(&ClientConfig::load(&self.config)?).await?;
+        self.connect_within(self.timeout).await
+    }
+
+    /// Retries an unreachable cluster for `timeout` instead of `--timeout`.
+    pub async fn connect_within(&self, timeout: Duration) -> anyhow::Result<Context> {
+        let client = Client::connect_within(&ClientConfig::load(&self.config)?, timeout).await?;
         let currency = client.get_currency();
         let client = client.with_timeout(self.timeout).with_write_log(Arc::clone(&WRITE_LOG));
         Ok(Context { client, currency, is_json: self.json })

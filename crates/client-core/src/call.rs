@@ -303,7 +303,9 @@ impl Call {
                 (
                     _,
                     Deferral::Unanswered(
-                        reason @ (UnknownReason::NoLeader | UnknownReason::Refused),
+                        reason @ (UnknownReason::NoLeader
+                        | UnknownReason::Refused
+                        | UnknownReason::ShardUnavailable),
                     ),
                 ) => Some(reason),
                 _ => Some(UnknownReason::Timeout),

@@ -9,6 +9,7 @@ use bursa_protocol::{
     UnknownReason,
 };
 use futures::future::BoxFuture;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -50,6 +51,8 @@ pub struct Attempts<'a> {
     started_at: Option<Instant>,
     has_transfers: bool,
     stall_charge: Option<StallCharge>,
+    /// The node of the open request, and the time of that request.
+    open_request: Option<(NodeId, Instant)>,
     /// How long a healthy leader may hold the request. It is not probed meanwhile.
     pub hold_time: Duration,
 }
@@ -93,6 +96,7 @@ impl<'a> Attempts<'a> {
             started_at: None,
             has_transfers: false,
             stall_charge: None,
+            open_request: None,
             hold_time: Duration::ZERO,
         })
     }
@@ -114,6 +118,7 @@ impl<'a> Attempts<'a> {
         self.has_transfers =
             matches!(&operation, Operation::Ledger(it) if it.get_transfers().is_some());
         let node = self.wait_for_leader().await?;
+        self.open_request = Some((node, Instant::now()));
 
         let Self { router, shard, caller, deadline, write_logs, .. } = *self;
         let is_write = operation.is_write();
@@ -151,6 +156,9 @@ impl<'a> Attempts<'a> {
             result = exchange => result,
             result = self.wait_for_replacement(node) => result.and(Err(create_closed_error(node))),
         };
+        if !matches!(result, Err(ClientError::Timeout { .. })) {
+            self.open_request = None;
+        }
         match result {
             Ok(()) => Ok(RequestEnd::Answered),
             Err(error) => self.handle_failure(node, error, is_sent),
@@ -255,7 +263,25 @@ impl<'a> Attempts<'a> {
     fn create_timeout_error(&self) -> ClientError {
         let refusal = self.refusal.clone().filter(|(time, _)| time.elapsed() <= REFUSAL_LIFETIME);
         let refusal = refusal.map(|(_, text)| text);
-        ClientError::Timeout { shard: self.shard, reason: self.unknown_reason, refusal }
+        let reason = match self.unknown_reason {
+            UnknownReason::NoLeader if refusal.is_some() => UnknownReason::ShardUnavailable,
+            reason => reason,
+        };
+        ClientError::Timeout { shard: self.shard, reason, refusal }
+    }
+}
+
+impl Drop for Attempts<'_> {
+    /// A call that is dropped or times out before its first check must still have a silent leader
+    /// verified, or calls with short deadlines would never leave it.
+    fn drop(&mut self) {
+        if let Some((node, sent_at)) = self.open_request
+            && sent_at.elapsed() >= self.hold_time
+            && self.router.pool.get_last_response_time(node) <= Some(sent_at)
+            && Handle::try_current().is_ok()
+        {
+            self.router.start_search(self.shard);
+        }
     }
 }
 

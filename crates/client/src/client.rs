@@ -68,9 +68,20 @@ impl std::ops::Deref for Client {
 }
 
 impl Client {
-    /// Fetches the cluster map from any endpoint. Connections to nodes open on first use.
+    /// Fetches the cluster map from any endpoint, and retries for [`DEFAULT_TIMEOUT`] unless the
+    /// configuration is at fault. Connections to nodes open on first use.
     pub async fn connect(config: &ClientConfig) -> Result<Self, ClientError> {
-        let (connector, map) = HttpConnector::discover_cluster(config).await?;
+        Self::connect_within(config, DEFAULT_TIMEOUT).await
+    }
+
+    /// Like [`Self::connect`], but retries for `timeout`. Every endpoint gets one whole attempt,
+    /// however short that is.
+    pub async fn connect_within(
+        config: &ClientConfig,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        let deadline = Instant::now() + timeout.min(TIMEOUT_MAX);
+        let (connector, map) = HttpConnector::discover_cluster(config, deadline).await?;
         Ok(Self::with_connector(map, Arc::new(connector)))
     }
 

@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_dial::{dial_host, limit_exchange, prefetch_hosts};
 use bursa_protocol::wire::{CLIENT_VERSION_HEADER, RequestFrame, UPGRADE_PATH, UPGRADE_PROTOCOL};
 use bursa_protocol::{
     ClusterMap, ClusterVersion, NodeId, NodeInfo, Request, RequestError, Response,
@@ -20,16 +21,22 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsConnector;
 
+use crate::backoff::Backoff;
 use crate::identity::verify_identity;
 use crate::pool::{CONNECT_TIMEOUT, get_refusal};
 use crate::{ClientConfig, ClientError, Connection, Connector, create_crypto_provider};
 
 /// How long an endpoint may stay silent before the next one is tried as well.
 const ENDPOINT_STAGGER: Duration = Duration::from_millis(100);
+
+/// While an attempt is silent, a shorter list is repeated up to this length, since an endpoint may
+/// be a load balancer. It passes a silent zone of eight nodes.
+const ROUND_LENGTH_MIN: usize = 12;
+
+const ROUND_DELAY_MAX: Duration = Duration::from_millis(500);
 
 pub struct HttpConnector {
     dialer: Dialer,
@@ -52,15 +59,20 @@ struct Address {
     port: u16,
 }
 
+type Failure = (Address, io::Error);
+
 impl HttpConnector {
     pub async fn discover_cluster(
         config: &ClientConfig,
+        deadline: Instant,
     ) -> Result<(Self, Arc<ClusterMap>), ClientError> {
         let dialer = Dialer::new(config).map_err(ClientError::Config)?;
         let parse_endpoint = |url: &String| Address::parse_url(url, dialer.tls.is_some());
         let endpoints: Result<Vec<_>, _> = config.endpoints.iter().map(parse_endpoint).collect();
         let endpoints = endpoints.map_err(ClientError::Config)?;
-        let map = dialer.fetch_any_map(endpoints.clone()).await?;
+        tokio::spawn(prefetch_hosts(endpoints.iter().map(|it| it.host.clone()).collect()));
+        let map = dialer.fetch_map_with_retries(&endpoints, deadline).await?;
+        tokio::spawn(prefetch_hosts(map.get_members().map(|(_, it)| it.host.clone()).collect()));
 
         // A partial or reordered list does not tell which node an endpoint belongs to.
         let is_complete = endpoints.len() == map.nodes.len();
@@ -83,7 +95,10 @@ impl Connector for HttpConnector {
     fn fetch_endpoint_map(&self) -> BoxFuture<'_, Option<Arc<ClusterMap>>> {
         let address = self.endpoints.choose(&mut rand::rng());
         Box::pin(async move {
-            timeout(CONNECT_TIMEOUT, self.dialer.fetch_map(address?)).await.ok()?.ok()
+            let address = address?;
+            limit_exchange(&address.host, CONNECT_TIMEOUT, self.dialer.fetch_map(address))
+                .await
+                .ok()
         })
     }
 }
@@ -105,40 +120,69 @@ impl Dialer {
         })
     }
 
-    /// Tries `endpoints` in random order, so that clients spread over the nodes. A map that may be
-    /// older than the configuration is the last resort: it can come from a removed node that runs
-    /// on restored files, and lead to no current member.
+    /// Repeats [`Self::fetch_any_map`] until `deadline`, unless the configuration is at fault. The
+    /// first round is never cut short, so that the error names a cause.
+    async fn fetch_map_with_retries(
+        &self,
+        endpoints: &[Address],
+        deadline: Instant,
+    ) -> Result<Arc<ClusterMap>, ClientError> {
+        let (mut failure, mut backoff) = (None, Backoff::new(ROUND_DELAY_MAX));
+        let mut map = self.fetch_any_map(endpoints, &mut failure).await;
+        let retries = async {
+            while map.is_none() && is_transient(&failure) && Instant::now() < deadline {
+                sleep(backoff.take_delay()).await;
+                map = self.fetch_any_map(endpoints, &mut failure).await;
+            }
+        };
+        let _ = timeout_at(deadline, retries).await;
+        map.ok_or_else(|| match failure {
+            Some((address, error)) => get_refusal(&error).map_or_else(
+                || ClientError::ClusterUnreachable(format!("{address}: {error}")),
+                ClientError::Request,
+            ),
+            None => ClientError::Config("endpoints is empty".into()),
+        })
+    }
+
+    /// Tries `endpoints` in random order, so that clients spread over the nodes, and keeps the most
+    /// informative error in `failure`. A map that may be older than the configuration is the last
+    /// resort: it can come from a removed node that runs on restored files, and lead to no current member.
     async fn fetch_any_map(
         &self,
-        mut endpoints: Vec<Address>,
-    ) -> Result<Arc<ClusterMap>, ClientError> {
-        endpoints.shuffle(&mut rand::rng());
-        let mut failure = ClientError::Config("endpoints is empty".into());
-        let mut failure_rank = 0;
-        let mut fetches = FuturesUnordered::new();
-        let (endpoint_count, mut old_maps) = (endpoints.len(), Vec::new());
-        while !endpoints.is_empty() || !fetches.is_empty() {
-            fetches.extend(endpoints.pop().map(|address| async move {
-                let result = timeout(CONNECT_TIMEOUT, self.fetch_map(&address)).await;
-                (address, result.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into())))
-            }));
+        endpoints: &[Address],
+        failure: &mut Option<Failure>,
+    ) -> Option<Arc<ClusterMap>> {
+        let mut addresses = Vec::from_iter(endpoints);
+        addresses.shuffle(&mut rand::rng());
+        let (mut fetches, mut old_maps) = (FuturesUnordered::new(), Vec::new());
+        for index in 0.. {
+            let is_repeated = index < ROUND_LENGTH_MIN
+                && !fetches.is_empty()
+                && old_maps.is_empty()
+                && (failure.is_none() || is_transient(failure));
+            if index < addresses.len() || is_repeated {
+                let address = addresses[index % addresses.len()];
+                let fetch = limit_exchange(&address.host, CONNECT_TIMEOUT, self.fetch_map(address));
+                fetches.push(async move { (address, fetch.await) });
+            }
             match timeout(ENDPOINT_STAGGER, fetches.next()).await {
-                Ok(Some((_, Ok(map)))) if self.is_outdated(&map, endpoint_count) => {
+                Ok(None) => break,
+                Ok(Some((_, Ok(map)))) if self.is_outdated(&map, endpoints.len()) => {
                     old_maps.push(map)
                 }
-                Ok(Some((_, Ok(map)))) => return Ok(map),
+                Ok(Some((_, Ok(map)))) => return Some(map),
                 // One node's refusal is not final: its map may predate the token.
-                Ok(Some((address, Err(error)))) if rank_failure(&error) >= failure_rank => {
-                    failure_rank = rank_failure(&error);
-                    failure = get_refusal(&error).map_or_else(
-                        || ClientError::ClusterUnreachable(format!("{address}: {error}")),
-                        ClientError::Request,
-                    );
+                Ok(Some((address, Err(error)))) => {
+                    if failure.as_ref().is_none_or(|it| rank_failure(&error) >= rank_failure(&it.1))
+                    {
+                        *failure = Some((address.clone(), error));
+                    }
                 }
-                _ => {}
+                Err(_) => {}
             }
         }
-        old_maps.into_iter().max_by_key(|map| map.version).ok_or(failure)
+        old_maps.into_iter().max_by_key(|map| map.version)
     }
 
     fn is_outdated(&self, map: &ClusterMap, endpoint_count: usize) -> bool {
@@ -169,7 +213,7 @@ impl Dialer {
         address: &Address,
         node: Option<NodeId>,
     ) -> io::Result<(Connection, Option<CertificateDer<'static>>)> {
-        let stream = TcpStream::connect((address.host.as_str(), address.port)).await?;
+        let stream = dial_host(&address.host, address.port, CONNECT_TIMEOUT).await?;
         stream.set_nodelay(true)?;
         let Some(tls) = &self.tls else {
             return Ok((self.upgrade_stream(stream, address).await?, None));
@@ -208,21 +252,39 @@ impl Dialer {
     }
 }
 
-/// A node that has answered tells more of the cause than one that is down.
-fn rank_failure(error: &io::Error) -> u8 {
-    match error.get_ref() {
+/// A node that has answered tells more of the cause than one that is down or silent.
+fn rank_failure(error: &io::Error) -> (u8, bool, bool) {
+    let source_rank = match error.get_ref() {
         Some(cause) if cause.is::<RequestError>() => 2,
         Some(cause) if cause.is::<rustls::Error>() => 1,
         _ => 0,
-    }
+    };
+    (source_rank, is_misconfiguration(error), error.kind() != io::ErrorKind::TimedOut)
+}
+
+fn is_transient(failure: &Option<Failure>) -> bool {
+    failure.as_ref().is_some_and(|(_, error)| !is_misconfiguration(error))
+}
+
+/// Whether the token, the CA or the endpoint's protocol is wrong, which no retry changes.
+fn is_misconfiguration(error: &io::Error) -> bool {
+    let tls_error = error.get_ref().and_then(|cause| cause.downcast_ref());
+    error.kind() == io::ErrorKind::Unsupported
+        || matches!(tls_error, Some(rustls::Error::InvalidCertificate(_)))
+        || get_refusal(error) == Some(RequestError::Unauthorized)
 }
 
 async fn request_upgrade(
     mut sender: http1::SendRequest<String>,
     request: http::Request<String>,
 ) -> io::Result<Connection> {
+    let get_error_kind = |is_other_protocol| match is_other_protocol {
+        true => io::ErrorKind::Unsupported,
+        false => io::ErrorKind::Other,
+    };
     let response = sender.send_request(request).await.map_err(|error| {
-        io::Error::other(format!("no HTTP response; check the endpoint's scheme and port: {error}"))
+        let message = format!("no HTTP response; check the endpoint's scheme and port: {error}");
+        io::Error::new(get_error_kind(error.is_parse()), message)
     })?;
     match response.status().as_u16() {
         101 => {
@@ -233,9 +295,10 @@ async fn request_upgrade(
         503 => Err(io::Error::other(
             "the node does not know the token, and cannot reach shard 0 to verify it",
         )),
-        code => Err(io::Error::other(format!(
-            "the upgrade to {UPGRADE_PROTOCOL} was refused with HTTP status {code}"
-        ))),
+        code => Err(io::Error::new(
+            get_error_kind(code < 500 && !matches!(code, 408 | 429)),
+            format!("the upgrade to {UPGRADE_PROTOCOL} was refused with HTTP status {code}"),
+        )),
     }
 }
 

@@ -6,17 +6,19 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bursa_dial::limit_exchange;
 use bursa_protocol::{
     Asset, ClusterMap, LedgerOperation, NodeId, NodeInfo, Operation, READ_CANCEL_VERSION, Request,
-    RequestError, Response,
+    RequestError, Response, ShardId,
 };
 use foldhash::HashMap;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep};
 
 use self::map_cache::MapCache;
+use crate::router::STALL_INTERVAL;
 use crate::session::{ResponseStream, Session};
 use crate::{ClientError, Connector};
 
@@ -33,10 +35,15 @@ const LARGE_BATCH_LINK_COUNT: u32 = 4;
 const STANDBY_DELAY: Duration = Duration::from_secs(1);
 const STANDBY_LINK_INDEX: u32 = LARGE_BATCH_LINK_COUNT + 1;
 
+/// A probe also waits behind the batches of a slow path, which no replacement helps. So a connection
+/// for large batches is replaced for its silence only once in this time.
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
+
 pub struct Pool {
     map: MapCache,
     connector: Arc<dyn Connector>,
     links: RwLock<HashMap<LinkKey, Link>>,
+    replacement_times: Arc<Mutex<HashMap<LinkKey, Instant>>>,
 }
 
 /// A node, and the index of a connection to it.
@@ -51,14 +58,34 @@ struct ConnectFailure {
     expires_at: Instant,
 }
 
+impl ConnectFailure {
+    fn new(node: NodeId, error: &io::Error) -> Self {
+        let error = get_refusal(error).map_or_else(
+            || ClientError::NodeUnreachable { node, detail: error.to_string() },
+            ClientError::Request,
+        );
+        Self { error, expires_at: Instant::now() + RECONNECT_DELAY }
+    }
+}
+
 impl Pool {
     pub fn new(map: Arc<ClusterMap>, connector: Arc<dyn Connector>) -> Self {
-        Self { map: MapCache::new(map), connector, links: RwLock::default() }
+        Self {
+            map: MapCache::new(map),
+            connector,
+            links: RwLock::default(),
+            replacement_times: Arc::default(),
+        }
     }
 
     /// Returns a pool that shares only the cached map with this one.
     pub fn with_connector(&self, connector: Arc<dyn Connector>) -> Self {
-        Self { map: self.map.for_thread(), connector, links: RwLock::default() }
+        Self {
+            map: self.map.for_thread(),
+            connector,
+            links: RwLock::default(),
+            replacement_times: Arc::default(),
+        }
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
@@ -99,10 +126,50 @@ impl Pool {
         self.fetch_link_response((node, get_link_index(&request)), request).await
     }
 
-    /// Like [`Self::fetch_response`], for a small read that waits for a commit. If a new connection
-    /// completes it while the open ones deliver nothing, their path has failed, and it replaces
-    /// them. Silence alone would not show that, since the node may only be slow.
+    /// Like [`Self::fetch_response`], for a small read that waits for a commit. It is also sent on
+    /// the shard's connection for large batches, whose path may have failed alone.
     pub async fn fetch_probe_response(
+        &self,
+        node: NodeId,
+        shard: ShardId,
+        operation: Operation,
+    ) -> Result<Response, ClientError> {
+        let (started_at, request) = (Instant::now(), Request::Shard { shard, operation });
+        let batch_key = (node, get_batch_link_index(shard));
+        let batch_session = self.find_session(batch_key).filter(|session| {
+            session.get_last_response_time().is_none_or(|it| it.elapsed() >= STALL_INTERVAL)
+        });
+        if let Some(session) = batch_session.clone() {
+            // Any response counts, so the stream is not needed. A full queue will cause others.
+            drop(session.send_request(request.clone(), None).now_or_never());
+        }
+        let response = self.probe_with_standby(node, request).await?;
+        if let Some(session) = batch_session {
+            self.start_silence_check(batch_key, session, started_at);
+        }
+        Ok(response)
+    }
+
+    /// Closes `session` if it still delivers nothing after [`STANDBY_DELAY`], although another
+    /// connection has completed the probe that both got at `probed_at`.
+    fn start_silence_check(&self, key: LinkKey, session: Arc<Session>, probed_at: Instant) {
+        let replacement_times = Arc::clone(&self.replacement_times);
+        tokio::spawn(async move {
+            sleep(STANDBY_DELAY).await;
+            let mut times = replacement_times.lock();
+            if session.get_last_response_time() < Some(probed_at)
+                && !session.is_closed()
+                && times.get(&key).is_none_or(|it| it.elapsed() >= REPLACEMENT_INTERVAL)
+            {
+                times.insert(key, Instant::now());
+                session.close();
+            }
+        });
+    }
+
+    /// If a new connection completes `request` while the open ones deliver nothing, their path has
+    /// failed, and it replaces them. Silence alone would not show that, since the node may only be slow.
+    async fn probe_with_standby(
         &self,
         node: NodeId,
         request: Request,
@@ -194,21 +261,17 @@ impl Pool {
     }
 
     fn open_link(&self, node: NodeId, info: &NodeInfo) -> Link {
-        let connection = self.connector.connect(node, info);
-        let link = async move {
-            let result = tokio::time::timeout(CONNECT_TIMEOUT, connection).await;
-            result.unwrap_or_else(|elapsed| Err(elapsed.into())).map(Session::start).map_err(
-                |error| ConnectFailure {
-                    error: get_refusal(&error).map_or_else(
-                        || ClientError::NodeUnreachable { node, detail: error.to_string() },
-                        ClientError::Request,
-                    ),
-                    expires_at: Instant::now() + RECONNECT_DELAY,
-                },
-            )
-        };
-        let link = link.boxed().shared();
+        let (connection, host) = (self.connector.connect(node, info), info.host.clone());
         // The attempt must finish even if every request that waits for it is dropped.
+        let attempt = tokio::spawn(async move {
+            let result = limit_exchange(&host, CONNECT_TIMEOUT, connection).await;
+            result.map(Session::start).map_err(|error| ConnectFailure::new(node, &error))
+        });
+        let link = attempt.map(move |result| {
+            result.unwrap_or_else(|error| Err(ConnectFailure::new(node, &error.into())))
+        });
+        let link = link.boxed().shared();
+        // `peek` shows only the outcome of a link that has been polled.
         tokio::spawn(link.clone().map(drop));
         link
     }
@@ -227,9 +290,13 @@ fn get_link_index(request: &Request) -> u32 {
             | LedgerOperation::Movements { transfers, .. }
             | LedgerOperation::Resend { transfers, .. }
             | LedgerOperation::Hold { rows: transfers, .. },
-        ) if transfers.len() >= LARGE_BATCH_LENGTH_MIN => 1 + shard % LARGE_BATCH_LINK_COUNT,
+        ) if transfers.len() >= LARGE_BATCH_LENGTH_MIN => get_batch_link_index(*shard),
         _ => 0,
     }
+}
+
+fn get_batch_link_index(shard: ShardId) -> u32 {
+    1 + shard % LARGE_BATCH_LINK_COUNT
 }
 
 fn is_current(link: &Link) -> bool {

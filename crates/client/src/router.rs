@@ -41,6 +41,9 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A leader that has not answered a search's probe for this long may be dead.
 const STALLED_SEARCH_AGE: Duration = Duration::from_millis(500);
 
+/// A search lasts this long even without subscribers, since their deadlines may be shorter than it.
+const SEARCH_TIME_MIN: Duration = Duration::from_secs(1);
+
 const MAP_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct Router {
@@ -65,6 +68,35 @@ type Probe = BoxFuture<'static, (NodeId, Option<Result<Response, ClientError>>)>
 enum SearchState {
     Running { started_at: Instant },
     Idle { next_verification: Instant },
+}
+
+/// Dropping it ends the shard's search, so that one whose runtime has ended blocks no later one.
+struct Search {
+    router: Arc<Router>,
+    shard: ShardId,
+    found: Option<NodeId>,
+}
+
+impl Search {
+    async fn run(mut self) {
+        let route = &self.router.routes[self.shard as usize];
+        self.found = tokio::select! {
+            leader = self.router.find_leader(self.shard) => Some(leader),
+            () = sleep(SEARCH_TIME_MIN).then(|()| route.leader.closed()) => None,
+        };
+    }
+}
+
+impl Drop for Search {
+    fn drop(&mut self) {
+        let (route, found) = (&self.router.routes[self.shard as usize], self.found);
+        // Publishing under the lock keeps a failure from being reported to a finished search.
+        let mut search = route.search.lock();
+        *search = SearchState::Idle { next_verification: Instant::now() + STALL_INTERVAL };
+        if found.is_some() {
+            route.leader.send_if_modified(|leader| std::mem::replace(leader, found) != found);
+        }
+    }
 }
 
 impl Router {
@@ -101,7 +133,7 @@ impl Router {
                 SearchState::Running { started_at } if started_at.elapsed() >= STALLED_SEARCH_AGE)
     }
 
-    /// A search runs only while the shard has a subscriber.
+    /// After [`SEARCH_TIME_MIN`], a search runs only while the shard has a subscriber.
     pub fn subscribe_to_leader(&self, shard: ShardId) -> watch::Receiver<Option<NodeId>> {
         self.routes[shard as usize].leader.subscribe()
     }
@@ -125,21 +157,9 @@ impl Router {
             && (route.leader.borrow().is_none() || Instant::now() >= next_verification)
         {
             *search = SearchState::Running { started_at: Instant::now() };
-            tokio::spawn(Arc::clone(self).run_search(shard));
-        }
-    }
-
-    async fn run_search(self: Arc<Self>, shard: ShardId) {
-        let route = &self.routes[shard as usize];
-        let found = tokio::select! {
-            leader = self.find_leader(shard) => Some(leader),
-            () = route.leader.closed() => None,
-        };
-        // Publishing under the lock keeps a failure from being reported to a finished search.
-        let mut search = route.search.lock();
-        *search = SearchState::Idle { next_verification: Instant::now() + STALL_INTERVAL };
-        if found.is_some() {
-            route.leader.send_if_modified(|leader| std::mem::replace(leader, found) != found);
+            // A runtime that is ending drops the task at once.
+            drop(search);
+            tokio::spawn(Search { router: Arc::clone(self), shard, found: None }.run());
         }
     }
 
@@ -323,7 +343,7 @@ impl Router {
             sleep(delay).await;
         }
         let operation = Operation::Ledger(LedgerOperation::GetBlocks { first_height: u64::MAX });
-        let response = self.pool.fetch_probe_response(node, Request::Shard { shard, operation });
+        let response = self.pool.fetch_probe_response(node, shard, operation);
         (node, timeout(PROBE_TIMEOUT, response).await.ok())
     }
 

@@ -75,7 +75,8 @@ impl Session {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.table.lock().is_closed
+        // The tasks of a runtime that has ended have not closed the table.
+        self.requests.is_closed() || self.table.lock().is_closed
     }
 
     pub fn get_last_response_time(&self) -> Option<Instant> {

@@ -2,11 +2,14 @@
 
 mod mock;
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bursa_client::protocol::*;
-use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT, Revocation};
-use futures::future::{join_all, try_join_all};
+use bursa_client::{Client, ClientError, Connection, Connector, DEFAULT_TIMEOUT, Revocation};
+use futures::future::{BoxFuture, join_all, try_join_all};
 use mock::{MapFailover, MockCluster, create_credited, create_transfer, create_updates};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
@@ -264,12 +267,88 @@ async fn blocked_connections_to_a_leader_are_replaced_by_one_that_answers() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a large batch times out on its blocked connection")]
-async fn known_issue_a_blocked_connection_for_large_batches_is_kept_if_the_other_one_works() {
+async fn a_blocked_connection_for_large_batches_is_replaced_although_the_other_one_works() {
     let (cluster, client) = MockCluster::start();
     let (is_credited, ()) =
         tokio::join!(is_batch_credited(&client, 2000), block_connections(&cluster));
     assert!(is_credited, "a large batch times out on its blocked connection");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_batch_that_a_responsive_leader_holds_is_not_resent() {
+    let (cluster, client) = MockCluster::start();
+    cluster.lock_state().scripts.push_back(Vec::new());
+    assert!(!is_batch_credited(&client, 2000).await);
+    assert_eq!(get_attempt_nodes(&cluster), [0]);
+}
+
+/// A slow path looks like a blocked one until a batch has passed it.
+#[tokio::test(start_paused = true)]
+async fn a_slow_connection_for_large_batches_is_replaced_only_once() {
+    let (cluster, client) = MockCluster::start();
+    let connector = DelayingConnector { cluster: cluster.clone(), connect_count: 0.into() };
+    let client = Client::with_connector(client.get_map(), Arc::new(connector));
+    client.get_blocks(0, 0).await.unwrap();
+    assert!(is_batch_credited(&client, 2000).await);
+    assert_eq!(get_attempt_nodes(&cluster), [0, 0]);
+}
+
+/// Every connection but the first delivers its responses after 4 s.
+struct DelayingConnector {
+    cluster: MockCluster,
+    connect_count: AtomicU32,
+}
+
+impl Connector for DelayingConnector {
+    fn connect(&self, node: NodeId, info: &NodeInfo) -> BoxFuture<'static, io::Result<Connection>> {
+        let delay_ms = 4000 * u64::from(self.connect_count.fetch_add(1, Ordering::Relaxed) > 0);
+        let connection = self.cluster.connect(node, info);
+        Box::pin(async move {
+            let Connection { requests, responses: mut source } = connection.await?;
+            let (sender, responses) = tokio::sync::mpsc::channel(64);
+            tokio::spawn(async move {
+                sleep_ms(delay_ms).await;
+                while let Some(frame) = source.recv().await
+                    && sender.send(frame).await.is_ok()
+                {}
+            });
+            Ok(Connection { requests, responses })
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_with_short_deadlines_leave_a_silent_leader() {
+    for is_dropped in [true, false] {
+        let (cluster, client) = MockCluster::start();
+        client.get_blocks(0, 0).await.unwrap();
+        cluster.lock_state().nodes[0].is_silent = true;
+        cluster.lock_state().leader = Some(1);
+        let deadline = Duration::from_millis(20);
+        let client = client.with_timeout(if is_dropped { DEFAULT_TIMEOUT } else { deadline });
+        let is_answered = async || {
+            tokio::time::timeout(2 * deadline, client.get_blocks(0, 0)).await == Ok(Ok(Vec::new()))
+        };
+        assert!(!is_answered().await);
+        sleep_ms(500).await;
+        assert!(is_answered().await, "is_dropped is {is_dropped}");
+    }
+}
+
+#[test]
+fn a_client_outlives_the_runtime_of_its_connections_and_searches() {
+    let create_runtime = || {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_time().start_paused(true).build().unwrap()
+    };
+    let (cluster, client) = create_runtime().block_on(async {
+        let (cluster, client) = MockCluster::start();
+        cluster.lock_state().leader = None;
+        client.with_timeout(Duration::from_millis(100)).get_blocks(0, 0).await.unwrap_err();
+        (cluster, client)
+    });
+    cluster.lock_state().leader = Some(1);
+    assert_eq!(create_runtime().block_on(client.get_blocks(0, 0)), Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]

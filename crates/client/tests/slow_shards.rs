@@ -892,11 +892,9 @@ async fn a_timeout_reports_the_refusal_of_a_closed_shard_unless_it_has_since_sto
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the closed shard is reported as leaderless")]
-async fn known_issue_a_transfer_from_a_closed_shard_reports_no_leader() {
+async fn a_transfer_from_a_closed_shard_reports_shard_unavailable() {
     let (_, client) = Shards { closed_shard: Some(1), ..Shards::with_latency(2) }.start_cluster();
     let transfers = vec![mock::create_transfer(ACCOUNT, 1)];
     let results = client.transfer(transfers, Wait::Saved).await.unwrap();
-    let no_leader = TransferResult::Unknown { reason: UnknownReason::NoLeader };
-    assert_ne!(results, [no_leader], "the closed shard is reported as leaderless");
+    assert_eq!(results, [TransferResult::Unknown { reason: UnknownReason::ShardUnavailable }]);
 }

@@ -231,6 +231,8 @@ pub enum UnknownReason {
     Incomplete,
     /// Only from a client: a request was refused after another of the call may have taken effect.
     Refused,
+    /// Only from a client: the shard was refusing requests, as one that a recovery has closed does.
+    ShardUnavailable,
 }
 
 impl UnknownReason {
@@ -242,6 +244,7 @@ impl UnknownReason {
             Self::HoldOpen => "hold_open",
             Self::Incomplete => "incomplete",
             Self::Refused => "refused",
+            Self::ShardUnavailable => "shard_unavailable",
         }
     }
 }

@@ -131,7 +131,7 @@ impl LocalCluster {
             Some(client) => client,
             None => {
                 // A port of a node that failed to start may belong to a silent program.
-                let connection = Client::connect(&self.config);
+                let connection = Client::connect_within(&self.config, Duration::ZERO);
                 client.insert(tokio::time::timeout(READINESS_PROBE_TIMEOUT, connection).await??)
             }
         };

@@ -88,8 +88,8 @@ impl OperatorKey {
     }
 
     pub async fn fetch_node_map(&self, node: NodeId) -> io::Result<Arc<ClusterMap>> {
-        let map = self.fetch_map(node, &self.nodes[node as usize]);
-        tokio::time::timeout(DISCOVERY_TIMEOUT, map).await?
+        let info = &self.nodes[node as usize];
+        bursa_dial::limit_exchange(&info.host, DISCOVERY_TIMEOUT, self.fetch_map(node, info)).await
     }
 
     /// Moves `node` to `stage` if that is its next one, and returns the stage that it is in.

@@ -44,7 +44,7 @@ pub enum Shedder {
 }
 
 /// A packed outcome holds an index into this. The most frequent come first.
-const UNSETTLED_STATUSES: [Status; 11] = [
+const UNSETTLED_STATUSES: [Status; 12] = [
     Status::Unknown(UnknownReason::Timeout),
     Status::Shed(Shedder::Client),
     Status::Shed(Shedder::Node),
@@ -56,6 +56,7 @@ const UNSETTLED_STATUSES: [Status; 11] = [
     Status::Unknown(UnknownReason::Overloaded),
     Status::Unsent,
     Status::Unknown(UnknownReason::Refused),
+    Status::Unknown(UnknownReason::ShardUnavailable),
 ];
 
 /// What the client knew when it sent an attempt, which limits the valid answers.

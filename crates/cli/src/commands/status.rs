@@ -80,7 +80,7 @@ async fn poll_overview(
     let started_at = Instant::now();
     loop {
         let is_last_poll = started_at.elapsed() >= timeout;
-        match options.connect().await {
+        match options.connect_within(Duration::ZERO).await {
             Ok(context) => {
                 let overview = Overview::fetch(&context.client).await?;
                 if is_last_poll || overview.health.is_complete() {

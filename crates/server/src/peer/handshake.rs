@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::Duration;
 
+use bursa_dial::dial_host;
 use bursa_protocol::wire::{encode_value, take_value};
 use bursa_protocol::{ClusterVersion, NodeId, NodeInfo, NodeVersions, VersionRange};
 use bursa_replica::{Lane, PEER_PROTOCOL_VERSION};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpStream, lookup_host};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{client, server};
 
@@ -142,7 +143,7 @@ impl Dialer {
         info: &NodeInfo,
         purpose: Purpose,
     ) -> io::Result<(u64, OutgoingStream)> {
-        let socket = connect_socket(info).await?;
+        let socket = dial_host(&info.host, info.peer_port, CONNECT_TIMEOUT).await?;
         configure_stream(&socket, purpose.get_silence_timeout())?;
         timeout(HANDSHAKE_TIMEOUT, async {
             let socket = self.wrap_socket(socket);
@@ -240,19 +241,6 @@ async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<NodeVer
     let mut hello = vec![0; stream.read_u16_le().await?.into()];
     stream.read_exact(&mut hello).await?;
     take_value(&mut &hello[..]).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
-}
-
-/// The timeout is per address, and leaves out name resolution.
-async fn connect_socket(info: &NodeInfo) -> io::Result<TcpStream> {
-    let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable);
-    for address in lookup_host((info.host.as_str(), info.peer_port)).await? {
-        match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
-            Ok(Ok(socket)) => return Ok(socket),
-            Ok(Err(error)) => last_error = error,
-            Err(elapsed) => last_error = elapsed.into(),
-        }
-    }
-    Err(last_error)
 }
 
 fn check_verdict(verdict: u8, dialer: NodeId) -> io::Result<()> {

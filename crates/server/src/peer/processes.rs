@@ -126,6 +126,8 @@ async fn check_identity(
     processes: &PeerProcesses,
 ) -> io::Result<()> {
     if !processes.is_admitted(dialer.process_id) {
+        // An earlier address may be that of the machine that the process replaces.
+        bursa_dial::refresh_host(&info.host).await?;
         dialer.dial_peer(peer, info, Purpose::IdentityCheck).await?;
         processes.admitted_id.send_replace(dialer.process_id);
     }

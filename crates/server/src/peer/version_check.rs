@@ -7,7 +7,6 @@ use std::time::Duration;
 use bursa_protocol::{ClusterMap, UnsupportedVersion};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout_at};
 
 use super::{Dialer, Purpose};
 
@@ -22,13 +21,15 @@ pub async fn check_peer_versions(
     dialer: &Dialer,
     map: &ClusterMap,
 ) -> Result<(), UnsupportedVersion> {
-    let deadline = Instant::now() + CHECK_TIMEOUT;
     let peers = map.get_members().filter(|&(peer, _)| peer != dialer.node);
     let mut checks: FuturesUnordered<_> = (peers.take(CHECKED_PEER_COUNT_MAX))
-        .map(|(peer, info)| dialer.dial_peer(peer, info, Purpose::VersionCheck))
+        .map(|(peer, info)| {
+            let check = dialer.dial_peer(peer, info, Purpose::VersionCheck);
+            bursa_dial::limit_exchange(&info.host, CHECK_TIMEOUT, check)
+        })
         .collect();
     let mut refusal = None;
-    while let Ok(Some(result)) = timeout_at(deadline, checks.next()).await {
+    while let Some(result) = checks.next().await {
         match result {
             Ok(_) => return Ok(()),
             Err(error) => refusal = refusal.or(find_version_refusal(&error)),

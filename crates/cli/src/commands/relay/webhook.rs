@@ -8,6 +8,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use bursa_api::FeedEvent;
 use bursa_client::{Backoff, create_crypto_provider, format_time};
 use bytes::Bytes;
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
 use reqwest::redirect::Policy;
 use reqwest::{Response, StatusCode, Url};
@@ -51,6 +52,17 @@ pub fn parse_url(text: &str) -> anyhow::Result<Url> {
     Ok(url)
 }
 
+/// Its lookups outlive the request's timeout, which includes them.
+struct SharedResolver;
+
+impl Resolve for SharedResolver {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            Ok(Box::new(bursa_dial::resolve_host(name.as_str()).await?.into_iter()) as Addrs)
+        })
+    }
+}
+
 impl Webhook {
     pub fn new(url: Url, signer: Signer, timeout: Duration) -> anyhow::Result<Self> {
         // It fails only if a provider is installed already.
@@ -59,6 +71,7 @@ impl Webhook {
         let mut builder = reqwest::Client::builder()
             .redirect(Policy::none())
             .no_proxy()
+            .dns_resolver(SharedResolver)
             .timeout(timeout)
             .user_agent(concat!("bursa/", env!("CARGO_PKG_VERSION")));
         if url.scheme() == "http" {
