@@ -36,6 +36,10 @@ optional checks. With them went the 20 ms poll of the backlog, and all use of an
 A cancel without `as_payer` is a 503 while any shard is down, or while the archive is down and has lines of the account. It reads the whole statement,
 where a recent version 7 id needed about a day of it. The cancel itself is committed in either case.
 
+A 200 in that case was considered again for 0.5.0, and not built. If the account's shard has never seen the id, a silent shard with an undelivered payment to the account
+looks like one without, to every live node. Whether the 200 said `cancelled` with a flag or `unknown`, a program that pays again unless the result is paid would
+[pay twice](bugs/N74-cancel-by-payee.md) after naming the payee. The 503 already says that the account will never pay, and names `as_payer`.
+
 ## Statements
 
 The same mistake was in periods: a statement could not say that it was partial. `is_final` is now read from the shard's committed time before the

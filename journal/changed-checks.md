@@ -641,3 +641,5 @@ The [shares of client memory](client-memory.md) changed these checks. Only the m
 | The unit tests of `MemoryBudget` | They fill one token's share instead of the whole class, so their exact counts differ. The heavy token's waiters compete with a class that three tokens have filled. |
 | `an_event_does_not_wait_behind_a_full_queue` | Its one token is refused at 80% of the queue, instead of 100% |
 | `each_binary_request_is_allowed_to_exactly_the_tokens_of_its_row` | The new `CancelRead` has no row, since it has no response |
+| `a_bad_file_is_refused_without_quoting_the_token` expects the line and the known fields, instead of the unknown one | Errors of `client.toml` quote nothing of the file, since the token may stand anywhere in it |
+| The expected failures of [KC25](bugs/KC25-blocked-connection-for-large-batches.md) and [KA37](bugs/KA37-closed-shard-reports-no-leader.md) are ordinary tests. The second requires the exact reason | Both are fixed |
