@@ -21,7 +21,10 @@ async fn get_connect_error(config_text: &str) -> String {
 async fn a_bad_file_is_refused_without_quoting_the_token() {
     let cases = [
         ("endpoints = []\ntoken = secret", "line 2"),
-        ("endpoints = []\ntoken = 'secret'\ncafile = 'x'", "line 3: expected one of `endpoints`, `token`, `ca_file`"),
+        (
+            "endpoints = []\ntoken = 'secret'\ncafile = 'x'",
+            "line 3: expected one of `endpoints`, `token`, `ca_file`",
+        ),
         ("endpoints = []\ntoken = 'secret'", "endpoints is empty"),
         ("endpoints = []\ntoken = \"secret\\r\\nHeader: 1\"", "printable ASCII"),
         ("endpoints = []\ntoken = 'secret'\nca_file = 'client.toml'", "no PEM certificate"),
