@@ -49,7 +49,7 @@ pub use follower_sender::FollowerSender;
 #[cfg(feature = "injected-bugs")]
 pub use injected_bugs::set_injected_bug;
 pub use injected_bugs::{InjectedBug, is_injected};
-pub use leader::{Leader, LeaderOptions, Output, RequestId};
+pub use leader::{Leader, LeaderOptions, Output, PairSummary, RequestId};
 pub use ledger::{InvariantViolation, Ledger};
 pub use limits::Limits;
 pub use message::{LosingBids, PairMessage};

@@ -48,6 +48,11 @@ impl Limits {
         }
     }
 
+    /// Replacing each used unit of window at once would add a pair update to the log for every receipt.
+    pub(crate) fn get_grant_threshold(&self) -> u64 {
+        self.base_window / 8
+    }
+
     /// An idle source keeps this much window beyond the base, which saves sparse pairs a message.
     pub(crate) fn get_release_threshold(&self) -> u64 {
         self.base_window / 4

@@ -63,6 +63,10 @@ impl<T> PairTable<T> {
         self.used.get(peer)
     }
 
+    pub fn get_initial(&self, peer: ShardId) -> &T {
+        get_initial(&self.initial_runs, peer as usize)
+    }
+
     /// Returns, in ascending order, at least the pairs that [`Self::retain_active`] would keep.
     pub fn iter_active(&self) -> impl Iterator<Item = (ShardId, &T)> {
         self.active.iter().map(|peer| (peer, &self.used[peer as usize]))

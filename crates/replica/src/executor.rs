@@ -134,6 +134,17 @@ impl ShardExecutor {
                 });
                 follower_delivery::report_arrival(&mut self.replica, source, follower_node);
             }
+            ShardInput::SummaryQuery(query) => {
+                if let Some(pipeline) = &mut self.replica.pipeline {
+                    pipeline.queue_summary_query(query);
+                }
+            }
+            ShardInput::Summaries(delivery) => {
+                self.peer_check.restart_timeout(context);
+                self.replica.run_pipeline(context, |pipeline, context| {
+                    pipeline.receive_summaries(&delivery, context)
+                });
+            }
             ShardInput::Arrival { destination, arrived_end } => {
                 self.follower_delivery.record_arrival(&mut self.replica, destination, arrived_end)
             }

@@ -66,6 +66,7 @@ mod snapshot;
 mod snapshot_name;
 mod state_machine;
 mod stored_map;
+mod summary_collector;
 #[cfg(test)]
 mod test_fixtures;
 mod timing;

@@ -1,10 +1,10 @@
 //! Everything that nodes send to each other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_ledger::{ExhaustedQuotas, PairMessage, StateSize};
+use bursa_ledger::{ExhaustedQuotas, PairMessage, PairSummary, StateSize};
 use bursa_protocol::{
     ClusterMap, ClusterVersion, IdIndexState, MemberStatus, NodeId, NodeVersions, ShardId,
 };
@@ -30,6 +30,9 @@ pub const PEER_PROTOCOL_VERSION: u32 = 5;
 /// From this version on, nodes tell each other which peers they cannot reach.
 pub const LINK_VIEW_VERSION: ClusterVersion = ClusterVersion(9);
 
+/// From this version on, a new leader of many shards asks its peers for summaries before it probes them.
+pub const SUMMARY_VERSION: ClusterVersion = ClusterVersion(9);
+
 pub const PACKET_BYTES_MAX: usize = 128 << 20;
 
 /// The messages for one peer and lane from one poll.
@@ -47,11 +50,12 @@ impl Packet {
     /// Moves the cross-shard messages into their own packet, so that a simulation can delay them
     /// apart from Raft.
     pub fn split_pair_messages(&mut self) -> Option<Packet> {
-        let is_pair = |message: &mut Message| {
-            matches!(message, Message::Routed { message: RoutedMessage::Pair(_), .. })
-        };
-        let messages: Vec<_> = self.messages.extract_if(.., is_pair).collect();
+        let messages: Vec<_> = self.messages.extract_if(.., |it| it.is_cross_shard()).collect();
         (!messages.is_empty()).then_some(Packet { messages })
+    }
+
+    pub fn count_pair_messages(&self) -> usize {
+        self.messages.iter().filter(|message| message.is_cross_shard()).count()
     }
 
     /// Returns the shard and term of each vote request, so that a simulation knows the candidates.
@@ -418,6 +422,32 @@ pub enum RoutedMessage {
     },
     /// Replaces `Report` from [`LINK_VIEW_VERSION`] on.
     DetailedReport(Box<(Report, ReportDetails)>),
+    /// Needs [`SUMMARY_VERSION`]. Each of its destinations answers with `Summary`.
+    SummaryQuery(Arc<SummaryQuery>),
+    Summary(Box<SummaryReply>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SummaryQuery {
+    pub origin: NodeId,
+    pub id: SummaryQueryId,
+    /// The shards that `origin` leads and asks for, with their terms.
+    pub requesters: BTreeMap<ShardId, u64>,
+    pub destinations: Vec<ShardId>,
+}
+
+/// Repeated in the reply, which proves that the reply is fresh.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SummaryQueryId {
+    pub nonce: u64,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SummaryReply {
+    pub query: SummaryQueryId,
+    pub shard: ShardId,
+    pub summary: PairSummary,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -487,11 +517,13 @@ impl RoutedMessage {
             Self::FindLeader { .. }
             | Self::Report(_)
             | Self::DetailedReport(_)
+            | Self::SummaryQuery(_)
             | Self::PathProbe { .. } => Direction::Request,
             Self::Pair(_)
             | Self::Arrival { .. }
             | Self::Leader { .. }
             | Self::ReportReceived
+            | Self::Summary(_)
             | Self::PathReply { .. } => Direction::Reply,
         }
     }
@@ -503,11 +535,14 @@ impl RoutedMessage {
                 message.expects_answer().then_some(origin.node)
             }
             Self::FindLeader { origin, .. } => Some(*origin),
+            Self::SummaryQuery(query) => Some(query.origin),
             Self::Report(report) => Some(report.node),
             Self::DetailedReport(report) => Some(report.0.node),
-            Self::Pair(_) | Self::Leader { .. } | Self::Arrival { .. } | Self::ReportReceived => {
-                None
-            }
+            Self::Pair(_)
+            | Self::Leader { .. }
+            | Self::Arrival { .. }
+            | Self::ReportReceived
+            | Self::Summary(_) => None,
             // A probe must not redirect the replies to other requests.
             Self::PathProbe { .. } | Self::PathReply { .. } => None,
         }
@@ -515,6 +550,11 @@ impl RoutedMessage {
 }
 
 impl Message {
+    fn is_cross_shard(&self) -> bool {
+        use RoutedMessage::{Pair, Summary, SummaryQuery};
+        matches!(self, Self::Routed { message: Pair(_) | SummaryQuery(_) | Summary(_), .. })
+    }
+
     /// Whether this message of the control lane may join a small packet of the data lane.
     pub fn can_share_data_packet(&self) -> bool {
         match self {
@@ -561,6 +601,12 @@ impl Message {
                 }
                 Self::Routed { message: RoutedMessage::Pair(envelope), .. } => {
                     envelope.message.get_size_hint()
+                }
+                Self::Routed { message: RoutedMessage::SummaryQuery(query), .. } => {
+                    size_of::<u64>() * (query.requesters.len() + query.destinations.len())
+                }
+                Self::Routed { message: RoutedMessage::Summary(reply), .. } => {
+                    reply.summary.get_size_hint()
                 }
                 Self::Archive(ArchiveMessage::Object { contents, .. }) => contents.len(),
                 Self::ClusterMap { map, .. } => map.nodes.len() * HEADER_BYTES,

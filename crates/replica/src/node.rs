@@ -14,6 +14,7 @@ mod reads;
 mod restore;
 mod retained;
 mod scheduler;
+mod summaries;
 mod versions;
 mod wal_maintenance;
 
@@ -132,6 +133,7 @@ impl Node {
             self.tick();
         }
         self.start_read_round();
+        self.poll_summaries();
         self.poll_replicas(now);
         self.flush_reads(effects);
 
@@ -191,6 +193,7 @@ impl Node {
             .filter(|&time| time > self.services.get_time());
         self.get_replica_deadlines()
             .chain(self.services.reads.get_deadline())
+            .chain(self.services.summaries.get_deadline())
             .chain(sample_time)
             .chain(self.next_silence_check)
             .chain(flush_time)

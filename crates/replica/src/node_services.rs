@@ -19,6 +19,7 @@ use crate::node_map::MapSource;
 use crate::outbox::Outbox;
 use crate::output::{Action, ReplicaOutput};
 use crate::reads::ReadScheduler;
+use crate::summary_collector::SummaryCollector;
 use crate::wal_queue::WalQueue;
 use crate::{Effect, Job, JobClass, Lane};
 
@@ -28,6 +29,7 @@ pub struct NodeServices {
     pub wal: WalQueue,
     pub outbox: Outbox,
     pub reads: ReadScheduler,
+    pub summaries: SummaryCollector,
     pub effects: Vec<Effect>,
     /// Routed messages whose target is this node.
     pub loopback: VecDeque<RoutedMessage>,
@@ -79,6 +81,10 @@ impl NodeServices {
                 for (destination, message) in messages {
                     self.send_pair_message(shard, term, destination, message)
                 }
+            }
+            Action::RequestSummaries { term } => self.summaries.add_requester(shard, term),
+            Action::SendSummary { node, reply } => {
+                self.send_routed(node, RoutedMessage::Summary(reply))
             }
             Action::ReportArrival { node, source, arrived_end } => self.send_routed(
                 node,
@@ -214,11 +220,15 @@ impl NodeServices {
         self.send_to_leader(destination, expects_answer, RoutedMessage::Pair(envelope));
     }
 
-    /// If `shard` has stopped answering, also asks its replicas who leads, and probes other paths.
     pub fn send_to_leader(&mut self, shard: ShardId, expects_answer: bool, message: RoutedMessage) {
+        self.send_routed(self.context.router.get_leader(shard).node, message);
+        self.record_send(shard, expects_answer);
+    }
+
+    /// If `shard` has stopped answering, also asks its replicas who leads, and probes other paths.
+    pub fn record_send(&mut self, shard: ShardId, expects_answer: bool) {
         let (leader, now) = (self.context.router.get_leader(shard), self.get_time());
         let has_timed_out = self.context.router.record_send(shard, expects_answer, now);
-        self.send_routed(leader.node, message);
         self.probe_paths(leader.node, has_timed_out);
         if has_timed_out {
             for &node in self.context.map.clone().get_replica_nodes(shard) {

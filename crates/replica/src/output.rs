@@ -11,7 +11,7 @@ use bursa_protocol::{
 use bursa_storage::StorageError;
 
 use crate::history_maintainer::{HistoryRead, read_local_first};
-use crate::message::{LeaderHint, ShardMessage};
+use crate::message::{LeaderHint, ShardMessage, SummaryReply};
 use crate::node_map::MapSource;
 use crate::raft_types::IncarnationDigest;
 use crate::raft_types::LogPosition;
@@ -47,6 +47,14 @@ pub enum Action {
         term: u64,
         /// Each with its destination.
         messages: Vec<(ShardId, PairMessage)>,
+    },
+    /// The leader of `term` needs a summary of every peer, from after this instant.
+    RequestSummaries {
+        term: u64,
+    },
+    SendSummary {
+        node: NodeId,
+        reply: Box<SummaryReply>,
     },
     /// Tells the replica of `source` on `node` how far its receipts have arrived.
     ReportArrival {

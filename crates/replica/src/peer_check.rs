@@ -40,7 +40,7 @@ pub struct PeerCheck {
     /// Only a witness or an operator can end the wait, so requests are no longer held.
     is_overdue: bool,
     held_requests: Vec<ShardInput>,
-    /// The last poll at which the leader had further peers to ask. The timeout starts after it.
+    /// When the leader last received a summary, or had further peers to probe. The timeout starts then.
     last_asking_time: Duration,
 }
 
@@ -125,12 +125,16 @@ impl PeerCheck {
             }
         }
         if replica.get_leader().is_some_and(|leader| !leader.has_probed_all_peers()) {
-            self.last_asking_time = context.get_time();
+            self.restart_timeout(context);
         }
         if self.check_peers(replica, context) {
             self.is_complete = true;
             self.announce_completion(replica);
         }
+    }
+
+    pub fn restart_timeout(&mut self, context: &NodeContext) {
+        self.last_asking_time = context.get_time();
     }
 
     /// Whether requests that arrive now are held.

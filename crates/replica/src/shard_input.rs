@@ -6,9 +6,10 @@ use bursa_ledger::{PairMessage, RequestId};
 use bursa_protocol::{BackupRequest, Caller, Fence, NodeId, Operation, RecoveryPlan, ShardId};
 
 use crate::history_maintainer::ScrubTarget;
-use crate::message::{Report, ReportDetails, ShardMessage};
+use crate::message::{Report, ReportDetails, ShardMessage, SummaryQuery};
 use crate::reads::PendingRead;
 use crate::shard_outcome::ShardOutcome;
+use crate::summary_collector::SummaryDelivery;
 
 /// Everything that can change an executor, apart from polls.
 pub enum ShardInput {
@@ -25,6 +26,8 @@ pub enum ShardInput {
         follower_node: Option<NodeId>,
         message: PairMessage,
     },
+    SummaryQuery(Arc<SummaryQuery>),
+    Summaries(SummaryDelivery),
     /// See [`crate::message::RoutedMessage::Arrival`].
     Arrival {
         destination: ShardId,

@@ -9,6 +9,7 @@ mod entries;
 mod ids;
 mod reads;
 mod refund_reads;
+mod summaries;
 #[cfg(test)]
 mod tests;
 mod tokens;
@@ -16,11 +17,12 @@ mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{Leader, LeaderOptions, Ledger, Output, PairMessage, RequestId};
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, LedgerOperation, Operation, RequestError, Response, ShardId,
+    CLUSTER_MAP_SHARD, LedgerOperation, NodeId, Operation, RequestError, Response, ShardId,
 };
 
 use self::entries::EntryInFlight;
@@ -31,6 +33,7 @@ use self::tokens::TokenState;
 use crate::context::NodeContext;
 use crate::controller::Controller;
 use crate::id_prefetch::IdPrefetch;
+use crate::message::{SUMMARY_VERSION, SummaryQuery};
 use crate::node_map::MapSummary;
 use crate::output::{Action, ReplicaOutput, TransferSample};
 use crate::raft_group::RaftGroup;
@@ -57,6 +60,8 @@ pub struct ShardPipeline {
     id_prefetch: IdPrefetch,
     running_sums: RunningSums,
     waiting_reads: Vec<(RequestId, Read)>,
+    /// The latest of each node. They wait for the next entry.
+    summary_queries: BTreeMap<NodeId, Arc<SummaryQuery>>,
     /// A read waits for the shard's time to advance.
     is_entry_requested: bool,
     /// The index of a proposed cluster map, and who asked for it.
@@ -96,6 +101,7 @@ impl ShardPipeline {
             id_prefetch: IdPrefetch::default(),
             running_sums: RunningSums::default(),
             waiting_reads: Vec::new(),
+            summary_queries: BTreeMap::new(),
             is_entry_requested: false,
             map_proposal: None,
             compared_maps: None,
@@ -121,8 +127,12 @@ impl ShardPipeline {
         let replica_count = map.get_assigned_shards(*node).count().max(1) as u32;
         let open_probes_max =
             options.leader.open_probes_max.max(options.open_probes_max / replica_count);
-        let options = LeaderOptions { open_probes_max, ..options.leader };
+        let receives_summaries = map.cluster_version >= SUMMARY_VERSION;
+        let options = LeaderOptions { open_probes_max, receives_summaries, ..options.leader };
         let leader = Leader::new(&context.machine.ledger, options, self.term, *now);
+        if leader.uses_summaries() {
+            context.output.push(Action::RequestSummaries { term: self.term });
+        }
         assert!(self.leader.replace(Box::new(leader)).is_none(), "a term is prepared once");
     }
 

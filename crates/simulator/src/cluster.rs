@@ -447,6 +447,7 @@ impl Cluster {
             self.schedule_input(self.now + POLL_DELAY, sender, Input::PeerDown(receiver));
         }
         self.counters.add("network/packets", 1);
+        self.counters.add("network/pair messages", packet.count_pair_messages() as u64);
         let vote_requests = packet.list_vote_requests().map(|(shard, term)| (sender, shard, term));
         self.network.vote_requests.extend(vote_requests);
         let bytes = packet.get_size_hint();

@@ -97,6 +97,8 @@ pub struct SeedOverrides {
     pub has_assets: bool,
     /// The nodes unload idle links and skip idle ticks, as they do with many shards.
     pub is_sparse: bool,
+    /// Added to the drawn count. From 8 shards on, some pairs have no witness at either end.
+    pub extra_shard_count: u32,
 }
 
 /// Directs a run to what few seeds draw. The seed still draws all timing, load and limits, on at least
@@ -121,6 +123,11 @@ pub fn run_seed_with(seed: u64, overrides: SeedOverrides) -> SeedReport {
     {
         options = config::draw_cluster_options(&mut rng);
     }
+    options.ledger.shard_count += overrides.extra_shard_count;
+    options.ledger.account_count += 3 * u64::from(overrides.extra_shard_count);
+    // Every source sends to each destination at once, so the drawn quota would starve some.
+    options.ledger.receipt_quota *= 1 + u64::from(overrides.extra_shard_count);
+    options.node.leader.entry_credits_max *= 1 + overrides.extra_shard_count as usize;
     options.mount_disk = overrides.mount_disk.unwrap_or(options.mount_disk);
     let has_assets = overrides.has_assets || load::has_assets(seed);
     let has_upgrade =

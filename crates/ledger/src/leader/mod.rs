@@ -9,6 +9,7 @@ mod load;
 pub(crate) mod operations;
 mod options;
 mod pair_reconciler;
+mod pair_summary;
 mod peer_sweep;
 mod receive_state;
 mod receiver;
@@ -32,6 +33,7 @@ use self::comparison::Location;
 use self::in_flight::{InFlightEntry, PendingQuery, has_only_payments};
 use self::operations::{Planner, Query};
 pub use self::options::LeaderOptions;
+pub use self::pair_summary::PairSummary;
 use self::peer_sweep::PeerSweep;
 use self::receiver::{ENTRY_ENQUEUES_MAX, Receiver};
 use self::reconciler::Reconciler;
@@ -137,7 +139,7 @@ impl Leader {
             sender.start_catch_up(ledger, stalled_blocks.max(ledger.limits.wait_timeout_blocks));
         }
         let mut leader = Self {
-            sweep: PeerSweep::default(),
+            sweep: PeerSweep::new(ledger, &options),
             config: ledger.config,
             shard: ledger.shard,
             options,

@@ -30,6 +30,9 @@ pub struct LeaderOptions {
     /// With more shards, a new leader awaits the first answer of at least this many peers at a time, and of
     /// eight times as many once receipts arrive.
     pub open_probes_max: u32,
+    /// With more shards, the caller passes the leader a [`crate::PairSummary`] of each peer. The leader
+    /// then probes only the pairs whose ends differ.
+    pub receives_summaries: bool,
 }
 
 impl Default for LeaderOptions {
@@ -45,6 +48,7 @@ impl Default for LeaderOptions {
             pipelined_records_min: 1,
             dense_shard_count_max: 256,
             open_probes_max: 32,
+            receives_summaries: false,
         }
     }
 }

@@ -1,12 +1,14 @@
 //! Contacts every other shard at the start of a term, and unloads the links that are then idle.
 //!
 //! Any pair may show that this shard was rewound, even one that looks idle or new. With many shards,
-//! contacting all at once would queue more messages than a node has memory for, so it awaits a
-//! limited number at a time. See journal/sparse-pairs.md.
+//! a peer's summary replaces most probes. Sending the others at once would queue more messages than
+//! a node has memory for, so it awaits a limited number at a time. See journal/sparse-pairs.md.
 
-use bursa_protocol::ShardId;
+use std::collections::VecDeque;
 
-use super::Leader;
+use bursa_protocol::{ShardId, list_witnesses};
+
+use super::{Leader, LeaderOptions};
 use crate::ledger::Ledger;
 
 /// A smaller window would save memory, but the entries of its round trips would cost more than the probes.
@@ -20,8 +22,9 @@ const LOADED_WINDOW_FACTOR: u32 = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct PeerSweep {
-    /// The peers that were visited, downwards from this shard, so that its witnesses are first.
-    visited_count: u32,
+    uses_summaries: bool,
+    /// The peers that remain to be visited. The shard's witnesses are first.
+    queue: VecDeque<ShardId>,
     /// The visited peers that have not answered, each with the height of its visit.
     open_probes: Vec<(ShardId, u64)>,
     /// Receipts have arrived in this term.
@@ -30,10 +33,42 @@ pub struct PeerSweep {
     retained_link_count: usize,
 }
 
+impl PeerSweep {
+    pub fn new(ledger: &Ledger, options: &LeaderOptions) -> Self {
+        let shard_count = ledger.config.shard_count;
+        let uses_summaries =
+            options.receives_summaries && shard_count > options.dense_shard_count_max;
+        let queue = (1..shard_count)
+            .map(|distance| (ledger.shard + shard_count - distance) % shard_count)
+            .filter(|&peer| !uses_summaries || exchanges_heights(ledger, peer));
+        Self { uses_summaries, queue: queue.collect(), ..Self::default() }
+    }
+
+    pub fn queue_probe(&mut self, peer: ShardId) {
+        self.queue.push_back(peer);
+    }
+}
+
+/// Whether either shard is a witness of the other. Only a probe and its answer carry their heights.
+fn exchanges_heights(ledger: &Ledger, peer: ShardId) -> bool {
+    let is_witness =
+        |witness, shard| list_witnesses(shard, ledger.config.shard_count).any(|it| it == witness);
+    is_witness(peer, ledger.shard) || is_witness(ledger.shard, peer)
+}
+
 impl Leader {
-    /// Whether every peer has been sent a probe in this term.
+    /// Whether the caller must request a summary of every peer for [`Self::receive_summaries`].
+    pub fn uses_summaries(&self) -> bool {
+        self.sweep.uses_summaries
+    }
+
+    pub(super) fn awaits_summary(&self, ledger: &Ledger, peer: ShardId) -> bool {
+        ledger.is_peer(peer) && !exchanges_heights(ledger, peer)
+    }
+
+    /// Whether every peer has been sent a probe in this term, unless its summary is equal or missing.
     pub fn has_probed_all_peers(&self) -> bool {
-        self.sweep.visited_count == self.config.shard_count - 1
+        self.sweep.queue.is_empty()
     }
 
     /// Whether peers remain to be probed, and no receipt has arrived in this term. Never true up to
@@ -59,11 +94,11 @@ impl Leader {
     }
 
     pub(super) fn advance_sweep(&mut self, ledger: &Ledger) {
-        if self.has_probed_all_peers() {
-            self.sweep.open_probes = Vec::new();
+        if self.has_probed_all_peers() && self.sweep.open_probes.is_empty() {
+            (self.sweep.queue, self.sweep.open_probes) = Default::default();
             return;
         }
-        let (shard_count, height) = (self.config.shard_count, ledger.get_height());
+        let height = ledger.get_height();
         self.sweep.is_loaded |= self.receiver.get_pending_count() > 0;
         // A peer that is silent until its probe is repeated no longer delays the others.
         let timeout_blocks = self.sender.get_probe_timeout_blocks();
@@ -71,10 +106,8 @@ impl Leader {
             height <= sent_height + timeout_blocks && self.sender.is_silent(peer)
         });
         while self.sweep.open_probes.len() < self.get_open_probes_max() as usize
-            && !self.has_probed_all_peers()
+            && let Some(peer) = self.sweep.queue.pop_front()
         {
-            self.sweep.visited_count += 1;
-            let peer = (self.shard + shard_count - self.sweep.visited_count) % shard_count;
             // The peer's own sweep may have caused both exchanges already.
             let is_probed = self.sender.probe_if_unconfirmed(ledger, peer);
             let is_prompted = self.receiver.prompt_if_unsynchronized(ledger, peer);

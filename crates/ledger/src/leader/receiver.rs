@@ -423,8 +423,7 @@ impl Receiver {
         let requested = if is_demand_live(link, ledger) { link.demand.requested_limit } else { 0 };
         let limit = requested.max(link.get_base_limit(self.limits.base_window));
         let deficit = limit.saturating_sub(link.window.send_limit);
-        // Replacing each used unit at once would add a pair update to the log for every receipt.
-        if deficit > self.limits.base_window / 8 { deficit } else { 0 }
+        if deficit > self.limits.get_grant_threshold() { deficit } else { 0 }
     }
 
     /// Returns the largest grant to `peer` that keeps the window budget.

@@ -13,6 +13,7 @@ mod follower_sender;
 mod harness;
 mod holds;
 mod neighbors;
+mod pair_summaries;
 mod payroll;
 mod pipeline;
 mod random_faults;

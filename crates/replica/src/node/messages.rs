@@ -163,6 +163,12 @@ impl Node {
             RoutedMessage::Arrival { source, destination, arrived_end } if is_valid(source) => {
                 self.dispatch(source, ShardInput::Arrival { destination, arrived_end })
             }
+            RoutedMessage::SummaryQuery(query)
+                if query.requesters.keys().chain(&query.destinations).copied().all(is_valid) =>
+            {
+                self.receive_summary_query(query)
+            }
+            RoutedMessage::Summary(reply) if is_valid(reply.shard) => self.receive_summary(*reply),
             RoutedMessage::Report(report) => self.receive_report(report, ReportDetails::default()),
             RoutedMessage::DetailedReport(report) => self.receive_report(report.0, report.1),
             RoutedMessage::ReportReceived => {
@@ -207,7 +213,7 @@ impl Node {
 
     /// Returns the hint for other nodes. The router keeps the highest term that it has heard of,
     /// whose history may be lost, and that hint would outrank the current one on every asking node.
-    fn get_leader_hint(&self, shard: ShardId) -> LeaderHint {
+    pub(super) fn get_leader_hint(&self, shard: ShardId) -> LeaderHint {
         let followed = self.replicas.get(&shard).and_then(ExecutorSlot::get_followed_leader);
         followed.unwrap_or_else(|| self.services.context.router.get_leader(shard))
     }

@@ -37,6 +37,7 @@ use crate::snapshot::{SnapshotHeader, write_snapshot};
 use crate::snapshot_name::parse_snapshot_name;
 use crate::state_machine::{StateCopy, StateStore};
 use crate::stored_map::{MapFile, decode_map_file, encode_map_file};
+use crate::summary_collector::SummaryCollector;
 use crate::wal_queue::WalQueue;
 use crate::wal_record::{
     DurableState, ReplicaValidity, append_records, encode_genesis, encode_state,
@@ -176,6 +177,7 @@ impl Node {
             wal,
             outbox: Outbox::default(),
             reads: Default::default(),
+            summaries: SummaryCollector::new(node, seed, map.ledger.shard_count),
             effects: vec![Effect::MapChanged(map)],
             loopback: Default::default(),
             retained_ids,

@@ -1,6 +1,7 @@
 //! When the leader builds an entry, and what the entry's commit releases.
 
 use std::mem;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bursa_ledger::{Ledger, Output, RequestId};
@@ -11,6 +12,7 @@ use super::{PipelineContext, ShardPipeline};
 use crate::clocks::get_shard_time;
 use crate::consensus_replica::CommitNotice;
 use crate::context::NodeContext;
+use crate::message::SummaryQuery;
 use crate::output::Action;
 use crate::state_machine::RecentIds;
 
@@ -20,6 +22,7 @@ pub const RECORD_BYTES: usize = 20;
 pub struct EntryInFlight {
     index: u64,
     built_at: Duration,
+    summary_queries: Vec<Arc<SummaryQuery>>,
     pub reads: Vec<(RequestId, Read)>,
 }
 
@@ -70,6 +73,7 @@ impl ShardPipeline {
         self.in_flight.push_back(EntryInFlight {
             index,
             built_at: context.node.get_time(),
+            summary_queries: mem::take(&mut self.summary_queries).into_values().collect(),
             reads: mem::take(&mut self.waiting_reads),
         });
         context.output.push(Action::RecordProposal);
@@ -90,6 +94,9 @@ impl ShardPipeline {
             leader.complete_entry(ledger, output);
             notice = choose_commit_notice(output);
         });
+        for query in &entry.summary_queries {
+            self.send_summary(query, context);
+        }
         Some(CompletedEntry { notice, reads: entry.reads })
     }
 }

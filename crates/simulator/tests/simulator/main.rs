@@ -31,6 +31,7 @@ mod membership;
 mod node_health;
 mod one_map;
 mod overload;
+mod pair_summaries;
 mod past;
 mod reads;
 mod recovered_map;

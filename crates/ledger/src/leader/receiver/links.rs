@@ -35,6 +35,16 @@ impl Receiver {
         is_unsynchronized
     }
 
+    pub fn is_link_loaded(&self, peer: ShardId) -> bool {
+        self.links.get(peer).is_some()
+    }
+
+    /// Stands for a delivery from the leader of `peer` that has changed nothing.
+    pub fn synchronize_unloaded_link(&mut self, peer: ShardId) {
+        self.unsynchronized_count -= u32::from(!self.unloaded.contains(peer));
+        self.unloaded.insert(peer);
+    }
+
     pub fn count_loaded_links(&self) -> usize {
         self.links.get_length()
     }

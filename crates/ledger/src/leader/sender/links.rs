@@ -33,11 +33,16 @@ impl UnloadedLinks {
         link
     }
 
-    fn record_link(&mut self, peer: ShardId, link: &SendState, last_number: u64) {
+    fn record_link(
+        &mut self,
+        peer: ShardId,
+        asset_accounts: Option<&Arc<AssetAccountSets>>,
+        last_number: u64,
+    ) {
         self.confirmed.insert(peer);
         self.confirmed_end = self.confirmed_end.max(last_number);
-        if link.asset_accounts.is_some() || self.asset_accounts.get(peer).is_some() {
-            self.asset_accounts.get_or_insert_with(peer, || None).clone_from(&link.asset_accounts);
+        if asset_accounts.is_some() || self.asset_accounts.get(peer).is_some() {
+            *self.asset_accounts.get_or_insert_with(peer, || None) = asset_accounts.cloned();
         }
     }
 }
@@ -54,6 +59,21 @@ impl Sender {
         self.links.get(peer).map_or_else(create_link, |link| Cow::Borrowed(&**link))
     }
 
+    pub fn is_link_loaded(&self, peer: ShardId) -> bool {
+        self.links.get(peer).is_some()
+    }
+
+    /// Stands for the confirmation of a first probe that has changed nothing.
+    pub fn confirm_unloaded_link(
+        &mut self,
+        peer: ShardId,
+        asset_accounts: Option<&Arc<AssetAccountSets>>,
+    ) {
+        if !self.unloaded.confirmed.contains(peer) {
+            self.unloaded.record_link(peer, asset_accounts, 1);
+        }
+    }
+
     pub fn count_loaded_links(&self) -> usize {
         self.links.get_length()
     }
@@ -68,7 +88,7 @@ impl Sender {
             let Some(number) = link.prepare_unload(ledger, peer).filter(|_| !is_pending) else {
                 return true;
             };
-            self.unloaded.record_link(peer, link, number);
+            self.unloaded.record_link(peer, link.asset_accounts.as_ref(), number);
             false
         });
         self.active.retain(|peer| self.links.get(peer).is_some());
