@@ -195,12 +195,10 @@ impl ConsensusReplica {
         // A live voter may be the last one that reaches the archive's real store.
         let may_succeed = |node| {
             surplus_voter.is_none_or(|voter| {
-                let is_successor = |&it: &NodeId| context.is_archive_successor(self.shard, get_node(voter), it);
-                is_successor(&node)
-                    // It cannot ask that node, but another that stays has its store.
-                    || !context.peers.can_reach(get_node(voter), node) && placement.iter().any(is_successor)
-                    || !(self.is_live(voter) && context.peers.can_reach(context.node, get_node(voter)))
-                        && context.get_time() >= leadership.since + MEMBER_TIMEOUT
+                let is_reached =
+                    self.is_live(voter) && context.peers.can_reach(context.node, get_node(voter));
+                context.is_archive_successor(self.shard, get_node(voter), node)
+                    || !is_reached && context.get_time() >= leadership.since + MEMBER_TIMEOUT
             })
         };
         let is_full = voters.len() >= placement.len();

@@ -4,11 +4,11 @@
 //! peers to read it. No upload or eviction depends on their replies. They decide only which node may
 //! take over a replica, and what the status reports.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bursa_protocol::NodeId;
+use bursa_protocol::{NodeId, ShardId};
 use bursa_storage::{Archive, StorageError, get_object, put_object};
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -22,6 +22,9 @@ use crate::node_services::NodeServices;
 
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// Longer than a link to a node that was just placed or started takes to come up.
+const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(3);
+
 #[derive(Default)]
 pub struct ArchivePeers {
     /// Names the probe. Absent until a peer needs one.
@@ -31,6 +34,8 @@ pub struct ArchivePeers {
     next_object_query: Duration,
     /// The peers whose store has the marker and lacks the probe.
     denying_peers: BTreeSet<NodeId>,
+    /// By leaving shard and placed node, since when a placed reader has reached it and this node has not.
+    cut_off_since: BTreeMap<(ShardId, NodeId), Duration>,
 }
 
 impl ArchivePeers {
@@ -101,10 +106,37 @@ impl ArchivePeers {
                 );
             }
         }
-        send_successors(summaries, is_failing, services);
+        let cut_off_nodes = self.update_cut_off_nodes(&services.context);
+        send_successors(summaries, is_failing, &cut_off_nodes, services);
         if now >= self.next_object_query && query_damaged_object(summaries, services) {
             self.next_object_query = now + QUERY_INTERVAL;
         }
+    }
+
+    /// Returns the placed nodes that this one cannot ask. They may succeed it, since a node that stays has
+    /// its store.
+    fn update_cut_off_nodes(&mut self, context: &NodeContext) -> BTreeSet<(ShardId, NodeId)> {
+        let (now, peers, handovers) =
+            (context.get_time(), &context.peers, &context.archive_handovers);
+        let previous = std::mem::take(&mut self.cut_off_since);
+        for &shard in &handovers.leaving_shards {
+            let nodes = context.map.get_replica_nodes(shard);
+            for &node in nodes.iter().filter(|node| !self.denying_peers.contains(node)) {
+                let is_reached_by = |&reader: &NodeId| {
+                    handovers.readers.contains(&reader)
+                        && peers.can_reach(context.node, reader)
+                        && peers.can_reach(reader, node)
+                };
+                if !peers.can_reach(context.node, node) && nodes.iter().any(is_reached_by) {
+                    let since = previous.get(&(shard, node)).copied().unwrap_or(now);
+                    self.cut_off_since.insert((shard, node), since);
+                }
+            }
+        }
+        let entries = self.cut_off_since.iter();
+        entries
+            .filter_map(|(&key, &since)| (now >= since + CUT_OFF_TIMEOUT).then_some(key))
+            .collect()
     }
 
     pub fn receive_message(
@@ -161,13 +193,22 @@ impl ArchivePeers {
 
 /// A node that cannot use its store, or whose disk is full, accepts any successor, since the archive
 /// must not hold up a shard. It still keeps its files.
-fn send_successors(summaries: &[ExecutorSummary], is_failing: bool, services: &mut NodeServices) {
+fn send_successors(
+    summaries: &[ExecutorSummary],
+    is_failing: bool,
+    cut_off_nodes: &BTreeSet<(ShardId, NodeId)>,
+    services: &mut NodeServices,
+) {
     for ExecutorSummary { status, .. } in summaries {
         let (context, shard) = (&services.context, status.shard);
         if let Some(leader) = status.leader.filter(|_| !context.is_assigned(shard)) {
             let readers = &context.archive_handovers.readers;
-            let is_successor =
-                |node: &_| is_failing || context.is_disk_full() || readers.contains(node);
+            let is_successor = |node: &NodeId| {
+                is_failing
+                    || context.is_disk_full()
+                    || readers.contains(node)
+                    || cut_off_nodes.contains(&(shard, *node))
+            };
             let nodes = context.map.get_replica_nodes(shard).iter().copied().filter(is_successor);
             send_message(
                 leader,

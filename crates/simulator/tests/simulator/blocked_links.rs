@@ -152,6 +152,23 @@ fn a_copy_moves_on_from_a_target_that_its_shard_cannot_reach() {
 }
 
 #[test]
+fn with_an_archive_a_voter_waits_for_its_link_to_a_successor_unless_that_stays_down() {
+    let mut run = FaultRun::new(1, 4, ReplicaCount::Three, 3);
+    assert!(run.scenario.cluster.get_map().archive.is_some());
+    run.run_load(Duration::from_secs(8));
+    let nodes @ [leader, follower, drained_node] = run.scenario.get_replica_nodes(0);
+    let target = (0..4).find(|node| !nodes.contains(node)).unwrap();
+    block_link(&mut run, drained_node, target);
+    assert!(run.update_map(|map| {
+        map.nodes[drained_node as usize].state = NodeState::Draining;
+        map.placement[0] = vec![leader, follower, target];
+    }));
+    run.run_load(Duration::from_millis(2500));
+    assert!(run.get_voters(0).unwrap().contains(&drained_node), "no store was compared");
+    assert_node_is_replaced(&mut run, drained_node, Duration::from_secs(5));
+}
+
+#[test]
 fn a_new_leader_of_the_map_puts_no_replica_on_a_dead_node() {
     let mut run = start_run(12, 5, ReplicaCount::Three);
     run.inject_fault(Fault::Dead(4, Stop::Kill));

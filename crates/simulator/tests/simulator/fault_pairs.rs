@@ -277,8 +277,11 @@ impl FaultRun {
         for node in cluster.get_node_ids().filter(|&it| self.must_leave(it) && !is_lost(it)) {
             for replica in cluster.get_node_status(node).unwrap().replicas {
                 let nodes = cluster.get_map().get_replica_nodes(replica.shard);
+                let voters = self.get_voters(replica.shard).unwrap_or_default();
                 let is_usable = |&it: &NodeId| {
                     !self.must_leave(it)
+                        // The only target may be too slow to catch up.
+                        && (self.is_healthy(it) || voters.contains(&it))
                         && nodes.iter().chain([&node]).all(|&peer| self.is_connected(it, peer))
                 };
                 let description = self.describe_shard(replica.shard);
