@@ -30,6 +30,7 @@ mod lane;
 mod leader_check;
 mod local_replica;
 mod log_fragments;
+mod map_entry;
 mod map_update;
 mod message;
 mod node;

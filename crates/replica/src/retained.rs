@@ -43,6 +43,7 @@ impl RetainedHistory {
         let store = StateStore {
             disk: Arc::new(PrefixedDisk { disk, prefix: get_link_prefix(id) }),
             cache: Arc::new(HistoryCache::new(0)),
+            map_cache: Arc::default(),
             history_options: HistoryOptions::default(),
             ledger_config,
             versions,

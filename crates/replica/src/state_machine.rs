@@ -15,9 +15,10 @@ use bursa_protocol::{
 use bursa_storage::{Disk, History, HistoryCache, HistoryOptions, HistoryView, StorageError};
 
 use crate::checkpoint::Checkpoint;
+use crate::map_entry::MapCache;
 use crate::raft_types::{EntryKind, LogEntry};
 use crate::snapshot_name::create_damage_error;
-use crate::stored_map::{StoredMap, decode_map};
+use crate::stored_map::StoredMap;
 
 /// Starts an encoded state that has `retaining_nodes`. Any other starts with its [`StoredMap`], of
 /// which no variant may have this index.
@@ -32,6 +33,7 @@ pub struct StateMachine {
     pub retaining_nodes: BTreeSet<NodeId>,
     /// Not replicated. They go with this state machine if a snapshot replaces it.
     pub cuts: BTreeMap<BackupKey, Cut>,
+    map_cache: Arc<MapCache>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +59,7 @@ impl Cut {
 pub struct StateStore {
     pub disk: Arc<dyn Disk>,
     pub cache: Arc<HistoryCache>,
+    pub map_cache: Arc<MapCache>,
     pub history_options: HistoryOptions,
     pub ledger_config: LedgerConfig,
     pub versions: VersionRange,
@@ -110,6 +113,7 @@ impl StateMachine {
                 map: None,
                 retaining_nodes: BTreeSet::new(),
                 cuts: BTreeMap::new(),
+                map_cache: store.map_cache.clone(),
             });
         }
         let to_damage = |error: DecodeError| create_damage_error(shard, &error);
@@ -123,9 +127,10 @@ impl StateMachine {
         Ok(Self {
             ledger,
             history: open_history(Some(history))?,
-            map: map.into_map(),
+            map: map.into_map().map(|map| store.map_cache.share_map(map)),
             retaining_nodes,
             cuts: BTreeMap::new(),
+            map_cache: store.map_cache.clone(),
         })
     }
 
@@ -150,7 +155,8 @@ impl StateMachine {
                 self.history.sample_balances(|id| Some(self.ledger.get_account(id)?.balance));
             }
             EntryKind::ClusterMap => {
-                self.map = Some(decode_map(&entry.data).map_err(|error| error.to_string())?);
+                let map = self.map_cache.apply_entry(&entry.data, self.map.as_deref());
+                self.map = Some(map.map_err(|error| error.to_string())?);
             }
             EntryKind::Manifest => {
                 let update = decode_value(&entry.data).map_err(|error| error.to_string())?;
@@ -203,11 +209,11 @@ impl StateMachine {
         self,
         use_state: impl FnOnce(&StateCopy) -> Result<(), E>,
     ) -> Result<Self, E> {
-        let Self { ledger, history, map, retaining_nodes, cuts } = self;
+        let Self { ledger, history, map, retaining_nodes, cuts, map_cache } = self;
         let state = StateCopy { ledger, history: history.get_view(), retaining_nodes, map };
         use_state(&state)?;
         let StateCopy { ledger, retaining_nodes, map, .. } = state;
-        Ok(Self { ledger, history, map, retaining_nodes, cuts })
+        Ok(Self { ledger, history, map, retaining_nodes, cuts, map_cache })
     }
 
     pub fn copy_state(&self) -> StateCopy {

@@ -43,6 +43,7 @@ pub fn create_context(disk: Arc<MemoryDisk>) -> NodeContext {
         store: StateStore {
             disk,
             cache: Arc::new(HistoryCache::new(0)),
+            map_cache: Arc::default(),
             history_options: history,
             ledger_config: map.ledger,
             versions: options.versions,

@@ -142,6 +142,7 @@ impl Node {
             store: StateStore {
                 disk,
                 cache,
+                map_cache: Arc::default(),
                 history_options: options.history,
                 ledger_config: map.ledger,
                 versions: options.versions,

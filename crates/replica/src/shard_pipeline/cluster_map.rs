@@ -21,7 +21,7 @@ impl PipelineContext<'_> {
     }
 
     /// Returns the entry's index. A leader that is handing over proposes nothing.
-    pub(super) fn propose_map(&mut self, map: &ClusterMap) -> Option<u64> {
+    fn propose_map(&mut self, map: &ClusterMap) -> Option<u64> {
         self.raft.propose_cluster_map(encode_map(map))
     }
 }

@@ -17,7 +17,9 @@ use bursa_protocol::{
 
 use self::audit_limit::AuditLimit;
 use super::{PipelineContext, ShardPipeline, push_bounded};
+use crate::map_entry::{MAP_DELTA_VERSION, encode_map_delta};
 use crate::map_update::{is_allowed_on_old_state, is_allowed_while_copying};
+use crate::stored_map::encode_map;
 
 const HELD_REQUESTS_MAX: usize = 16_384;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -177,7 +179,14 @@ impl ShardPipeline {
         if has_changed {
             // The node's map can come from a recovery that lost a revocation of this log.
             let merged = machine.map.as_ref().and_then(|it| map.merge_permanent_changes(it));
-            let Some(_) = context.propose_map(merged.as_ref().unwrap_or(map)) else { return };
+            let next = merged.as_ref().unwrap_or(map);
+            // An earlier proposal that is still in flight would replace the base.
+            let base = machine.map.as_ref().filter(|committed| {
+                committed.version >= tokens.proposed_version
+                    && machine.ledger.get_cluster_version() >= MAP_DELTA_VERSION
+            });
+            let entry = base.map_or_else(|| encode_map(next), |base| encode_map_delta(base, next));
+            let Some(_) = context.raft.propose_cluster_map(entry) else { return };
             tokens.proposed_version = map.version;
         }
         tokens.compared_version = map.version;

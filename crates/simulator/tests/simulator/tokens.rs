@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bursa_protocol::{
-    CLUSTER_MAP_SHARD, Caller, LedgerOperation, NodeId, Operation, Request, RequestError, Response,
-    Scope, TokenInfo, Wait,
+    CLUSTER_MAP_SHARD, Caller, ClusterVersion, LedgerOperation, NodeId, Operation, Request,
+    RequestError, Response, Scope, TokenInfo, Wait,
 };
-use bursa_simulator::{Stop, create_transfer_operation};
+use bursa_simulator::{ClusterOptions, Stop, create_transfer_operation};
 use bursa_storage::Disk;
 
 use crate::membership::update_map;
-use crate::scenario::{Scenario, is_committed};
+use crate::scenario::{Scenario, create_options, is_committed};
 
 /// The token of the first map, which every node falls back to.
 const CALLER: Caller = Caller { token_digest: [0; 32], map_version: 1, connection_id: 0 };
@@ -101,4 +101,37 @@ fn no_transfer_of_a_token_is_saved_after_its_revocation_is_confirmed() {
     scenario.advance(Duration::from_secs(5));
     assert_eq!(count_saved(&scenario), saved_count);
     scenario.assert_convergence();
+}
+
+/// Returns the bytes per shard that a revocation beside `token_count` tokens adds to the nodes' traffic.
+fn measure_revocation_bytes(cluster_version: ClusterVersion, token_count: u8) -> u64 {
+    const SHARD_COUNT: u32 = 32;
+    let options = ClusterOptions { cluster_version, ..create_options(SHARD_COUNT, 3) };
+    let mut scenario = Scenario::with_options(options);
+    let create_token = |number| TokenInfo::new(format!("t{number}"), Scope::Read, [number; 32]);
+    update_map(&mut scenario, |map| map.tokens.extend((2..token_count).map(create_token)));
+    scenario.advance(Duration::from_secs(2));
+    let count_bytes = |scenario: &Scenario| scenario.cluster.counters.get("network/bytes");
+    let first_bytes = count_bytes(&scenario);
+    scenario.advance(Duration::from_secs(1));
+    let idle_bytes = count_bytes(&scenario) - first_bytes;
+
+    revoke_first_token(&mut scenario);
+    scenario.advance(Duration::from_secs(1));
+    let added_bytes = (count_bytes(&scenario) - first_bytes).saturating_sub(2 * idle_bytes);
+    let operation = Operation::ConfirmRevocation { digest: CALLER.token_digest };
+    let leader = scenario.cluster.find_leader(1).unwrap();
+    let response = scenario.request_node(leader, Request::Shard { shard: 1, operation });
+    assert_eq!(response.unwrap(), Response::RevocationConfirmed);
+    added_bytes / u64::from(SHARD_COUNT)
+}
+
+#[test]
+fn from_version_9_on_a_token_write_logs_only_its_change_in_the_other_shards() {
+    const TOKEN_COUNT: u8 = 250;
+    let [whole_bytes, delta_bytes] =
+        [8, 9].map(|version| measure_revocation_bytes(ClusterVersion(version), TOKEN_COUNT));
+    let digest_bytes = 32 * u64::from(TOKEN_COUNT);
+    assert!(whole_bytes > 2 * digest_bytes, "whole_bytes is {whole_bytes}");
+    assert!(delta_bytes < digest_bytes / 2, "delta_bytes is {delta_bytes}");
 }
