@@ -38,8 +38,18 @@ pub(super) struct PageQuery {
 #[derive(Serialize, ToSchema)]
 pub(super) struct EventPage {
     /// In apply order. An empty page means caught up.
-    events: Vec<EventView>,
+    #[schema(value_type = Vec<EventView>)]
+    events: EventList,
     next_cursor: String,
+}
+
+/// Creates each view only to write it. Those of a full page would take more than its reservation.
+struct EventList(ShardId, Vec<Event>);
+
+impl Serialize for EventList {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.1.iter().flat_map(|&event| create_views(self.0, event)))
+    }
 }
 
 /// Fields that a kind does not use are zero, or null for `sequence`.
@@ -230,7 +240,7 @@ pub(super) async fn get_events(
     };
     let page = read_page(&access.memory, limit, read, |page| measure_events(&page.content)).await?;
     let create_view = move |Page { content, next_cursor, .. }: Page<Vec<Event>>| EventPage {
-        events: content.into_iter().flat_map(|event| create_views(shard, event)).collect(),
+        events: EventList(shard, content),
         next_cursor,
     };
     Ok(page.encode_json(&gateway.encoders, create_view).await)

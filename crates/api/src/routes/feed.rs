@@ -5,7 +5,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bursa_client::{FeedPage, LATEST_FEED_CURSOR, ShardSelection};
 use bursa_protocol::{Event, Scope, ShardId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
@@ -46,7 +46,8 @@ pub(super) struct FeedQuery {
 #[schema(as = FeedPage)]
 pub struct FeedView {
     /// Each shard's events are in apply order. Those of different shards have no order.
-    pub events: Vec<FeedEvent>,
+    #[schema(value_type = Vec<FeedEvent>)]
+    pub events: FeedEvents,
     pub next_cursor: String,
     /// The shards that did not answer. Later pages have their events. A page without events and
     /// without such shards means caught up.
@@ -63,10 +64,24 @@ pub struct FeedEvent {
     pub event: EventView,
 }
 
+/// Creates each view only to write it. Those of a full page would take more than its reservation.
+pub struct FeedEvents(Vec<(ShardId, Event)>);
+
+impl FeedEvents {
+    pub fn iter(&self) -> impl Iterator<Item = FeedEvent> {
+        self.0.iter().flat_map(|&(shard, event)| create_feed_events(shard, event))
+    }
+}
+
+impl Serialize for FeedEvents {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
+}
+
 impl From<FeedPage> for FeedView {
     fn from(FeedPage { events, next_cursor, unavailable_shards }: FeedPage) -> Self {
-        let events = events.into_iter().flat_map(|(shard, event)| create_feed_events(shard, event));
-        Self { events: events.collect(), next_cursor, unavailable_shards }
+        Self { events: FeedEvents(events), next_cursor, unavailable_shards }
     }
 }
 

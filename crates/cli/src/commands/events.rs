@@ -104,7 +104,8 @@ async fn fill_page(client: &Client, page: &mut FeedPage, limit: u32) {
 }
 
 fn format_page(context: &Context, page: &FeedView) -> String {
-    let table = format_table(COLUMNS, page.events.iter().map(|event| format_event(context, event)));
+    let table =
+        format_table(COLUMNS, page.events.iter().map(|event| format_event(context, &event)));
     let mut fields = vec![("next page", format!("--cursor {}", page.next_cursor))];
     if !page.unavailable_shards.is_empty() {
         let shards = Vec::from_iter(page.unavailable_shards.iter().map(u32::to_string));
