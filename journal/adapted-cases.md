@@ -75,3 +75,12 @@ It writes HTTP/2 frames itself, so the wrapper above adds no `revision`. The che
 +    revision = cluster.require_response(PAYROLL_PATH)["revision"]
 +    pages = [(f"{PAYROLL_PATH}/rows/{page_index}?revision={revision}", create_page(page_index)) for page_index in range(PAGE_COUNT)]
 ```
+
+## OP6
+
+Its first `resend` now [restores the external id](restored-keys.md), so the move of the balance would go from the account to itself. The copy creates the second account first. The check is the same.
+
+```diff
++    cluster.require_response("/v1/accounts", key)
+     require_success(resend_rows())
+```

@@ -643,3 +643,9 @@ The [shares of client memory](client-memory.md) changed these checks. Only the m
 | `each_binary_request_is_allowed_to_exactly_the_tokens_of_its_row` | The new `CancelRead` has no row, since it has no response |
 | `a_bad_file_is_refused_without_quoting_the_token` expects the line and the known fields, instead of the unknown one | Errors of `client.toml` quote nothing of the file, since the token may stand anywhere in it |
 | The expected failures of [KC25](bugs/KC25-blocked-connection-for-large-batches.md) and [KA37](bugs/KA37-closed-shard-reports-no-leader.md) are ordinary tests. The second requires the exact reason | Both are fixed |
+
+## Restored keys
+
+| Change | Reason |
+|---|---|
+| `a_payment_to_the_new_owner_of_an_external_id_renumbers_no_account` creates the second account before the first `resend`, instead of after it. Its assertions are the same | `resend` now [restores the key](restored-keys.md), so a later creation returns the first account |

@@ -9,7 +9,7 @@ the asset bits of any id were from before the loss, and a closure with one paid 
 
 | Option | Verdict |
 |---|---|
-| Give a restored account its external id back | It removes the second account that most of these need. It is a new operation, entry and event, and an account that the list does not identify would still have none. Not built. |
+| Give a restored account its external id back | It removes the second account that most of these need. An account that the list does not identify still has none, so the inference stays. [Built later](restored-keys.md). |
 | Match a debt to the unpaid credits of a lost account | Two customers with equal top-ups are then exchanged. |
 | Let `accounts.csv` repeat an external id | Built first. A file without its column `group` then merged every customer's `cash` account. |
 | **A paid record in the position of the listed id, or the column `former_account`** | Chosen |
@@ -33,4 +33,3 @@ If either of two closures would do, the row is withheld until `release-payroll`.
 ## What remains
 
 - The proof assumes that the list is complete, and that the target lacks nothing else, such as the sweep of a lost closure, whose amount the paused ones happen to cover.
-- An account without its external id [is not found by a payroll rerun](bugs/rerun-from-recreated-payer.md).

@@ -90,6 +90,20 @@ impl Client {
         find_asset_conflict(existing, accounts.iter().map(|it| it.asset)).map_or(Ok(()), Err)
     }
 
+    /// Returns the account that each key then has. See [`ops::groups::RestoreAccountKeys`].
+    pub async fn restore_account_keys(
+        &self,
+        accounts: Vec<(AccountId, AccountKey)>,
+    ) -> Result<Vec<Option<AccountId>>, ClientError> {
+        let log = &WriteLog::default();
+        let run_batch = |shard, accounts: Vec<_>| async move {
+            let (count, operation) = (accounts.len(), ops::groups::RestoreAccountKeys { accounts });
+            check_length(self.call_step(shard, operation, log).await?, count)
+        };
+        let result = Self::run_by_shard(accounts, |&(id, _)| self.get_shard(id), run_batch).await;
+        result.map_err(|error| log.qualify_error(error))
+    }
+
     /// Returns the accounts of `group`, by ascending external id.
     pub async fn get_group(&self, group: AccountGroup) -> Result<Vec<Account>, ClientError> {
         self.read_group(group, None).await

@@ -8,8 +8,8 @@ use std::ops::Range;
 use bursa_protocol::columns::{Column, ColumnWriter, KindColumn};
 use bursa_protocol::wire::{DecodeError, decode_value, encode_value, take_value};
 use bursa_protocol::{
-    AccountId, Amount, AssetId, ClusterVersion, DebitLimits, DetailList, Details, NewAccount,
-    RecordBatch, RecordKind, ShardId, ShardSettings,
+    AccountId, AccountKey, Amount, AssetId, ClusterVersion, DebitLimits, DetailList, Details,
+    NewAccount, RecordBatch, RecordKind, ShardId, ShardSettings,
 };
 use serde::{Deserialize, Serialize};
 
@@ -150,6 +150,8 @@ pub enum AccountUpdate {
     },
     /// Has no effect if a later record of the entry has ended the hold.
     RejectCapture(RejectedCapture),
+    /// Gives an account the key that a recovery has lost.
+    RestoreKey(AccountId, Box<AccountKey>),
 }
 
 /// Ends the open block.

@@ -51,6 +51,11 @@ impl LedgerConfig {
         }
     }
 
+    /// Whether `account` is neither a genesis account nor a system account, which have no key.
+    pub fn is_created_account(&self, account: AccountId) -> bool {
+        account >= self.account_count && !crate::is_system_account(account)
+    }
+
     pub fn validate(&self) -> Result<(), ConfigError> {
         let shard_count = u64::from(self.shard_count);
         let ranges = [

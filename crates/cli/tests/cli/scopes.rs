@@ -290,6 +290,7 @@ fn list_ledger_cases() -> Vec<(LedgerOperation, &'static str)> {
         (SetFrozen { account: OWN, frozen: false, freeze_version: 0 }, ADMIN),
         (ResumePair { peer: 0 }, ADMIN),
         (ResumeSweeps { recovery_count: 0, accounts: vec![OWN] }, ADMIN),
+        (RestoreAccountKeys { accounts: vec![(OWN, "own".to_owned().into())] }, ADMIN),
         // The sweep target does not exist, so these close nothing.
         (create_closure(OWN, false), WRITE_OWN),
         (create_closure(OTHER, false), WRITE_ALL),

@@ -1,6 +1,6 @@
 //! Applies the creation and the freeze of an account.
 
-use bursa_protocol::{AccountId, NewAccount, Record, RecordKind};
+use bursa_protocol::{AccountId, AccountKey, NewAccount, Record, RecordKind};
 
 use crate::ledger::Ledger;
 use crate::ledger::apply::{Result, create_violation, ensure};
@@ -17,6 +17,21 @@ impl Ledger {
         ensure!(existing.is_none(), "{account:?} duplicates account {existing:?}");
         ensure!(self.has_asset(account.asset), "{account:?} has an unknown asset");
         Ok(Record::new(RecordKind::AccountCreated, 0, self.accounts.create_member(account)))
+    }
+
+    /// Whether a recovery has restored or kept `account` without its key.
+    pub(crate) fn has_lost_key(&self, account: AccountId) -> bool {
+        self.config.is_created_account(account)
+            && self.accounts.get_balance(account).is_some()
+            && self.accounts.get_key(account).is_none()
+    }
+
+    pub(crate) fn restore_key(&mut self, account: AccountId, key: &AccountKey) -> Result {
+        let existing = self.accounts.find_member(key.get_group(), &key.external_id);
+        ensure!(existing.is_none(), "{key:?} duplicates account {existing:?}");
+        ensure!(self.has_lost_key(account), "account {account} has not lost a key");
+        self.accounts.insert_key(account, key);
+        Ok(())
     }
 
     pub(crate) fn create_account(&mut self, external_id: Option<&str>) -> Record {

@@ -16,6 +16,17 @@ pub struct PlannedAccounts {
     /// These include the accounts that the shard has.
     asset_counts: BTreeMap<AssetId, u64>,
     group_sizes: BTreeMap<AccountGroup, usize>,
+    /// The existing accounts that get one of `keys`.
+    restored_ids: BTreeSet<AccountId>,
+}
+
+impl PlannedAccounts {
+    fn merge(&mut self, added: Self) {
+        self.keys.extend(added.keys);
+        self.asset_counts.extend(added.asset_counts);
+        self.group_sizes.extend(added.group_sizes);
+        self.restored_ids.extend(added.restored_ids);
+    }
 }
 
 impl Planner<'_, '_> {
@@ -23,10 +34,8 @@ impl Planner<'_, '_> {
     pub fn create_accounts(&mut self, accounts: impl Iterator<Item = NewAccount>) -> Query {
         let (mut added, mut updates, mut results) = (PlannedAccounts::default(), vec![], vec![]);
         for NewAccount { key, asset } in accounts {
-            let (key, existing) = (key.normalize(), &self.builder.ledger.accounts);
-            let is_new = existing.find_member(key.get_group(), &key.external_id).is_none()
-                && !self.created.keys.contains(&key)
-                && added.keys.insert(key.clone());
+            let key = key.normalize();
+            let is_new = self.claim_key(&key, &mut added);
             results.push((key.clone(), !is_new));
             if !is_new {
                 continue;
@@ -40,10 +49,39 @@ impl Planner<'_, '_> {
             });
         }
         self.header.account_updates.append(&mut updates);
-        self.created.keys.extend(added.keys);
-        self.created.asset_counts.extend(added.asset_counts);
-        self.created.group_sizes.extend(added.group_sizes);
+        self.created.merge(added);
         Query::CreateAccounts(results)
+    }
+
+    /// Skips each account that has a key, and each key that has an account, so a repetition or a
+    /// delayed copy changes nothing.
+    pub fn restore_keys(&mut self, accounts: Vec<(AccountId, AccountKey)>) -> Query {
+        let (mut added, mut updates, mut keys) = (PlannedAccounts::default(), vec![], vec![]);
+        for (account, key) in accounts {
+            let key = key.normalize();
+            if self.builder.ledger.has_lost_key(account)
+                && !self.created.restored_ids.contains(&account)
+                && !added.restored_ids.contains(&account)
+                && self.claim_key(&key, &mut added)
+            {
+                if let Err(error) = self.count_new_key(&key, &mut added) {
+                    return Query::Fail(error);
+                }
+                added.restored_ids.insert(account);
+                updates.push(AccountUpdate::RestoreKey(account, Box::new(key.clone())));
+            }
+            keys.push(key);
+        }
+        self.header.account_updates.append(&mut updates);
+        self.created.merge(added);
+        Query::ResolveKeys(keys)
+    }
+
+    /// Adds the normalized `key` to `added`, unless it has an account or is planned to get one.
+    fn claim_key(&self, key: &AccountKey, added: &mut PlannedAccounts) -> bool {
+        self.builder.ledger.accounts.find_member(key.get_group(), &key.external_id).is_none()
+            && !self.created.keys.contains(key)
+            && added.keys.insert(key.clone())
     }
 
     /// Makes the checks of [`Self::create_accounts`], and finds the keys that have accounts.
@@ -51,14 +89,10 @@ impl Planner<'_, '_> {
         let mut added = PlannedAccounts::default();
         let check_account = |NewAccount { key, asset }| {
             let (key, existing) = (key.normalize(), &self.builder.ledger.accounts);
-            let account = existing.find_member(key.get_group(), &key.external_id);
-            if account.is_none()
-                && !self.created.keys.contains(&key)
-                && added.keys.insert(key.clone())
-            {
+            if self.claim_key(&key, &mut added) {
                 self.count_new_account(&key, asset, &mut added)?;
             }
-            Ok(account)
+            Ok(existing.find_member(key.get_group(), &key.external_id))
         };
         let result = Result::from_iter(accounts.into_iter().map(check_account));
         result.map_or_else(Query::Fail, Query::CheckNewAccounts)
@@ -71,9 +105,7 @@ impl Planner<'_, '_> {
         added: &mut PlannedAccounts,
     ) -> Result<(), RequestError> {
         let (ledger, planned) = (self.builder.ledger, &self.created);
-        if self.builder.is_disk_full {
-            return Err(RequestError::DiskFull);
-        }
+        self.count_new_key(key, added)?;
         if !ledger.has_asset(asset) {
             let message = format!("shard {} has yet to learn of asset {asset}", ledger.shard);
             return Err(RequestError::Unavailable(message));
@@ -90,6 +122,18 @@ impl Planner<'_, '_> {
         if *count > count_max {
             let message = format!("a shard holds at most {count_max} accounts of this asset");
             return Err(RequestError::Invalid(message));
+        }
+        Ok(())
+    }
+
+    fn count_new_key(
+        &self,
+        key: &AccountKey,
+        added: &mut PlannedAccounts,
+    ) -> Result<(), RequestError> {
+        let (ledger, planned) = (self.builder.ledger, &self.created);
+        if self.builder.is_disk_full {
+            return Err(RequestError::DiskFull);
         }
         let Some(group) = &key.group else { return Ok(()) };
         let size = added.group_sizes.entry(group.clone()).or_insert_with(|| {

@@ -255,8 +255,13 @@ impl Accounts {
             FIRST_ASSET => self.create_account(None),
             asset => self.later.create_account(asset, self.table.get_last_gap_end()),
         };
-        Arc::make_mut(&mut self.groups).insert(account, key.get_group(), &key.external_id);
+        self.insert_key(account, key);
         account
+    }
+
+    /// `account` must have no key, and `key` no account.
+    pub fn insert_key(&mut self, account: AccountId, key: &AccountKey) {
+        Arc::make_mut(&mut self.groups).insert(account, key.get_group(), &key.external_id);
     }
 
     /// Creates the missing `account` of this shard without a key. Returns false if no account can

@@ -46,6 +46,8 @@ pub enum Query {
     },
     /// The account that each key has.
     CheckNewAccounts(Vec<Option<AccountId>>),
+    /// Answered with the account that each key has after the entry.
+    ResolveKeys(Vec<AccountKey>),
     /// The replicated state alone answers it.
     Read(LedgerOperation),
     Audit {
@@ -84,6 +86,10 @@ pub fn validate(
     let check_account =
         |field, id: &AccountId| check_owner(field, id, get_shard(*id, config.shard_count));
     let check_batch = |length| check_range("the batch length", length, 0..=BATCH_LENGTH_MAX);
+    let check_key = |key: &AccountKey| {
+        key.validate(config.shard_count)?;
+        check_owner("group", &key.get_group(), key.get_group().get_shard(config.shard_count))
+    };
     let last_shard = config.shard_count as usize - 1;
     match operation {
         Transfer { transfers, .. } => {
@@ -148,13 +154,14 @@ pub fn validate(
         }
         CreateGroupAccounts { accounts } | CheckNewAccounts { accounts } => {
             for NewAccount { key, asset } in accounts {
-                key.validate(config.shard_count)?;
+                check_key(key)?;
                 check_range("asset", usize::from(*asset), 0..=ASSET_COUNT_MAX - 1)?;
-                check_owner(
-                    "group",
-                    &key.get_group(),
-                    key.get_group().get_shard(config.shard_count),
-                )?;
+            }
+            check_batch(accounts.len())
+        }
+        RestoreAccountKeys { accounts } => {
+            for (account, key) in accounts {
+                check_account("account", account).and(check_key(key))?;
             }
             check_batch(accounts.len())
         }
@@ -229,6 +236,7 @@ impl Planner<'_, '_> {
                 self.create_accounts(accounts.into_iter())
             }
             LedgerOperation::CheckNewAccounts { accounts } => self.check_new_accounts(accounts),
+            LedgerOperation::RestoreAccountKeys { accounts } => self.restore_keys(accounts),
             LedgerOperation::SetFrozen { account, frozen, freeze_version } => {
                 self.set_frozen(account, frozen, freeze_version)
             }
@@ -337,6 +345,12 @@ impl Query {
                 Response::AccountsCreated(results.iter().map(get_result).collect())
             }
             Self::CheckNewAccounts(ref ids) => Response::ResolvedExternalIds(ids.clone()),
+            Self::ResolveKeys(ref keys) => {
+                let find_account = |key: &AccountKey| {
+                    ledger.accounts.find_member(key.get_group(), &key.external_id)
+                };
+                Response::ResolvedExternalIds(keys.iter().map(find_account).collect())
+            }
             Self::SetFrozen { account, is_frozen, freeze_version, status } => {
                 let account = account.and_then(|id| ledger.get_account(id));
                 Response::from_accounts(vec![account.map(|account| Account {

@@ -221,6 +221,7 @@ impl Ledger {
                 records.push(self.create_named_account(external_id)?)
             }
             AccountUpdate::CreateMember(ref account) => records.push(self.create_member(account)?),
+            AccountUpdate::RestoreKey(account, ref key) => self.restore_key(account, key)?,
             AccountUpdate::AddAsset { fee_ceiling } => self.assets.fee_ceilings.push(fee_ceiling),
             AccountUpdate::SetLimits { account, limits } => self.set_limits(account, limits)?,
             AccountUpdate::SetFrozen { account, is_frozen } => {

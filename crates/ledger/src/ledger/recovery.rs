@@ -227,6 +227,7 @@ impl Ledger {
             | AccountUpdate::AddAsset { .. }
             | AccountUpdate::SetLimits { .. }
             | AccountUpdate::RejectCapture(_)
+            | AccountUpdate::RestoreKey(..)
             | AccountUpdate::AdvanceFreezeVersion { .. } => false,
             AccountUpdate::Closure(step) => step.has_record(),
             AccountUpdate::Create { .. }
@@ -251,6 +252,7 @@ impl Ledger {
             | AccountUpdate::PayrollBatch(..)
             | AccountUpdate::SetLimits { .. }
             | AccountUpdate::RejectCapture(_)
+            | AccountUpdate::RestoreKey(..)
             | AccountUpdate::AdvanceFreezeVersion { .. } => true,
             // A recovery that keeps the event can remove the external id.
             AccountUpdate::Create { external_id } => !external_id.is_empty(),

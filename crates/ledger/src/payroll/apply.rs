@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bursa_protocol::*;
 use serde::{Deserialize, Serialize};
 
+use super::former_payers::find_expired_payers;
 use super::runs::RunUpdate;
 use super::{BatchKey, BatchRecord, Cutoffs, PayeeSet, PayrollBatches};
 use crate::TokenKey;
@@ -90,7 +91,10 @@ impl Ledger {
 
     pub(crate) fn expire_payroll(&mut self, cutoffs: Cutoffs) {
         let version = self.get_cluster_version();
-        Arc::make_mut(&mut self.payroll).expire_state(cutoffs, version);
+        let payers = Vec::from_iter(find_expired_payers(self, cutoffs));
+        let batches = Arc::make_mut(&mut self.payroll);
+        payers.iter().for_each(|payer| _ = batches.restored_debits.remove(payer));
+        batches.expire_state(cutoffs, version);
     }
 }
 
@@ -251,7 +255,6 @@ impl PayrollBatches {
     pub fn expire_state(&mut self, cutoffs: Cutoffs, version: ClusterVersion) {
         let Cutoffs { rows_unix_ms, claims_unix_ms } = cutoffs;
         self.expire_runs(cutoffs, version);
-        self.restored_debits.retain(|_, debits| debits.last_unix_ms >= claims_unix_ms);
         for (key, claims) in
             self.claims.extract_if(.., |_, claims| claims.used_unix_ms < claims_unix_ms)
         {

@@ -9,6 +9,7 @@ use crate::entry::{AccountUpdate, Header};
 use crate::injected_bugs::{InjectedBug, is_injected};
 use crate::leader::operations::check_range;
 use crate::ledger::Ledger;
+use crate::payroll::former_payers::{check_former_payers, find_expired_payers};
 use crate::payroll::state::NameFingerprint;
 use crate::payroll::{
     BatchKey, BatchRecord, BatchUpdate, Cutoffs, MemoryReservation, PayeeSet, get_chunk_bytes,
@@ -96,6 +97,11 @@ pub fn plan_request(
     let reserve_bytes = |reserved: &mut MemoryReservation, bytes| {
         reserve_memory(ledger, reserved, key.0, (Quota::Payroll, bytes))
     };
+    if let PayrollAction::Check { opening, .. } | PayrollAction::Open { opening, .. } =
+        &request.action
+    {
+        check_former_payers(ledger, &key, opening, &mut reserved.scan_work)?;
+    }
     let updates = match request.action {
         PayrollAction::Pay { .. } | PayrollAction::Resend { .. } => {
             unreachable!("payments go with the transfers")
@@ -254,7 +260,8 @@ pub fn plan_expiry(ledger: &Ledger, header: &mut Header) {
         header.seal.is_some() && ledger.get_height().is_multiple_of(EXPIRY_INTERVAL_BLOCKS);
     if is_due
         && let cutoffs = get_cutoffs(ledger, header)
-        && ledger.payroll.has_expired_state(cutoffs, ledger.get_cluster_version())
+        && (ledger.payroll.has_expired_state(cutoffs, ledger.get_cluster_version())
+            || find_expired_payers(ledger, cutoffs).next().is_some())
     {
         header.account_updates.push(AccountUpdate::ExpirePayrollState(cutoffs));
     }

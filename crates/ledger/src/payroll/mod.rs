@@ -3,6 +3,7 @@
 mod apply;
 pub mod claims;
 pub mod decide;
+mod former_payers;
 mod restored;
 mod rows;
 pub mod runs;

@@ -257,7 +257,6 @@ impl PayrollBatches {
     pub fn has_expired_state(&self, cutoffs: Cutoffs, version: ClusterVersion) -> bool {
         let Cutoffs { rows_unix_ms, claims_unix_ms } = cutoffs;
         self.claims.values().any(|claims| claims.used_unix_ms < claims_unix_ms)
-            || self.restored_debits.values().any(|debits| debits.last_unix_ms < claims_unix_ms)
             || self.rows.find_expired_files(&self.records, rows_unix_ms).next().is_some()
             || self.runs.find_expired(cutoffs, version).next().is_some()
     }

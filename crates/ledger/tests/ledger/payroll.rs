@@ -565,6 +565,55 @@ fn a_restored_debit_expires_like_a_claim() {
 }
 
 #[test]
+fn a_payer_without_its_key_stops_later_payers_until_it_has_one() {
+    let mut cluster = create_slow_cluster(create_config(2, 100));
+    for shard in &mut cluster.shards {
+        shard.leader.as_mut().unwrap().set_cluster_version(ClusterVersion::LATEST);
+    }
+    cluster.run_blocks(2);
+    let create_key = |external_id: &str| AccountKey {
+        group: Some(AccountGroup::House(0)),
+        external_id: external_id.into(),
+    };
+    let create_payer = |cluster: &mut Cluster, external_id| {
+        let accounts = vec![NewAccount { key: create_key(external_id), asset: FIRST_ASSET }];
+        match cluster.execute(0, LedgerOperation::CreateGroupAccounts { accounts }) {
+            Response::AccountsCreated(accounts) => accounts[0].id,
+            response => panic!("{response:?}"),
+        }
+    };
+    let set_payer = |payer, operation| match operation {
+        LedgerOperation::Payroll(request) => {
+            LedgerOperation::Payroll(PayrollRequest { payer, ..*request }.into())
+        }
+        _ => unreachable!(),
+    };
+    let earlier_payer = create_payer(&mut cluster, "earlier");
+    let backup = cluster.shards[0].clone();
+    let lost_payer = create_payer(&mut cluster, "lost");
+    cluster.execute_transfers(&[create_transfer(1, PAYER, lost_payer, 10)], Wait::Credited);
+    let row = Transfer { id: RESTORED_ID, ..create_transfer(0, lost_payer, 1, 10) };
+    let payment = PayrollAction::Resend { transfers: vec![row], wait: Wait::Credited };
+    let request = cluster.submit(0, set_payer(lost_payer, create_operation("a", payment)));
+    assert_eq!(get_outcomes(&cluster.wait_for_results(request)), ["credited"]);
+    cluster.shards[0] = backup;
+    recover_in_place(&mut cluster);
+    let later_payer = create_payer(&mut cluster, "later");
+    cluster.run_for_ms(PAYROLL_CLAIM_RETENTION_MS + EXPIRY_DELAY_MS);
+    cluster.run_blocks(130);
+
+    let is_refused = |cluster: &mut Cluster, payer| {
+        let operation = set_payer(payer, create_check("a", 1, false));
+        matches!(cluster.execute(0, operation), Response::Failed(RequestError::Invalid(_)))
+    };
+    let payers = [PAYER, earlier_payer, lost_payer, later_payer];
+    assert_eq!(payers.map(|payer| is_refused(&mut cluster, payer)), [false, false, false, true]);
+    let accounts = vec![(lost_payer, create_key("lost"))];
+    cluster.execute(0, LedgerOperation::RestoreAccountKeys { accounts });
+    assert!(!is_refused(&mut cluster, later_payer));
+}
+
+#[test]
 fn a_clock_jump_expires_no_restored_debit() {
     let mut cluster = recover_payment(true);
     cluster.clock_offset_ms += 2 * PAYROLL_CLAIM_RETENTION_MS;

@@ -495,3 +495,50 @@ fn an_audit_response_distinguishes_two_recoveries_from_one_state() {
     assert_eq!(first.recovery_count, second.recovery_count);
     assert_ne!(first, second);
 }
+
+#[test]
+fn a_lost_key_returns_only_to_an_account_without_one_and_only_if_it_is_free() {
+    let mut cluster = create_cluster(2);
+    for shard in &mut cluster.shards {
+        shard.leader.as_mut().unwrap().set_cluster_version(ClusterVersion::LATEST);
+    }
+    cluster.run_blocks(2);
+    let create_key = |external_id: &str| AccountKey {
+        group: Some(AccountGroup::House(0)),
+        external_id: external_id.into(),
+    };
+    let create_restoration = |accounts: &[(AccountId, &str)]| LedgerOperation::RestoreAccountKeys {
+        accounts: accounts.iter().map(|&(id, key)| (id, create_key(key))).collect(),
+    };
+    let create_opening = |external_id| LedgerOperation::CreateGroupAccounts {
+        accounts: vec![NewAccount { key: create_key(external_id), asset: FIRST_ASSET }],
+    };
+    let backup = cluster.shards[0].clone();
+    let [ann, bob, cy] =
+        ["ann", "bob", "cy"].map(|it| create_account(&mut cluster, 0, it).unwrap());
+    assert_eq!(execute_transfer(&mut cluster, create_transfer(1, 1, cy, 5)), "credited");
+    recover_shard(&mut cluster, 0, backup);
+    assert_reconciled(&mut cluster, 0);
+    let other = create_account(&mut cluster, 0, "other").unwrap();
+
+    let ineligible = [0, get_fee_account(0), other, other + 2].map(|id| (id, "ann"));
+    let response = cluster.execute(0, create_restoration(&ineligible));
+    assert_eq!(response, Response::ResolvedExternalIds(vec![None; 4]));
+    let response = cluster.execute(0, create_restoration(&[(1, "ann")]));
+    assert!(matches!(response, Response::Failed(RequestError::Invalid(_))), "{response:?}");
+
+    // These share one entry.
+    cluster.submit(0, create_opening("cy"));
+    cluster.submit(0, create_restoration(&[(ann, "ann"), (ann, "bob"), (bob, "ann"), (cy, "cy")]));
+    cluster.submit(0, create_restoration(&[(ann, "bob"), (bob, "ann")]));
+    cluster.submit(0, create_opening("ann"));
+    for _ in 0..2 {
+        let operation = create_restoration(&[(ann, "ann"), (bob, "bob"), (cy, "cy")]);
+        let expected = Response::ResolvedExternalIds(vec![Some(ann), Some(bob), Some(other + 2)]);
+        assert_eq!(cluster.execute(0, operation), expected);
+    }
+    cluster.start_leader(0);
+    let get_external_id = |id| cluster.get_ledger(0).get_account(id).unwrap().external_id;
+    assert_eq!([ann, cy].map(get_external_id), [Some("ann".into()), None]);
+    assert_reconciled(&mut cluster, 0);
+}

@@ -31,6 +31,19 @@ define_operations! {
             cost: RequestCost::for_list(accounts.len(), 4 * EXTERNAL_ID_BYTES, 0),
         }
 
+        /// Gives each account that a recovery has left without a key that key, unless another account
+        /// has it. Answered with the account that each key then has, in request order.
+        RestoreAccountKeys {
+            #[serde(deserialize_with = "decode_batch")]
+            accounts: Vec<(AccountId, AccountKey)>,
+        } = 113 {
+            since: 9,
+            is_write: true,
+            response: Vec<Option<AccountId>> = Response::ResolvedExternalIds(ids) => ids,
+            authorize: |token| token.require_scope(Scope::Admin),
+            cost: RequestCost::for_list(accounts.len(), 4 * EXTERNAL_ID_BYTES, 0),
+        }
+
         /// Answered with the group's accounts by ascending external id, or with only the one that
         /// has `external_id`.
         GetGroup { group: AccountGroup, external_id: Option<String> } = 77 {

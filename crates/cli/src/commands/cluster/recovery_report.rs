@@ -282,7 +282,11 @@ fn format_outcome(context: &Context, outcome: &Outcome) -> Result<String, std::f
     }
     if !details.recreated_accounts.is_empty() {
         let accounts = format_list(details.recreated_accounts.iter().map(u64::to_string));
-        writeln!(text, "  - The external ids of these accounts, which exist again: {accounts}.")?;
+        writeln!(
+            text,
+            "  - The external ids of these accounts, which exist again: {accounts}. \
+             `bursa resend --accounts` restores them."
+        )?;
     }
     if let Some(names) = &outcome.token_names {
         let names = format_list(names.iter().map(|name| format!("{name:?}")));

@@ -18,7 +18,7 @@ use bursa_protocol::{
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use self::accounts::{RenumberedAccount, recreate_accounts};
+use self::accounts::{DuplicatedAccount, RenumberedAccount, recreate_accounts};
 use self::assets::AssetIds;
 use self::closed_payees::{RedirectedLeg, redirect_lost_legs};
 use self::payroll_rows::RowPlanner;
@@ -103,7 +103,8 @@ pub struct Arguments {
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     /// A CSV file with the columns external_id and account, and optionally asset, former_account, and group or house_shard.
-    /// Each lost account is created again, and its new id replaces the former one in the transfers
+    /// Each lost account is created again, and its new id replaces the former one in the transfers. One that has
+    /// lost only its external id gets that back
     #[arg(long, value_name = "FILE")]
     accounts: Option<PathBuf>,
     /// The highest congestion fee to pay per transfer, in major units of the first asset. Another
@@ -124,6 +125,7 @@ struct Report {
     replayed_count: usize,
     unpaid: Vec<UnpaidTransfer>,
     renumbered_accounts: Vec<RenumberedAccount>,
+    duplicated_accounts: Vec<DuplicatedAccount>,
     redirected_legs: Vec<RedirectedLeg>,
 }
 
@@ -146,7 +148,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let asset_ids = AssetIds::resolve(&context.client, &accounts).await?;
     let files::ListedTransfers { mut transfers, incomplete_splits, captures, declarations } =
         files::read_transfers(&context, &arguments.files, &asset_ids, max_fee)?;
-    let renumbered_accounts =
+    let (renumbered_accounts, duplicated_accounts) =
         recreate_accounts(&context.client, &accounts.keys, &asset_ids, &transfers).await?;
     let new_ids = BTreeMap::from_iter(renumbered_accounts.iter().map(|it| (it.former_id, it.id)));
     let get_new_id = |account| new_ids.get(&account).copied().unwrap_or(account);
@@ -178,7 +180,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<Exit> {
     let mut plans = planner.get_plans();
     plans.extend(plan_incomplete_splits(&context.client, &transfers, &incomplete_splits).await?);
     let outcomes = resend_transfers(&context.client, &transfers, &plans).await?;
-    let mut report = Report { renumbered_accounts, redirected_legs, ..Report::default() };
+    let mut report =
+        Report { renumbered_accounts, duplicated_accounts, redirected_legs, ..Report::default() };
     let exits = transfers
         .iter()
         .zip(outcomes)
@@ -232,11 +235,20 @@ impl Report {
     }
 
     fn print_summary(&self, context: &Context) -> std::io::Result<()> {
-        let Self { paid_count, replayed_count, unpaid, renumbered_accounts, redirected_legs } =
-            self;
+        let Self {
+            paid_count,
+            replayed_count,
+            unpaid,
+            renumbered_accounts,
+            duplicated_accounts,
+            redirected_legs,
+        } = self;
         context.print_result(self, || {
             let accounts = renumbered_accounts.iter().map(|it| {
                 [it.external_id.escape_debug().to_string(), it.former_id.to_string(), it.id.to_string()]
+            });
+            let duplicates = duplicated_accounts.iter().map(|it| {
+                [it.external_id.escape_debug().to_string(), it.id.to_string(), it.other_id.to_string()]
             });
             let legs = redirected_legs.iter().map(|it| {
                 [it.id.to_string(), format_account(it.closed_payee), format_account(it.to)]
@@ -249,8 +261,9 @@ impl Report {
             let advice = ADVICE.iter().filter(|(reason, _)| is_reported(reason));
             let advice = String::from_iter(advice.map(|(reason, text)| format!("\n{reason}: {text}")));
             format!(
-                "{}{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.{advice}",
+                "{}{}{}{}Paid {paid_count} transfers. {replayed_count} were paid already, and {} are unpaid.{advice}",
                 format_rows(["external_id", "former id", "new id"], accounts),
+                format_rows(["external_id", "lost by", "now names"], duplicates),
                 format_rows(["id", "closed payee", "sweep target"], legs),
                 format_rows(["id", "from", "status", "reason"], transfers),
                 unpaid.len()

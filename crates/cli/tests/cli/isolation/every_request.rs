@@ -222,6 +222,10 @@ fn enlarge_ledger_operation(operation: &mut LedgerOperation, length: usize) {
             let create_account = |index| NewAccount { key: create_name(index).into(), asset: 0 };
             *accounts = (0..length).map(create_account).collect();
         }
+        RestoreAccountKeys { accounts } => {
+            *accounts =
+                (0..length).map(|index| (BUSY_ACCOUNT, create_name(index).into())).collect();
+        }
         GetAccounts { accounts }
         | ResolveAccounts { accounts }
         | GetLimits { accounts }

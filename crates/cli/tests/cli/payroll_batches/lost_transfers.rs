@@ -161,19 +161,70 @@ fn resend_keeps_the_new_id_of_an_account_whose_former_id_has_returned() {
     assert_eq!([former_account, account, 2].map(|id| cluster.get_balance(id)), [100, 0, 100]);
 }
 
+/// Creates and funds the payer with `external_id`, as an application does, and pays account 1.
+fn run_from_external_id(cluster: &TestCluster, external_id: &str, batch: &str) -> CommandOutput {
+    let payer = create_account(cluster, external_id);
+    cluster.run_json(&format!("mint --to {payer} --amount 4"), 0);
+    cluster.directory.write_file("jan.csv", "reference,account,amount\na,1,2\n");
+    cluster.run_command(&format!("payroll run jan.csv --from @{external_id} --batch {batch}"))
+}
+
+/// Returns a cluster whose recovery has restored batch `jan` of the returned payer, but not `external_id`.
+fn drop_external_id_of_payer(external_id: &str) -> (TestCluster, AccountId) {
+    let mut payer = 0;
+    let cluster = recover_after(1, |cluster| {
+        run_from_external_id(cluster, external_id, "jan").assert_code(0);
+        payer = create_account(cluster, external_id);
+    });
+    cluster
+        .directory
+        .write_file("accounts.csv", format!("external_id,account\n{external_id},{payer}\n"));
+    cluster.directory.write_file("sent.csv", "id,from,to,amount\n");
+    (cluster, payer)
+}
+
 #[test]
-#[should_panic(expected = "the rerun paid the restored row again")]
-fn known_issue_a_rerun_pays_again_from_a_new_account_with_the_payers_lost_external_id() {
+fn a_rerun_is_refused_from_a_new_account_with_the_payers_lost_external_id() {
     let [external_id, _] = list_external_ids();
-    let run_from_new_account = |cluster: &TestCluster| {
-        let payer = create_account(cluster, &external_id);
-        cluster.run_json(&format!("mint --to {payer} --amount 2"), 0);
-        cluster.directory.write_file("jan.csv", "reference,account,amount\na,1,2\n");
-        cluster.run_command(&format!("payroll run jan.csv --from @{external_id} --batch jan"))
+    let (cluster, payer) = drop_external_id_of_payer(&external_id);
+    let assert_refused = |batch| {
+        let output = run_from_external_id(&cluster, &external_id, batch);
+        assert_eq!(cluster.get_balance(1), 200, "the rerun paid the restored row again");
+        output.assert_code(2).assert_contains(&format!("account {payer} has lost its external id"));
     };
-    let cluster = recover_after(1, |cluster| _ = run_from_new_account(cluster).assert_code(0));
-    run_from_new_account(&cluster);
-    assert_eq!(cluster.get_balance(1), 200, "the rerun paid the restored row again");
+    assert_refused("jan");
+    assert_refused("january --allow-repeated-payee");
+    let report = cluster.run_json("resend sent.csv --accounts accounts.csv", 0);
+    let duplicated = &report["duplicated_accounts"][0];
+    let new_payer = create_account(&cluster, &external_id);
+    assert_eq!([&duplicated["id"], &duplicated["other_id"]], [payer, new_payer]);
+
+    // The former account's rerun shows which batch its restored payments are of.
+    let command = format!("payroll run jan.csv --from {payer} --batch jan");
+    cluster.run_command(&command).assert_code(0).assert_contains("0 paid now");
+    assert_refused("jan");
+    run_from_external_id(&cluster, &external_id, "feb").assert_code(0);
+    assert_eq!(cluster.get_balance(1), 400);
+}
+
+#[test]
+fn resend_restores_the_external_id_of_a_payer_whose_rerun_then_pays_nothing() {
+    let [external_id, other_id] = list_external_ids();
+    let (cluster, payer) = drop_external_id_of_payer(&external_id);
+    cluster
+        .directory
+        .write_file("wrong.csv", format!("external_id,account,house_shard\nann,{payer},1\n"));
+    let output = cluster.run_command("resend sent.csv --accounts wrong.csv");
+    output.assert_code(2).assert_contains("of another shard");
+    for _ in 0..2 {
+        let report = cluster.run_json("resend sent.csv --accounts accounts.csv", 0);
+        assert_eq!(report["duplicated_accounts"], serde_json::json!([]));
+        assert_eq!(create_account(&cluster, &external_id), payer);
+    }
+    run_from_external_id(&cluster, &other_id, "jan").assert_code(0);
+    let output = run_from_external_id(&cluster, &external_id, "jan");
+    output.assert_code(0).assert_contains("0 paid now");
+    assert_eq!(cluster.get_balance(1), 400);
 }
 
 #[test]

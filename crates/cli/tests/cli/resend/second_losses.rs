@@ -112,6 +112,10 @@ fn a_renumbered_account_keeps_its_new_id_if_a_second_recovery_loses_the_resend()
         assert_eq!(report["renumbered_accounts"], first_report["renumbered_accounts"]);
     }
     assert_eq!([0, 1, 3].map(|id| cluster.get_balance(id)), [30, 160, 80]);
+    for (index, external_id) in ["ann", "bob"].into_iter().enumerate() {
+        let id = open_account(&cluster, external_id, 0);
+        assert_eq!(first_report["renumbered_accounts"][index]["id"], id);
+    }
 }
 
 /// Has the first command give account 1000 a new id, which a second recovery restores without its
@@ -178,8 +182,8 @@ fn a_payment_to_the_new_owner_of_an_external_id_renumbers_no_account() {
     });
     let accounts = format!("external_id,account,house_shard\nann,{customer},0\n");
     cluster.directory.write_file("accounts.csv", accounts);
-    resend_rows(&cluster, &rows, "--accounts accounts.csv", 0);
     let successor = open_account(&cluster, "ann", 0);
+    resend_rows(&cluster, &rows, "--accounts accounts.csv", 0);
     rows += &pay_transfer(&cluster, customer, successor, 60);
     assert_eq!(resend_rows(&cluster, &rows, "--accounts accounts.csv", 0)["replayed_count"], 3);
 

@@ -53,6 +53,10 @@ pub fn describe_admin_action(
         LedgerOperation::ResumeSweeps { ref accounts, .. } => {
             (!accounts.is_empty()).then(|| format!("resume the sweeps of accounts {accounts:?}"))
         }
+        LedgerOperation::RestoreAccountKeys { ref accounts } => {
+            let ids = Vec::from_iter(accounts.iter().map(|&(id, _)| id));
+            Some(format!("restore the external ids of accounts {ids:?}"))
+        }
         LedgerOperation::ResumePair { peer } => Some(format!("resume the pair with shard {peer}")),
         LedgerOperation::Payroll(ref request) if request.action == PayrollAction::Release => {
             Some("release payroll".into())
