@@ -17,6 +17,7 @@ A model listed the bugs that were on record at 0.4.0 as KA1 to KA42 (lost data o
 | KA33, KB2 | LS11, LS16 | What no surviving node knows |
 | KA35 | KA35 | The counts are a declared lower bound; see below |
 | KB5 | PY8 | Payrolls from before the finalization |
+| KB15 | KB15 | Open: a revocation that a full map of later ones has displaced in the lost history |
 
 ## No fix is possible
 
@@ -32,6 +33,7 @@ In each, two runs that need different answers leave the same bytes with whoever 
 | KA20 (LS12's remainder) | The survivor's last entry was confirmed, or a later leader cancelled it. With three replicas, syncing the commit index before each answer would tell, at two more syncs per transfer; that was not built. The entry is retained and listed, and the client's record decides. |
 | KA35's remainder | A restored debit belongs to this batch or to another. Only the file has the references that tell. |
 | KA40, KA41, KA42 | Past releases, a disk that lies, and a transfer that has not arrived yet |
+| KB3 | A rebooted node's map continues the history that shard 0 has lost. Its changes were made by the live cluster, or by a drill on disk images that recovered nothing. Taking only its revocations, as was proposed, would lose the real assets (LS11), nodes and archive of the first run. |
 | KB10, KB12, KB14 | A cut-off node, a client that reaches only a removed node, and a backup see the same whether or not the revocation or removal happened. |
 
 ## Intended
@@ -48,9 +50,9 @@ In each, two runs that need different answers leave the same bytes with whoever 
 
 | Bugs | Subject |
 |---|---|
-| KA6, KB1, KB3 | A drill's clone at a live address passes on receipts and configuration |
+| KA6, KB1 | A drill's clone at a live address passes on receipts and configuration |
 | KA22 | Every voter mounts a wrong copy of the archive |
 | KA37 | A closed shard is reported as `no_leader` |
 | KB4, KB11 | A node's key has every power, and connections outlive `rotate-ca` |
 | KB6 to KB9 | One token's floods, payroll memory and holds |
-| KB15, KB17 | Revoked digests beyond 16,384 tokens, and admin actions in the history |
+| KB17 | Admin actions in the history |

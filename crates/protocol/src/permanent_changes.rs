@@ -127,10 +127,13 @@ impl ClusterMap {
         self.get_valid_tokens().any(|token| token.scope == Scope::Admin)
     }
 
-    /// Reduces the revoked tokens named `name` to their digests, which frees the name.
+    /// Reduces the revoked tokens named `name` to their digests, which frees the name. They move to
+    /// the end, so that [`Self::add_token`] drops the digests in the order of their revocation.
     pub fn clear_revoked_name(&mut self, name: &str) {
-        for token in self.tokens.iter_mut().filter(|it| it.is_revoked && it.name == name) {
+        let revoked = self.tokens.extract_if(.., |it| it.is_revoked && it.name == name);
+        for mut token in Vec::from_iter(revoked) {
             (token.name, token.accounts) = Default::default();
+            self.tokens.push(token);
         }
     }
 
@@ -269,5 +272,31 @@ mod tests {
         map.clear_revoked_name("1");
         map.add_token(TokenInfo::new("1".into(), Scope::Admin, [2; 32]));
         assert_eq!(map.validate_tokens(), Ok(()));
+    }
+
+    /// Revokes the oldest token of a full map, creates and revokes `later_count` others, and merges that
+    /// history into the map from before it. Returns whether the oldest token is then revoked.
+    fn is_revocation_merged(later_count: usize) -> bool {
+        let digests = vec![(2, true); TOKEN_COUNT_MAX - 1];
+        let mut recovered = create_map(900, &[&[(1, false)][..], &digests].concat());
+        recovered.clear_revoked_name("2");
+        let mut lost = recovered.clone();
+        lost.tokens[0].is_revoked = true;
+        lost.clear_revoked_name("1");
+        for token in create_map(7, &vec![(3, true); later_count]).tokens {
+            lost.add_token(TokenInfo { name: String::new(), ..token });
+        }
+        recovered.merge_permanent_changes(&lost).is_some_and(|map| map.tokens[0].is_revoked)
+    }
+
+    #[test]
+    fn a_full_map_keeps_the_latest_revocation_of_its_oldest_token() {
+        assert!(is_revocation_merged(TOKEN_COUNT_MAX - 1));
+    }
+
+    #[test]
+    #[should_panic(expected = "the revoked token is valid again")]
+    fn known_issue_a_merge_misses_a_revocation_that_later_ones_have_displaced() {
+        assert!(is_revocation_merged(TOKEN_COUNT_MAX), "the revoked token is valid again");
     }
 }
