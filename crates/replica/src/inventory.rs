@@ -5,10 +5,8 @@ use std::sync::Arc;
 
 use bursa_ledger::Ledger;
 use bursa_protocol::{HistoryPoint, Stamp};
-use bursa_storage::{Continuity, Disk, RuntimeStore, StorageError, Wal, WalOptions, WalRecovery};
+use bursa_storage::{Disk, RuntimeStore, StorageError, Wal, WalOptions, WalRecovery};
 
-use crate::node::check_continuity;
-use crate::node_file::NodeFile;
 use crate::raft_types::{EntryKind, GENESIS, LogEntry, LogPosition};
 use crate::retained::{list_retained_histories, read_retained_parts};
 use crate::snapshot::read_snapshot_header;
@@ -32,10 +30,6 @@ pub struct LogInventory {
     pub retained: Vec<(LogPosition, Vec<LogPosition>)>,
     /// The replica knows its term, its vote and the end of its log.
     pub is_state_final: bool,
-    /// A start finds evidence that the disk has lost appends, so its log may have been longer.
-    pub is_stale: bool,
-    /// The term and the end of the log in the last readable state record.
-    pub last_state: Option<(u64, LogPosition)>,
     /// The replica has recorded that it is lost, which a removed one does too.
     pub is_lost: bool,
     /// The snapshot file exists, readable or not.
@@ -50,14 +44,9 @@ pub fn read_inventories(
     shard_count: u32,
 ) -> Result<Vec<LogInventory>, StorageError> {
     let result = Wal::open_with_runtime_store(disk.clone(), WalOptions::default(), runtime_store);
-    let (recovery, continuity) = match result {
-        Err(error) if error.is_damage() => (WalRecovery::default(), Continuity::Stale),
-        result => {
-            let ((wal, recovery), file) = (result?, NodeFile::read(&*disk)?);
-            let continuity =
-                check_continuity(&*disk, file.as_ref(), wal.get_position(), &recovery)?;
-            (recovery, continuity)
-        }
+    let recovery = match result {
+        Err(error) if error.is_damage() => WalRecovery::default(),
+        result => result?.1,
     };
     let files = disk.list_files()?;
     let retained_ids = list_retained_histories(&*disk)?;
@@ -106,8 +95,6 @@ pub fn read_inventories(
                 .map(|linked| (linked.entry.position, linked.get_previous()))
                 .collect(),
             is_state_final,
-            is_stale: continuity == Continuity::Stale,
-            last_state: state.map(|state| (state.term, state.last_entry)),
             is_lost: state.is_some_and(|state| state.validity.is_lost()),
             has_snapshot_file: files.contains(&get_snapshot_name(shard)),
         });

@@ -34,7 +34,7 @@ use self::file_writer::NodeFileWriter;
 pub use self::genesis::{check_stored_genesis, has_started_with_state, remove_first_state};
 use self::history::HistoryState;
 use self::map_gossip::MapGossip;
-pub use self::open::{check_continuity, create_state};
+pub use self::open::create_state;
 use self::wal_maintenance::WalMaintenance;
 use crate::executor::ExecutorSummary;
 use crate::flood_detector::{EventRate, FloodDetector};

@@ -102,17 +102,14 @@ impl SeedRun {
 /// Whether a majority knows its state, and every entry that may be committed has an intact copy.
 fn can_resume(intact: &[&LogInventory], damaged: &[&LogInventory]) -> bool {
     let voters: Vec<_> = damaged.iter().filter(|log| log.is_state_final).collect();
-    // A stale replica cannot tell that the lost appends were another shard's.
-    if voters.iter().filter(|log| !log.is_stale).count() <= damaged.len() / 2 {
+    if voters.len() <= damaged.len() / 2 {
         return false;
     }
     let Some(snapshot) = voters.iter().filter_map(|log| log.snapshot).max() else { return false };
-    // An entry on one replica is known to be uncommitted only if two others can say so, which a
-    // stale one cannot.
+    // An entry on one replica is known to be uncommitted only if two others can say so.
     let holder_count_min = if voters.len() >= 3 { 2 } else { 1 };
     let is_required = |position| {
-        let holders = (intact.iter().zip(damaged))
-            .filter(|(intact, damaged)| intact.entries.contains_key(position) || damaged.is_stale);
+        let holders = intact.iter().filter(|log| log.entries.contains_key(position));
         holders.count() >= holder_count_min
     };
     let entries =
@@ -195,23 +192,11 @@ mod tests {
     }
 
     #[test]
-    fn an_entry_of_one_replica_needs_a_copy_only_beside_another_that_is_stale() {
+    fn an_entry_of_one_replica_needs_no_copy() {
         let holder = create_inventory(Some((6, 28)), &[(6, 6, 29)]);
         let other = create_inventory(Some((6, 28)), &[]);
-        let stale = LogInventory { is_stale: true, ..other.clone() };
-        let intact = [&holder, &other, &other];
-        assert!(can_resume(&intact, &[&other, &other, &other]));
-        assert!(can_resume(&intact, &[&stale, &other, &other]));
-        assert!(can_resume(&intact, &[&holder, &stale, &other]));
-        assert!(!can_resume(&intact, &[&other, &stale, &other]));
-    }
-
-    #[test]
-    fn a_stale_majority_cannot_resume_even_with_unchanged_logs() {
-        let intact = create_inventory(Some((6, 28)), &[]);
-        let stale = LogInventory { is_stale: true, ..intact.clone() };
-        assert!(can_resume(&[&intact; 3], &[&stale, &intact, &intact]));
-        assert!(!can_resume(&[&intact; 3], &[&stale, &stale, &intact]));
+        assert!(can_resume(&[&holder, &other, &other], &[&other; 3]));
+        assert!(!can_resume(&[&holder, &holder, &other], &[&other; 3]));
     }
 
     #[test]
