@@ -49,6 +49,11 @@ fn promises_hold_through_recoveries_and_restores() {
 }
 
 #[test]
+fn promises_hold_when_two_lost_nodes_return_with_their_disks() {
+    check_scenario(Scenario::Divergence);
+}
+
+#[test]
 fn resend_pays_once_what_a_restore_has_lost() {
     check_scenario(Scenario::Resend);
 }

@@ -27,7 +27,7 @@ use crate::run::{Load, LoadOptions, record_run};
 use crate::workload::SEGMENT_LENGTH;
 use cluster::LocalCluster;
 use injector::Injector;
-use rewinds::{AfterRestore, DataLossScenario};
+use rewinds::{AfterRestore, DataLossScenario, MajorityLoss};
 pub use state::CopyTool;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -42,7 +42,7 @@ pub struct LocalOptions {
     #[arg(
         long,
         value_delimiter = ',',
-        default_value = "nodes,five-replicas,bursts,pipeline,history,rewinds,wallet-rewinds,archived-rewinds,resend,archived-resend"
+        default_value = "nodes,five-replicas,bursts,pipeline,history,rewinds,wallet-rewinds,divergence,archived-rewinds,resend,archived-resend"
     )]
     pub scenarios: Vec<Scenario>,
     /// The ways in which `state/` is restored from a copy.
@@ -80,6 +80,8 @@ pub enum Scenario {
     Rewinds,
     /// The same losses and restores, with holds, refunds, splits and transactions in the load.
     WalletRewinds,
+    /// Two lost nodes return with their disks after a recovery, and the operator chooses a history.
+    Divergence,
     /// The losses and restores with an archive, where each rewind loses an archived segment.
     ArchivedRewinds,
     /// The restore of a backup, after which `bursa resend` must pay all that was lost.
@@ -98,6 +100,7 @@ impl Scenario {
             | Self::Pipeline
             | Self::Rewinds
             | Self::WalletRewinds
+            | Self::Divergence
             | Self::Resend => 0,
             Self::History => 2 * SEGMENT_LENGTH,
             Self::ArchivedRewinds | Self::ArchivedResend => SEGMENT_LENGTH,
@@ -126,6 +129,7 @@ impl Scenario {
             | Self::History => Vec::new(),
             Self::Rewinds => [&rewinds::SCHEDULE[..], &[DataLossScenario::MoveMajority]].concat(),
             Self::WalletRewinds | Self::ArchivedRewinds => rewinds::SCHEDULE.into(),
+            Self::Divergence => vec![DataLossScenario::LoseMajority(MajorityLoss::OldDisksDiverge)],
             Self::Resend | Self::ArchivedResend => {
                 vec![DataLossScenario::RestoreBackup(AfterRestore::Resend)]
             }
@@ -202,6 +206,7 @@ fn run_scenario(scenario: Scenario, options: &LocalOptions, directory: &Path) ->
         // A record holds one rewind. The cluster stays, so later ones recover recovered shards.
         Scenario::Rewinds
         | Scenario::WalletRewinds
+        | Scenario::Divergence
         | Scenario::ArchivedRewinds
         | Scenario::Resend
         | Scenario::ArchivedResend => {

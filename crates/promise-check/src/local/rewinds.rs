@@ -8,6 +8,7 @@ use std::{fs, thread};
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use serde::Deserialize;
 
 use super::history_faults::LOCAL_HISTORY_MIB;
 use super::injector::{FAULT_DURATION, Injector};
@@ -49,6 +50,8 @@ pub enum MajorityLoss {
     Interrupted,
     /// The lost nodes start with their old state after the recovery, the last one with `--recover`.
     OldDisksReturn,
+    /// The same without `--recover`. The shards stop, and the operator keeps the recovered histories.
+    OldDisksDiverge,
 }
 
 pub const SCHEDULE: [DataLossScenario; 4] = [
@@ -62,6 +65,18 @@ pub const SCHEDULE: [DataLossScenario; 4] = [
 struct LossTimes {
     lost_at: Micros,
     commanded_at: Micros,
+}
+
+/// The output of `bursa status`.
+#[derive(Deserialize)]
+struct Status {
+    notes: Vec<String>,
+    shards: Vec<ShardStatus>,
+}
+
+#[derive(Deserialize)]
+struct ShardStatus {
+    health: String,
 }
 
 impl Injector<'_, '_> {
@@ -115,7 +130,10 @@ impl Injector<'_, '_> {
             .map(|shard| (shard, replicated_at))
             .collect();
         self.apply_recovery_reports(&mut intact_until, replicated_at)?;
-        if let DataLossScenario::LoseMajority(MajorityLoss::OldDisksReturn) = data_loss {
+        if let DataLossScenario::LoseMajority(
+            MajorityLoss::OldDisksReturn | MajorityLoss::OldDisksDiverge,
+        ) = data_loss
+        {
             self.list_retained_transfers()?;
         }
         Ok(Rewind { intact_until, lost_at, commanded_at, recovered_at })
@@ -149,19 +167,56 @@ impl Injector<'_, '_> {
         }
         self.recover_shards()?;
         self.require_progress(survivor, Duration::ZERO)?;
-        for &node in lost_nodes {
-            if !matches!(variant, MajorityLoss::OldDisksReturn) {
-                self.cluster.get_state(node).wipe()?;
-            } else if lost_nodes.last() == Some(&node) {
-                // Two nodes of the old epoch would be a majority, and stop the shard.
-                self.cluster.start_nodes_with_flags(&[node], &["--recover"])?;
+        match variant {
+            MajorityLoss::Interrupted => {
+                lost_nodes.iter().try_for_each(|&node| self.cluster.get_state(node).wipe())?;
+                self.cluster.start_nodes(lost_nodes)?;
             }
-            self.cluster.start_nodes(&[node])?;
+            MajorityLoss::OldDisksReturn => {
+                self.cluster.start_nodes(&lost_nodes[..1])?;
+                self.cluster.start_nodes_with_flags(&lost_nodes[1..], &["--recover"])?;
+            }
+            MajorityLoss::OldDisksDiverge => self.resolve_divergence(lost_nodes)?,
         }
         for &node in lost_nodes {
             self.session.retry_until("a ready node", |s| s.http.is_ready(node).then_some(()))?;
         }
         Ok(LossTimes { lost_at, commanded_at })
+    }
+
+    /// Starts `lost_nodes` in turn, since together they could commit until they hear of the recovery.
+    fn resolve_divergence(&mut self, lost_nodes: &[usize]) -> Result<()> {
+        let mut survivors = BTreeMap::new();
+        for (shard, mut nodes) in self.read_placement()?.into_iter().enumerate() {
+            nodes.retain(|node| !lost_nodes.contains(node));
+            if let [survivor] = nodes[..] {
+                survivors.insert(shard, survivor);
+            }
+        }
+        self.cluster.start_nodes(&lost_nodes[..1])?;
+        self.wait_for_status("the first old disk waits for the second", |status| {
+            let note = status.notes.iter().find(|it| it.contains("from before a recovery"));
+            let get_name = |shard| format!("shard {shard} on node {}", lost_nodes[0]);
+            note.is_some_and(|note| survivors.keys().all(|shard| note.contains(&get_name(shard))))
+        })?;
+        self.cluster.start_nodes(lost_nodes)?;
+        self.wait_for_status("the shards have diverged", |status| {
+            survivors.keys().all(|&shard| status.shards[shard].health == "diverged")
+        })?;
+        for (shard, survivor) in survivors {
+            let (shard, node) = (shard.to_string(), format!("--node={survivor}"));
+            self.run_recovery(&["cluster", "recover-shard", &shard, &node, "--accept-data-loss"])?;
+        }
+        Ok(())
+    }
+
+    fn wait_for_status(&mut self, goal: &str, is_met: impl Fn(&Status) -> bool) -> Result<()> {
+        let cli = &self.cluster.cli;
+        self.session.retry_until(goal, |_| {
+            // The exit code is not 0 while a shard is unavailable.
+            let output = cli.run_command(&["status", "--json"]).ok()?;
+            serde_json::from_slice(&output.stdout).ok().filter(&is_met).map(drop)
+        })
     }
 
     fn restore_majority(&mut self, nodes: &[usize], tool: CopyTool) -> Result<LossTimes> {
@@ -255,7 +310,11 @@ impl Injector<'_, '_> {
     fn recover_shards(&mut self) -> Result<()> {
         let flags = self.cluster.format_lost_node_flags();
         let arguments = RECOVER_ARGUMENTS.into_iter().chain(flags.iter().map(String::as_str));
-        let output = self.cluster.cli.run_command(&Vec::from_iter(arguments))?;
+        self.run_recovery(&Vec::from_iter(arguments))
+    }
+
+    fn run_recovery(&mut self, arguments: &[&str]) -> Result<()> {
+        let output = self.cluster.cli.run_command(arguments)?;
         let errors = String::from_utf8_lossy(&output.stderr);
         self.session.log_message(&format!("recover-shard: {} {}", output.status, errors.trim()));
         Ok(())

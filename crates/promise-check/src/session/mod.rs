@@ -187,15 +187,20 @@ impl<'a> Session<'a> {
     }
 
     pub fn cancel_transfer(&mut self, key: TransferKey) -> Outcome {
-        self.send_cancel(key, "")
+        self.send_cancel(key, "", false)
     }
 
     /// Unlike [`Self::cancel_transfer`], it gets an outcome while another shard is down.
     pub fn cancel_as_payer(&mut self, key: TransferKey) -> Outcome {
-        self.send_cancel(key, "?as_payer=true")
+        self.send_cancel(key, "?as_payer=true", false)
     }
 
-    fn send_cancel(&mut self, key: TransferKey, query: &str) -> Outcome {
+    /// A rewind can lose the payer. The 404 is then checked like a lookup that finds no transfer.
+    pub fn cancel_with_losable_payer(&mut self, key: TransferKey) {
+        self.send_cancel(key, "", true);
+    }
+
+    fn send_cancel(&mut self, key: TransferKey, query: &str, may_lack_payer: bool) -> Outcome {
         let start = self.get_time();
         let path = format!("/v1/accounts/{}/transfers/{}/cancel{query}", key.account, key.id);
         let outcome = match self.send_request(ApiRequest::new(&path, Some(""))) {
@@ -203,6 +208,10 @@ impl<'a> Session<'a> {
             Err(RequestError::Conflict(_)) => {
                 self.record_calls(start, [Call::RefuseCancel { key }]);
                 Outcome::Rejected { reason: Rejection::Cancelled }
+            }
+            Err(RequestError::NotFound) if may_lack_payer => {
+                self.record_calls(start, [Call::Lookup { key, outcome: None }]);
+                return Outcome::Unknown;
             }
             reply => reply
                 .inspect_err(|error| self.record_error(&path, error))

@@ -30,10 +30,10 @@ impl Client<'_, '_> {
         };
         let earlier = wallet.transactions.draw_entry(&mut self.rng);
         match (self.rng.random_range(0..12), earlier) {
-            // A rewind can lose the payer, and the cancel then gets 404.
-            (0, Some(earlier)) if !self.workload.expects_rewind => {
-                _ = self.session.cancel_transfer(earlier.key)
+            (0, Some(earlier)) if self.workload.expects_rewind => {
+                self.session.cancel_with_losable_payer(earlier.key);
             }
+            (0, Some(earlier)) => _ = self.session.cancel_transfer(earlier.key),
             (1, Some(earlier)) => _ = self.session.look_up_transfer(earlier.key),
             (2..5, Some(earlier)) => self.resend_payment(earlier),
             _ => {
