@@ -21,7 +21,14 @@ FAULT_SECOND = BLOCKS["at_block"] // 2
 NODE_COUNT = 6
 
 # The multiple of the sustained rate for each case. Other cases are overlays, and run at half of it.
-RATE_FACTORS = {"kill": 1.0, "pause": 1.0, "partition": 1.0, "no-fault": 1.0, "overload": 4.0}
+RATE_FACTORS = {
+    "kill": 1.0,
+    "pause": 1.0,
+    "partition": 1.0,
+    "cut-link": 1.0,
+    "no-fault": 1.0,
+    "overload": 4.0,
+}
 
 
 def shorten_schedule(text: str) -> str:
