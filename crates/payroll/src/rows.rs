@@ -174,6 +174,9 @@ mod tests {
                 union.extend(std::iter::repeat_n(*payment, counts.0.max(counts.1)));
                 match_count += counts.0.min(counts.1);
             }
+            // The second count is at most `superset.len()`, so a longer list reveals a surplus row.
+            let superset = [&union[..], &[(u64::MAX, 0)]].concat();
+            prop_assert_eq!(compare_files(&superset, &[&left, &right]), (union.len(), union.len()));
             prop_assert_eq!(compare_files(&union, &[&left, &right]), (union.len(), union.len()));
             let expected = (count_matches(&pending, &union), pending.len().min(union.len()));
             prop_assert_eq!(compare_files(&pending, &[&left, &right]), expected);
@@ -184,6 +187,8 @@ mod tests {
     #[test]
     fn a_file_of_several_chunks_round_trips() {
         let payments = Vec::from_iter((0..40_000).map(|index| (index << 48, u64::MAX - index)));
+        let superset = [&payments[..], &[(u64::MAX, 0)]].concat();
+        assert_eq!(compare_files(&superset, &[&payments]), (40_000, 40_000));
         assert_eq!(compare_files(&payments, &[&payments]), (40_000, 40_000));
         assert_eq!(compare_files(&payments[39_999..], &[&payments]), (1, 1));
     }

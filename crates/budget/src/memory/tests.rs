@@ -34,6 +34,17 @@ fn transfers_and_payrolls_have_their_own_capacity() {
 }
 
 #[test]
+fn many_tokens_together_stay_within_the_capacity_and_return_all_of_it() {
+    let budget = MemoryBudget::with_transfer_capacity(64 * MIB, 256 * MIB);
+    for _ in 0..2 {
+        let reservations = [Request, Page, Transfer].map(|class| {
+            Vec::from_iter((1..100).flat_map(|it| fill_share(&budget, 2 * it, class, 4 * MIB)))
+        });
+        assert_eq!(reservations.each_ref().map(Vec::len), [14, 14, 56]);
+    }
+}
+
+#[test]
 fn large_reservations_leave_room_for_small_ones_and_for_the_other_class() {
     let budget = MemoryBudget::new(256 * MIB);
     let steps = [(Page, 16 * MIB), (Page, MIB / 4), (Request, 4 * MIB), (Request, MIB / 4)];

@@ -87,6 +87,14 @@ fn cancel_of_a_payroll_id_that_two_payers_share_names_as_payer_and_cancels_the_r
 }
 
 #[test]
+#[should_panic(expected = "the payer's cancel of its own row exits with 1")]
+fn known_issue_a_cancel_of_a_payroll_id_that_two_payers_share_needs_as_payer() {
+    let (cluster, id) = pay_funding_row();
+    let exit_code = cluster.run_command(&format!("cancel 1 {id}")).code;
+    assert!(exit_code == 0, "the payer's cancel of its own row exits with {exit_code}");
+}
+
+#[test]
 fn cancel_of_a_payroll_id_that_two_payers_share_reports_both_rows() {
     let (cluster, id) = pay_funding_row();
     cluster.directory.write_file("salary.csv", "reference,account,amount\nE1,2,6.00\n");

@@ -204,3 +204,15 @@ fn a_cancel_binds_only_its_own_payer_and_its_repetition_reports_a_later_credit()
     cluster.run_json(&format!("transfer --from 0 --to 1 --amount 5 --id {id}"), 0);
     assert_eq!(cluster.run_json(&format!("cancel 1 {id}"), 1)["incoming_transfer"]["from"], 0);
 }
+
+/// The transfer stands for one that the network delays until after the cancel.
+#[test]
+#[should_panic(expected = "the transfer is paid after the payee's cancel")]
+fn known_issue_a_transfer_lands_after_a_cancel_that_names_its_payee() {
+    let cluster = TestCluster::start(INIT_FLAGS);
+    let id = create_transfer_id();
+    assert_eq!(cluster.run_json(&format!("cancel 1 {id}"), 0)["reason"], "cancelled");
+    let output = cluster.run_command(&format!("transfer --from 0 --to 1 --amount 5 --id {id}"));
+    assert_ne!(output.code, 0, "the transfer is paid after the payee's cancel");
+    output.assert_code(1);
+}

@@ -457,7 +457,8 @@ fn flood_beside_wide_splits(shard_count: u64, split_source_count: u64, max_fee: 
     }
     let outcomes =
         Vec::from_iter(requests.iter().flat_map(|&it| get_outcomes(&cluster.wait_for_results(it))));
-    let expected = ["saved", "congested", "fee_too_low"];
+    let mut expected = vec!["saved", "congested"];
+    expected.extend((max_fee <= 50 * LEG_COUNT_MAX as u64).then_some("fee_too_low"));
     assert!(outcomes.iter().all(|it| expected.contains(it)), "{outcomes:?}");
     let saved_count = outcomes.iter().filter(|&&it| it == "saved").count() as u64;
     (saved_count / split_source_count, (balances[49] - balances[19]) as f64 / (30.0 * 64.0))

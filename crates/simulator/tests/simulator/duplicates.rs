@@ -6,7 +6,7 @@ use bursa_memory_storage::MemoryDisk;
 use bursa_protocol::{NodeId, Role, Transfer};
 use bursa_simulator::{Harness, Stop, SuspendedMachine};
 
-use crate::scenario::{Scenario, create_options};
+use crate::scenario::{Scenario, TIMEOUT, create_options};
 use crate::verification::{assert_no_leader, start_nodes, stop_nodes};
 
 /// Changes the duplicate's disk, which starts as an image of the original's.
@@ -139,6 +139,18 @@ fn a_resumed_original_and_a_wiped_voter_wait_for_the_operator() {
         assert_no_leader(&mut scenario, 0);
         assert!(scenario.plan_recovery(0, &nodes).is_some_and(|it| !it.plan.is_lossless));
     }
+}
+
+/// The third voter has every commit.
+#[test]
+#[should_panic(expected = "the shard has no leader, although no commit is lost")]
+fn known_issue_a_resumed_original_and_a_wiped_voter_stop_their_shard() {
+    let (mut scenario, nodes @ [_, _, lagging], _) = resume_original(0, FILE_COPY);
+    scenario.cluster.get_disk(lagging).wipe();
+    start_nodes(&mut scenario, &nodes);
+    scenario.advance(TIMEOUT);
+    let leader = scenario.cluster.find_leader(0);
+    assert!(leader.is_some(), "the shard has no leader, although no commit is lost");
 }
 
 #[test]

@@ -120,9 +120,9 @@ fn the_replica_count_changes_in_both_directions() {
 
 /// One node, another at each step, returns empty or with an image from before the change.
 #[test]
-fn a_power_loss_during_a_count_change_needs_no_operator_and_loses_nothing() {
+fn a_power_loss_at_any_step_of_a_count_change_needs_no_operator_and_loses_nothing() {
     for count in [ReplicaCount::Five, ReplicaCount::Three] {
-        for change_count in (1..).step_by(3) {
+        for change_count in 1.. {
             let mut scenario = match count {
                 ReplicaCount::Five => Scenario::new(1, 5),
                 ReplicaCount::Three => create_scenario(1, 5),

@@ -382,6 +382,26 @@ fn two_returning_replicas_stop_the_shard_together_or_in_turn() {
     }
 }
 
+/// The survivor had every commit, and the two have confirmed nothing since.
+#[test]
+#[should_panic(expected = "the two returning replicas have stopped the shard")]
+fn known_issue_two_returning_replicas_stop_the_shard_although_they_confirmed_nothing() {
+    let mut scenario = Scenario::new(1, 3);
+    let [survivor, lost_nodes @ ..] = scenario.get_replica_nodes(0);
+    scenario.settle_new_transfers(0, 2, 1);
+    lost_nodes.into_iter().for_each(|node| scenario.cluster.stop_node(node, Stop::Kill));
+    scenario.advance(Duration::from_secs(3));
+    scenario.expect_loss([0], Loss::Overridden).unwrap();
+    scenario.recover_shard_from(0, survivor).unwrap();
+    scenario.wait_until(|harness| harness.cluster.find_leader(0) == Some(survivor));
+    for node in lost_nodes {
+        scenario.cluster.start_node(node);
+        scenario.advance(TIMEOUT);
+    }
+    let leader = scenario.cluster.find_leader(0);
+    assert!(leader.is_some(), "the two returning replicas have stopped the shard");
+}
+
 #[test]
 fn a_replica_that_missed_the_operators_choice_does_not_stop_the_shard_again() {
     let mut scenario = Scenario::new(1, 3);

@@ -466,6 +466,25 @@ fn a_lost_end_is_not_given_up_on_the_answer_of_a_stale_replica() {
     assert_no_election(&mut scenario);
 }
 
+/// The two also lose the file that records their ends. The third replica has every entry.
+#[test]
+#[should_panic(expected = "the shard has no leader, although no commit is lost")]
+fn known_issue_two_wals_that_lost_their_last_appends_stop_the_shard_beside_an_intact_one() {
+    let mut scenario = Scenario::with_options(create_options_without_snapshots());
+    let [_, followers @ ..] = scenario.get_replica_nodes(0);
+    let earlier_blocks = followers.map(|node| list_wal_blocks(scenario.cluster.get_disk(node)));
+    scenario.settle_new_transfers(0, 1, 5);
+    for (node, earlier_blocks) in followers.into_iter().zip(&earlier_blocks) {
+        erase_later_appends(&mut scenario, node, earlier_blocks);
+        scenario.cluster.get_disk(node).lose_file("wal-bounds");
+    }
+    scenario.advance(Duration::from_secs(3));
+    followers.into_iter().for_each(|node| scenario.cluster.start_node(node));
+    scenario.advance(Duration::from_secs(30));
+    let leader = scenario.cluster.find_leader(0);
+    assert!(leader.is_some(), "the shard has no leader, although no commit is lost");
+}
+
 /// No runtime record survives, so only the synced end tells that damage from a torn write.
 #[test]
 fn damage_to_both_copies_of_the_last_commit_before_a_power_loss_stops_the_shard() {

@@ -154,8 +154,10 @@ fn a_surge_ends_if_clients_resend_without_waiting() {
     assert!(count < 25, "the resends keep the shard overloaded: {count} batches are unsettled");
 }
 
+/// The binary protocol has no `BatchGate`.
 #[test]
-fn without_the_gate_such_a_surge_lasts() {
+#[should_panic(expected = "the resends keep the shard overloaded")]
+fn known_issue_a_surge_lasts_if_binary_clients_resend_without_waiting() {
     let count = count_unsettled_batches(Duration::ZERO, false);
-    assert!(count > 250, "only {count} batches are unsettled");
+    assert!(count < 25, "the resends keep the shard overloaded: {count} batches are unsettled");
 }

@@ -65,14 +65,27 @@ fn add_successor(map: &mut ClusterMap) {
     map.tokens.push(create_admin_token(3));
 }
 
+fn set_archive(map: &mut ClusterMap) {
+    map.archive = Some(create_archive_config(0));
+}
+
 #[track_caller]
 fn assert_only_safe_updates(scenario: &mut Scenario, is_expected: fn(&RequestError) -> bool) {
+    let result = send_update(scenario, Some(REVOKED_CALLER), set_archive);
+    assert!(result.as_ref().is_err_and(is_expected), "the new archive: {result:?}");
+    assert_only_safe_updates_except_archive(scenario, is_expected);
+}
+
+#[track_caller]
+fn assert_only_safe_updates_except_archive(
+    scenario: &mut Scenario,
+    is_expected: fn(&RequestError) -> bool,
+) {
     let add_asset = |map: &mut ClusterMap| {
         map.add_asset(&Asset { code: "USD".into(), decimals: 2, fee_ceiling: 1 }).unwrap();
     };
-    let refused_updates: [(_, fn(&mut ClusterMap)); 5] = [
+    let refused_updates: [(_, fn(&mut ClusterMap)); 4] = [
         (Some(REVOKED_CALLER), add_successor),
-        (Some(REVOKED_CALLER), |map| map.archive = Some(create_archive_config(0))),
         (Some(REVOKED_CALLER), add_asset),
         (None, add_asset),
         (None, |map| map.nodes.push(create_node_info(6))),
@@ -102,16 +115,28 @@ fn a_rewound_map_shard_issues_no_id_and_accepts_no_new_token() {
     assert_only_safe_updates(&mut scenario, |it| matches!(it, RequestError::Unavailable(_)));
 }
 
-#[test]
-fn a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_shard() {
+fn recover_map_shard_without_revocation() -> Scenario {
     let mut scenario = Scenario::new(2, 6);
     update_map(&mut scenario, |map| map.tokens.extend([1, 2].map(create_admin_token)));
     let [leader, follower, survivor] = scenario.get_replica_nodes(CLUSTER_MAP_SHARD);
     update_map_without_survivor(&mut scenario, |map| map.tokens[1].is_revoked = true);
     recover_map_shard(&mut scenario, survivor, [leader, follower]);
-    let result = send_update(&mut scenario, Some(REVOKED_CALLER), add_successor);
-    assert!(matches!(result, Err(RequestError::Unavailable(_))), "{result:?}");
-    assert_eq!(send_update(&mut scenario, None, add_successor), Ok(()));
+    scenario
+}
+
+#[test]
+fn a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_shard() {
+    let is_unavailable = |error: &_| matches!(error, &RequestError::Unavailable(_));
+    let mut scenario = recover_map_shard_without_revocation();
+    assert_only_safe_updates_except_archive(&mut scenario, is_unavailable);
+}
+
+#[test]
+#[should_panic(expected = "a revoked token has changed the archive")]
+fn known_issue_a_recovered_map_shard_accepts_an_archive_from_a_revoked_token() {
+    let mut scenario = recover_map_shard_without_revocation();
+    let result = send_update(&mut scenario, Some(REVOKED_CALLER), set_archive);
+    assert!(result.is_err(), "a revoked token has changed the archive");
 }
 
 #[test]

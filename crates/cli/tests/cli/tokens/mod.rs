@@ -139,6 +139,15 @@ fn revoke_admin_beyond_partition(cluster: &mut TestCluster) -> (String, Client) 
 }
 
 #[test]
+#[should_panic(expected = "a revoked admin token read the metrics")]
+fn known_issue_a_node_that_is_cut_off_shows_its_status_to_a_revoked_admin() {
+    let mut cluster = TestCluster::start(INIT_FLAGS);
+    let (token, _) = revoke_admin_beyond_partition(&mut cluster);
+    let status = call_node(&cluster, 2, &token, "GET /metrics", Value::Null);
+    assert_ne!(status, 200, "a revoked admin token read the metrics");
+}
+
+#[test]
 fn a_node_that_is_cut_off_uses_no_store_for_a_revoked_admin() {
     let mut cluster = TestCluster::start(INIT_FLAGS);
     let (_, client) = revoke_admin_beyond_partition(&mut cluster);
