@@ -64,6 +64,8 @@ Its uploads have no `revision`, so they now wait for the 428's current one and n
 +f"{draft_path}/rows/{page}?revision=1"
 ```
 
+A second model compared the copy with the original, and ran nothing. That line is the only difference, and the check is untouched.
+
 ## EX11
 
 It writes HTTP/2 frames itself, so the wrapper above adds no `revision`. The check is the same. The copy fails before the fix, and passes after it.
@@ -76,6 +78,8 @@ It writes HTTP/2 frames itself, so the wrapper above adds no `revision`. The che
 +    pages = [(f"{PAYROLL_PATH}/rows/{page_index}?revision={revision}", create_page(page_index)) for page_index in range(PAGE_COUNT)]
 ```
 
+A second model compared the copy with the original, and ran nothing. The pages and their concurrency are the same, and the check is untouched.
+
 ## OP6
 
 Its first `resend` now [restores the external id](restored-keys.md), so the move of the balance would go from the account to itself. The copy creates the second account first. The check is the same.
@@ -84,3 +88,5 @@ Its first `resend` now [restores the external id](restored-keys.md), so the move
 +    cluster.require_response("/v1/accounts", key)
      require_success(resend_rows())
 ```
+
+A second model compared the copy with the original, and ran nothing. The second account exists as before, and the check is untouched.

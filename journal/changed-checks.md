@@ -574,7 +574,8 @@ A second model read this change, and found the check as strict.
 
 Since [VR4](bugs/VR4-closure-sweeps-lost-capture.md), a closure that a recovery finds unfinished waits for `release-payroll`. The simulator's convergence check now sends that release to the shards that have such a closure,
 and the promise check waits for the closures after its release instead of before. `a_restored_cluster_keeps_closed_accounts_and_completes_its_closures` sends it too; without it, that test failed whenever the backup caught a closure unfinished. All still require every closure to complete. `resend::histories` also closes accounts with open holds, which changes
-what its seeds draw, and accepts `closing` for those. A second model read the simulator's change, and found it as strict. None has read the others.
+what its seeds draw, and accepts `closing` for those. A second model read the simulator's change, and found it as strict.
+It also read the others. They are as strict: the final balances are exact, and `closing` is accepted only while funds are held. `resend::histories` now also waits for each sweep.
 
 ## Three tests that failed on a starved machine
 
@@ -587,14 +588,15 @@ A second model read the table's changes. It found the bound on the pauses as str
 | `five_replicas_survive_two_killed_and_two_erased_nodes_under_load` | Unchanged. [`bursa status` was wrong](bugs/status-calls-a-handover-unavailable.md). |
 
 `BadSectorStore` now fails with `InvalidData` instead of EIO, since the store itself classifies the error. `an_object_is_unreadable_only_if_the_server_breaks_off_two_downloads`
-tests that for S3. No test in the project makes a directory's read fail.
+tests that for S3. No test in the project makes a directory's read fail. A second model found that **weaker** by exactly this case, which is still untested.
 
 ## The id of a restored transaction
 
 `a_lost_posting_is_not_paid_after_its_payer_has_replaced_or_cancelled_it` needed a later payer to reuse the id after the recovery, which is [now refused](bugs/AN2-other-uses-of-a-later-payer.md). The payer now does so on the
-rolled-back shard before the recovery, and the checks are the same. `the_stored_digests_are_pinned` has another lowest bit in one digest, which no release has stored. No second model has read these changes yet.
+rolled-back shard before the recovery, and the checks are the same. `the_stored_digests_are_pinned` has another lowest bit in one digest, which no release has stored. A second model found both as strict.
 
-`a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_shard` at first also required the refusal of a new archive, which [kept a shard closed](bugs/VR2-map-changes-on-rolled-back-shard.md). It now checks only the new token.
+`a_recovered_map_shard_accepts_no_new_token_before_it_has_heard_from_every_shard` at first also required the refusal of a new archive, which [kept a shard closed](bugs/VR2-map-changes-on-rolled-back-shard.md). It then checked only the new token.
+A second model found that weaker than it need be, since it had also dropped the refusals of a new asset and node, and two updates that must succeed. Those are back, and the archive has an expected failure.
 
 ## The model of the load shedder
 
@@ -614,7 +616,7 @@ It now accepts equal payments of different first payers if no record of the id h
 
 ## The failover of the Python and TypeScript clients
 
-No second model has read these changes.
+A second model found these as strict. The expected counts and the three delayed requests are the same.
 
 | Change | Reason |
 |---|---|
@@ -625,7 +627,7 @@ No second model has read these changes.
 
 ## What `resend` resumes
 
-No second model has read these changes.
+A second model found these as strict. Both still require exact values.
 
 | Change | Reason |
 |---|---|
@@ -634,7 +636,8 @@ No second model has read these changes.
 
 ## Shares by token
 
-The [shares of client memory](client-memory.md) changed these checks. Only the model that made the changes has read them.
+The [shares of client memory](client-memory.md) changed these checks. A second model found them as strict, but for one gap: no test filled a class with several tokens, or required that all of it returns.
+`many_tokens_together_stay_within_the_capacity_and_return_all_of_it` now does.
 
 | Check | Change |
 |---|---|
@@ -649,3 +652,39 @@ The [shares of client memory](client-memory.md) changed these checks. Only the m
 | Change | Reason |
 |---|---|
 | `a_payment_to_the_new_owner_of_an_external_id_renumbers_no_account` creates the second account before the first `resend`, instead of after it. Its assertions are the same | `resend` now [restores the key](restored-keys.md), so a later creation returns the first account |
+
+A second model found it as strict: the key still has a new owner when the last payment is resent.
+
+## Changes that had no entry
+
+A second model read these, and made the changes in the last column. No other model has read those.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| `a9d0c41b` | `a_refused_run_leaves_its_restored_rows_guarded` and `a_retry_does_not_store_the_unchanged_file_again` count streamed chunks | As strict |
+| `a9d0c41b` | The two tests of `payroll/src/rows.rs` compare counts instead of the decoded rows | Weaker: the counts end at the length of the compared list, so a surplus row could pass. Both now also compare a longer list. |
+| `851cb8d8`, `cc81a9ab` | The ledger's harness passes a token | As strict. No assertion changed. |
+| `59c013b9` | The search of a busy account gets its end from a statement page. `E1,6,anna,12` needs a line break | As strict. That row may be [cut](bugs/OP1-cut-account-of-another-group.md), and a new test on real nodes requires that a complete one is paid. |
+| `8db04995` | The expected failure of a wide split became three tests, which all accepted `fee_too_low` | Weaker for the highest bid, which must again be `saved` or `congested`. Otherwise stricter. |
+
+## Fault tests that were made milder, and are restored
+
+The model of the last section made these changes too. Its runs were on a machine with a load average of 35 to 270 on 32 cores.
+
+| Commit | Now | Result |
+|---|---|---|
+| `59d7fa74` | The power loss hits every step of a count change again | Passes, in 31 s |
+| `a7242b32`, `6c91e149` | The seeds' WAL damage no longer excuses stale replicas | 3,000 directed seeds from 21100000 pass. In their 5,410 faults, the old and the new rule never differed: since `63e12e78`, lost appends show as a gap, and make no voter stale. |
+| `3f6362dc` | The promise check cancels transactions in runs with a rewind. A 404 is checked like a lookup that finds nothing. | `wallet-rewinds` passed with four seeds of five; see below |
+| `ddbe9425` | The scenario `divergence` returns both old disks without `--recover`, requires that the shards stop, and keeps the recovered histories | Passed with seven seeds of seven. That they stop is KC11, which now has an expected failure. |
+| `cc3dd560` | `workloads/faults.py` runs `cut-link` at the full rate | Not run, since a loaded machine sustains no rate. Its last run missed, and the known issues say so. |
+| `3e696cc1` | Unchanged, since [a later fix](bulk-transfer.md#queued-requests) made it a regression test | Without that fix, 96.7%, 95.0% and 98.3% are on time, so all three lengths fail. With it, four lengths from 1 to 3,000 were wholly on time even at 97% of the leader's CPU. The serving side of KD6 still has no test. |
+
+KA42, KB7, KB10, KC31 and KE10 still occur, and have expected failures again. KB10's shows an admin token beside a partition, and not a restored image. The ordinary tests that had replaced them stay, except
+`without_the_gate_such_a_surge_lasts`, which is now the expected failure. KA16 is [fixed](known-bugs-0.5.0.md).
+
+My first replacement for the WAL damage kept what the old rule refused, and let the operator recover. None of 400 seeds produced such damage, even when it erased the WAL's end on purpose. That damage leaves a replica's state unknown
+instead, which the seeds have always excluded for a majority. The guarantees do not, so `known_issue_two_wals_that_lost_their_last_appends_stop_the_shard_beside_an_intact_one` shows it.
+
+The failure of `wallet-rewinds` involved no cancel of a transaction. A recovery had kept one leg of a split, and later payments used 969 of the payer's limit of 1,000 before the resend of the other leg, which was 62. So the split stayed
+`incomplete`, and the check found no final outcome. `known_issue_a_transaction_stays_incomplete_if_later_payments_have_used_its_limit` shows it. The scenario is unchanged and can fail so again; the CI does not run it.
