@@ -15,7 +15,16 @@ pub fn write_object(root: &Path, name: &str, contents: &[u8], mode: &PutMode) ->
     let path = root.join(name);
     let directory = path.parent().expect("an object is below the root");
     let existing_directory = root.ancestors().find(|ancestor| ancestor.exists());
-    DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory)?;
+    // Callers take `AlreadyExists` for proof that the object exists.
+    DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory).map_err(|error| {
+        match error.kind() {
+            io::ErrorKind::AlreadyExists => create_type_error(directory, "directory"),
+            _ => error,
+        }
+    })?;
+    if path.is_symlink() && !path.exists() || path.is_dir() {
+        return Err(create_type_error(&path, "file"));
+    }
 
     // `object_store` lists no file whose name ends in `#` and digits.
     let staging_name = format!("staged#{}", rand::random::<u64>());
@@ -36,4 +45,8 @@ pub fn write_object(root: &Path, name: &str, contents: &[u8], mode: &PutMode) ->
         }
     }
     Ok(())
+}
+
+fn create_type_error(path: &Path, expected_type: &str) -> io::Error {
+    io::Error::other(format!("{} exists, but is not a {expected_type}", path.display()))
 }

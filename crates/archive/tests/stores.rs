@@ -75,6 +75,19 @@ fn a_directory_keeps_the_contract() {
 }
 
 #[test]
+fn a_path_of_another_type_is_not_taken_for_an_existing_object() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(&format!("file://{}", directory.path().display())).unwrap();
+    store.create("file", "x".into()).unwrap();
+    store.create("directory/file", "x".into()).unwrap();
+    std::os::unix::fs::symlink("missing", directory.path().join("link")).unwrap();
+    for name in ["file/1", "file/1/2", "directory", "link", "link/1"] {
+        let error = store.create(name, "x".into()).unwrap_err();
+        assert_ne!(error.kind(), ErrorKind::AlreadyExists, "{name}: {error}");
+    }
+}
+
+#[test]
 #[ignore = "needs minio; .ci/run installs it and runs this test"]
 fn an_s3_server_keeps_the_contract() {
     let mut server = S3Server::start();
