@@ -12,6 +12,10 @@ use crate::Client;
 /// A read can be large, and can fail at once, as on a damaged object.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+/// A retry starts with one block, and grows by this factor up to the length of the failed read.
+const FIRST_RETRY_LENGTH: u32 = 256;
+const RETRY_GROWTH_FACTOR: u32 = 4;
+
 /// A further one replaces the one that a reader has needed least recently.
 const FAILED_READS_MAX: usize = 1024;
 
@@ -25,18 +29,28 @@ pub struct FailedReads {
 #[derive(Clone, Copy)]
 struct FailedRead {
     length: u32,
+    /// The longest retry that has succeeded, as on a slow archive or before a damaged object.
+    readable_length: Option<u32>,
     used_at: Instant,
 }
 
 impl FailedReads {
-    /// Whether a page of up to `limit` events must do without the events from `position`.
-    pub fn is_failing(&mut self, position: u64, limit: u32) -> bool {
-        let read = self.reads.get_mut(&position).filter(|read| read.length <= limit);
-        read.map(|read| read.used_at = Instant::now()).is_some()
+    /// Returns how many of the events from `position` a page of up to `limit` events can read, if a
+    /// failed read limits that.
+    pub fn find_length_max(&mut self, position: u64, limit: u32) -> Option<u32> {
+        let (&start, read) = self.reads.range_mut(..=position).next_back()?;
+        let length_max = match read.readable_length {
+            None => (start == position && read.length <= limit).then_some(0),
+            length => length.filter(|_| position - start < read.length.into()),
+        };
+        length_max.inspect(|_| read.used_at = Instant::now())
     }
 
     pub fn record_failure(&mut self, client: &Client, shard: ShardId, position: u64, length: u32) {
-        self.reads.insert(position, FailedRead { length, used_at: Instant::now() });
+        self.reads.insert(
+            position,
+            FailedRead { length, readable_length: None, used_at: Instant::now() },
+        );
         if self.reads.len() > FAILED_READS_MAX
             && let Some((&oldest, _)) = self.reads.iter().min_by_key(|(_, read)| read.used_at)
         {
@@ -50,13 +64,14 @@ impl FailedReads {
     /// Returns the position and length of the read after `previous_position`, in a cycle.
     fn select_next_read(&mut self, previous_position: u64) -> Option<(u64, u32)> {
         self.reads.retain(|_, read| read.used_at.elapsed() < CONFIRMATION_LINGER);
-        self.is_retrying = !self.reads.is_empty();
         let mut reads = self.reads.range(previous_position.saturating_add(1)..).chain(&self.reads);
-        reads.next().map(|(&position, read)| (position, read.length))
+        let next = reads.find(|(_, read)| read.readable_length.is_none());
+        self.is_retrying = next.is_some();
+        next.map(|(&position, read)| (position, read.length))
     }
 }
 
-/// Ends once each read has succeeded, or has no reader.
+/// Ends once each read has succeeded at least in part, or has no reader.
 async fn retry_reads(client: Client, shard: ShardId) {
     let (heads, index, mut previous_position) = (&*client.feed_heads, shard as usize, 0);
     loop {
@@ -65,12 +80,33 @@ async fn retry_reads(client: Client, shard: ShardId) {
         let Some((position, length)) = read else { return };
         previous_position = position;
         let timeout = heads.lock_table().get_timeouts()[index];
-        let result = client.with_timeout(timeout).get_share_events(shard, position, length).await;
-        if result.map(drop).is_err_and(|error| !is_denial(&error)) {
+        let readable_length =
+            find_readable_length(&client.with_timeout(timeout), shard, position, length).await;
+        if readable_length == 0 {
             sleep(RETRY_INTERVAL).await;
-        } else {
-            heads.lock_table().shards[index].failed_reads.reads.remove(&position);
-            heads.changes.send_replace(());
+            continue;
+        }
+        let mut table = heads.lock_table();
+        let reads = &mut table.shards[index].failed_reads.reads;
+        match reads.get_mut(&position) {
+            Some(read) if readable_length < length => read.readable_length = Some(readable_length),
+            _ => drop(reads.remove(&position)),
+        }
+        drop(table);
+        heads.changes.send_replace(());
+    }
+}
+
+/// Returns the longest read of up to `length` events that succeeds, or 0. A page reports a denial itself.
+async fn find_readable_length(client: &Client, shard: ShardId, position: u64, length: u32) -> u32 {
+    let mut readable_length = 0;
+    while readable_length < length {
+        let next_length =
+            (readable_length * RETRY_GROWTH_FACTOR).max(FIRST_RETRY_LENGTH).min(length);
+        match client.get_share_events(shard, position, next_length).await {
+            Err(error) if !is_denial(&error) => break,
+            _ => readable_length = next_length,
         }
     }
+    readable_length
 }

@@ -161,7 +161,9 @@ impl Surveyor<'_> {
                 entry.round_head = round_end.zip(head.map(|head| head.event_count));
             }
 
-            let is_failing = backlog > 0 && entry.failed_reads.is_failing(position, limit);
+            let length_max = entry.failed_reads.find_length_max(position, limit);
+            let is_failing = backlog > 0 && length_max == Some(0);
+            let backlog = length_max.map_or(backlog, |length| backlog.min(length.into()));
             let is_overdue = overdue_at.is_some_and(|time| now >= time);
             if is_failing || is_overdue && !is_confirmed {
                 survey.unavailable_shards.push(shard);
