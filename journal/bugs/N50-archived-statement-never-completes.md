@@ -6,4 +6,4 @@
 - **Fix:** A page that reads the archive ends once it has read 512 blocks and has 1,000 lines. The Rust client took a short newest-first page as the last, and no longer does. A time budget was rejected, since the core has no clock.
 - **Cost:** More requests per export. A page still takes about 40 round trips (computed), so above about 250 ms of latency an export fails as before.
 - **Test:** `a_page_of_archived_lines_takes_a_bounded_number_of_reads_and_skips_none`.
-  Expected to fail: `known_issue_a_page_of_archived_lines_times_out_at_a_store_latency_of_300_ms`, which counts 35 round trips for a resent page.
+  [KC20](KC20-archived-page-round-trips.md) has since shortened the page.

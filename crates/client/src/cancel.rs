@@ -32,7 +32,7 @@ const PAGE_GROWTH_FACTOR: u32 = 8;
 const BURN_RETRY_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// A shorter page is the last, so its search must not evict the checkpoint of a long one.
-const CHECKPOINT_PAGE_LENGTH_MIN: usize = 1000;
+const CHECKPOINT_PAGE_LENGTH_MIN: usize = 100;
 
 const CHECKPOINT_COUNT_MAX: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 

@@ -535,25 +535,33 @@ fn a_page_of_archived_lines_takes_a_bounded_number_of_reads_and_skips_none() {
     }
 }
 
-#[test]
-#[should_panic(expected = "a page of archived lines exceeds the request timeout")]
-fn known_issue_a_page_of_archived_lines_times_out_at_a_store_latency_of_300_ms() {
-    const STORE_LATENCY_MS: u64 = 300;
+/// Requires that a first page in each order fits a request's timeout.
+fn assert_page_duration(store_latency_ms: u64) {
     const REQUEST_TIMEOUT_MS: u64 = 10_000;
     const EXPORT_PAGE_LENGTH: usize = 16_384;
     let mut archived = ArchivedModel::with_segments(0, 4096);
     archived.evict_segments(u64::MAX);
-    let view = archived.get_view();
-    // The second attempt is a resend, which has the manifest's nodes in the cache.
-    let [_, duration_ms] = [(); 2].map(|()| {
+    for get_page in [HistoryView::get_account_page, HistoryView::get_last_account_page] {
         let round_trip_count = archived.store.get_round_trip_count();
-        view.get_account_page(3, 0..u64::MAX, EXPORT_PAGE_LENGTH).unwrap();
-        STORE_LATENCY_MS * (archived.store.get_round_trip_count() - round_trip_count)
-    });
-    assert!(
-        duration_ms < REQUEST_TIMEOUT_MS,
-        "a page of archived lines exceeds the request timeout: {duration_ms} ms"
-    );
+        get_page(&archived.get_view(), 3, 0..u64::MAX, EXPORT_PAGE_LENGTH).unwrap();
+        let duration_ms =
+            store_latency_ms * (archived.store.get_round_trip_count() - round_trip_count);
+        assert!(
+            duration_ms < REQUEST_TIMEOUT_MS,
+            "a page of archived lines exceeds the request timeout: {duration_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn a_page_of_archived_lines_fits_its_timeout_at_a_store_latency_of_300_ms() {
+    assert_page_duration(300);
+}
+
+#[test]
+#[should_panic(expected = "a page of archived lines exceeds the request timeout")]
+fn known_issue_a_page_of_archived_lines_times_out_at_a_store_latency_of_800_ms() {
+    assert_page_duration(800);
 }
 
 #[test]

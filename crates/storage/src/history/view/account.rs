@@ -15,9 +15,9 @@ use crate::history::segment::{IndexKind, search_indexes};
 use crate::history::selector::Selector;
 use crate::history::statements::{Group, RunPrefix, split_rows};
 
-/// A page that needs the archive ends after about this many blocks. Each window of blocks costs two
-/// round trips, and a page must be answered within one request's timeout.
-const ARCHIVE_PAGE_BLOCK_COUNT: usize = 8 * WINDOW_LENGTH_MAX;
+/// A page that needs the archive ends after about this many blocks. Each window of blocks costs up to
+/// four round trips, and a page must be answered within one request's timeout.
+const ARCHIVE_PAGE_BLOCK_COUNT: usize = 2 * WINDOW_LENGTH_MAX;
 
 thread_local! {
     /// Stays in the CPU cache, and need not be zeroed for each read.
@@ -27,6 +27,8 @@ thread_local! {
 struct AccountQuery<'a> {
     account: AccountId,
     query: Query<'a>,
+    /// Whether a batch of segments has been too few for the query.
+    has_searched_batch: bool,
 }
 
 /// A range of a history that is searched in one way.
@@ -121,7 +123,7 @@ impl HistoryView {
     ) -> Result<(Vec<Event>, bool), StorageError> {
         let selector = Selector::Account { account, shard: self.shard };
         let query = Query::new(self, selector, indexes, order, limit);
-        let mut search = AccountQuery { account, query };
+        let mut search = AccountQuery { account, query, has_searched_batch: false };
         for part in search.query.order_items(self.list_parts()) {
             if search.query.is_complete() {
                 break;
@@ -320,6 +322,7 @@ impl AccountQuery<'_> {
             && let Some(batch) = search.read_batch()?
         {
             self.search_segments(&Vec::from_iter(&batch))?;
+            self.has_searched_batch = true;
         }
         Ok(())
     }
@@ -330,7 +333,8 @@ impl AccountQuery<'_> {
         let (account, view) = (self.account, self.query.view);
         // A round trip to the archive costs more than the reads that a long window may waste, but a
         // reader of the newest events often needs only those.
-        let first_window_length = match view.archive.is_some() && !self.query.is_descending() {
+        let is_long = self.has_searched_batch || !self.query.is_descending();
+        let first_window_length = match view.archive.is_some() && is_long {
             true => WINDOW_LENGTH_MAX,
             false => WINDOW_LENGTH_MIN,
         };
@@ -347,7 +351,7 @@ impl AccountQuery<'_> {
                     && query.indexes.start < get_first_index(*block + 1)
             });
             let blocks = Vec::from_iter(query.order_items(blocks.into_iter()));
-            query.search_stored_blocks(&blocks, first_window_length)
+            query.search_stored_blocks(&blocks, first_window_length.max(segments.len()))
         })
     }
 }

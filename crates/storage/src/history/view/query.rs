@@ -14,8 +14,8 @@ use crate::history::selector::Selector;
 pub const WINDOW_LENGTH_MAX: usize = 64;
 pub const WINDOW_LENGTH_MIN: usize = 4;
 
-/// A page of the API's default length never ends early.
-const SHORT_PAGE_LENGTH_MIN: usize = 1000;
+/// A page that ends early must advance a reader that repeats its last line.
+const SHORT_PAGE_LENGTH_MIN: usize = 100;
 
 /// Holds a short page without a reallocation.
 const FIRST_CAPACITY_MAX: usize = 32;
