@@ -42,7 +42,7 @@ These were rejected by analysis, and not built:
 
 ## What remains
 
-- If every voter is wrongly mounted, only their copy gets the history. Dead voters are replaced without a check, so three losses or remounts can lead there.
+- If every voter is wrongly mounted, and their copy [has the evicted history](bugs/KA22-eviction-to-older-copy.md), only it gets more. Dead voters are replaced without a check, so three losses or remounts can lead there.
 - The position of step 1 is in memory, and starts at the replica's snapshot. A crash between a catch-up and its check leaves those objects to the scrubber, which runs on leaders.
 - A drain still waits while the store refuses writes, since the probe is a write.
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bursa_protocol::ShardId;
+use bursa_protocol::{LOST_SEGMENTS_VERSION, ShardId};
 use bursa_storage::{
     Archive, Disk, History, HistoryView, ManifestUpdate, StorageError, parse_object_name,
     split_segment_or_marker_name,
@@ -226,7 +226,13 @@ impl Archiver {
     ) {
         let (disk, shard) = (context.store.disk.clone(), replica.shard);
         let end = replica.get_history().map_or(0, get_evictable_end);
+        // Before that version, the operator could not end the wait by accepting a loss.
+        let version = replica.machine.as_ref().map(|machine| machine.ledger.get_cluster_version());
+        let checks_store = version >= Some(LOST_SEGMENTS_VERSION);
         self.start_task(Task::Evict, replica, context, output, move |view, report| {
+            let damage = checks_store.then(|| view.check_evicted_history().err()).flatten();
+            let end = if damage.is_some() { 0 } else { end };
+            report.errors.extend(damage);
             let numbers = match list_evictable_segments(&*disk, shard, view, end, size_bytes) {
                 Ok(numbers) => numbers,
                 Err(error) => return report.errors.push(error),

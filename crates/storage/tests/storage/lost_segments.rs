@@ -124,3 +124,13 @@ fn a_time_outside_the_lost_segments_is_found() {
     }
     assert!(count_events(4).unwrap_err().is_object_damage());
 }
+
+#[test]
+fn a_store_that_lacks_the_last_evicted_segment_fails_its_check_until_the_loss_is_accepted() {
+    let mut archived = ArchivedModel::with_segments(0, 5);
+    archived.evict_segments(3);
+    remove_objects(&archived, &["/00000002-"]);
+    assert!(archived.get_view().check_evicted_history().unwrap_err().is_object_damage());
+    record_loss(&mut archived, true);
+    archived.get_view().check_evicted_history().unwrap();
+}

@@ -250,6 +250,48 @@ fn a_returning_voter_fetches_what_the_others_evicted_to_a_wrong_copy() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn voters_that_all_mount_an_older_copy_evict_nothing_to_it() {
+    let volume = Store::create();
+    let mut cluster = start_cluster_with_linked_store(3, &volume);
+    // Only an eviction then reports the missing object.
+    let tuning = Tuning { archive_scrub_mib_per_second: Some(0), ..Tuning::default() };
+    write_tuning(&cluster.directory.get_data_directory(), &tuning).unwrap();
+    restart_in_directory(&mut cluster, "$3");
+    let copy = create_marker_copy(&volume);
+    let mut transfers = send_credited_transfers(&cluster, 140_000);
+    cluster.wait_for_eviction(1);
+
+    (0..3).for_each(|node| link_store(&cluster, node, &copy));
+    transfers.extend(send_credited_transfers(&cluster, 140_000));
+    wait_until("every replica has tried to evict", || {
+        (0..3).all(|node| {
+            let status = cluster.block_on(cluster.client.get_node_status(node)).unwrap();
+            status.replicas[0].has_damage() && status.history.archived_segment_count == 2
+        })
+    });
+    assert!((0..3).all(|node| !cluster.has_evicted(node, 2)));
+
+    (0..3).for_each(|node| link_store(&cluster, node, &volume));
+    drop(copy);
+    cluster.wait_for_eviction(2);
+    assert_history(&cluster, &transfers);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "only the copy has the evicted segment")]
+fn known_issue_voters_that_all_mount_a_current_copy_evict_to_it() {
+    let volume = Store::create();
+    let cluster = start_cluster_with_linked_store(3, &volume);
+    let copy = create_marker_copy(&volume);
+    (0..3).for_each(|node| link_store(&cluster, node, &copy));
+    send_credited_transfers(&cluster, 140_000);
+    cluster.wait_for_eviction(1);
+    assert_eq!(volume.list_objects("segments").len(), 1, "only the copy has the evicted segment");
+}
+
+#[test]
 #[should_panic(expected = "the drain waits for a write to the archive")]
 fn known_issue_a_node_is_not_drained_while_the_archive_is_full() {
     let archive = Store::create();

@@ -23,9 +23,7 @@ impl HistoryView {
         let archive = self.get_archive()?;
         archive.check_marker()?;
         match self.verify_path(archive, number) {
-            Err(StorageError::DamagedObject { object, .. })
-                if self.segments.is_lost_object(&object) =>
-            {
+            Err(error) if self.is_accepted_loss(&error) => {
                 // The caller may delete the file of a segment that is lost only with its node.
                 let options = HistoryOptions { segment_length: self.layout.segment_length };
                 archive.ensure_file_archived(&*self.disk, (self.shard, number), options)?;
@@ -60,6 +58,21 @@ impl HistoryView {
             byte_count += contents.len();
         }
         Ok((byte_count, repaired_objects))
+    }
+
+    /// Fails unless the last evicted event is readable or lost. An older copy of the store has the
+    /// marker too, and must not become the only holder of further history.
+    pub fn check_evicted_history(&self) -> Result<(), StorageError> {
+        let first_local_index = self.layout.get_first_index(self.segments.get_first_local(), 0);
+        let Some(index) = first_local_index.checked_sub(1) else { return Ok(()) };
+        match self.get_events(index, 1) {
+            Err(error) if self.is_accepted_loss(&error) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    fn is_accepted_loss(&self, error: &StorageError) -> bool {
+        matches!(error, StorageError::DamagedObject { object, .. } if self.segments.is_lost_object(object))
     }
 
     /// Returns whether the store shows the objects that [`Self::verify_archived`] would read. It reads
