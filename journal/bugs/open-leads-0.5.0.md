@@ -6,15 +6,6 @@ None of the listed leads has been reproduced, and none has a test.
 
 - A trace of a payroll id scans its whole run, but is charged as one page. The code confirms that, but its cost was not measured.
 
-## The archive and operation
-
-- `set-replica-count --no-wait` prints the new count before any replica has moved.
-- `BursaReplicaMismatch` misses a diverged shard 0.
-- `repair-archive` without `--all` exits with 0 after at most 64 objects per replica.
-- An old `removed_nodes` line excludes a restored cluster's node.
-- On a slow archive, the relay retries a read at the same length.
-- `add-node` reuses a lost node's id if that node's directory is gone.
-
 ## Admission
 
 - In auctions of over 2,048 bids, underfunded high bids may evict real ones.
@@ -40,3 +31,4 @@ These verdicts come from the code and the tests that they name.
 | A title `Currency=JPY` passes | It is refused: `a_header_or_a_note_that_names_another_unit_is_refused`. |
 | A resend's loan leaves a debt if its repayment cannot be paid | Intended. The audit shows it, and a later command repays it: `a_loan_is_a_debt_until_its_withheld_repayment_is_paid`. |
 | An account file is cut inside its last external id | It creates one unused account, moves no money, and the whole file then creates the right one. Refusing it would refuse every list without a last line break. |
+| An old `removed_nodes` line excludes a restored cluster's node | It does, and fails safely. The line belongs to the old cluster, like `ca.pem` and the token. `restore` and the manual now say to delete it. |

@@ -194,6 +194,8 @@ impl NodeStatus {
     }
 }
 
+pub const DAMAGED_OBJECT_COUNT_MAX: usize = 64;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub shard: ShardId,
@@ -218,7 +220,7 @@ pub struct ReplicaStatus {
     pub in_flight: Vec<(ShardId, u64)>,
     /// Files that are known to be damaged or missing, and are not repaired yet.
     pub damaged_file_count: u64,
-    /// The same for the shard's objects in the archive, up to 64 of them.
+    /// The same for the shard's objects in the archive, up to [`DAMAGED_OBJECT_COUNT_MAX`].
     pub damaged_objects: Vec<String>,
     /// It has applied nothing for seconds, although entries are waiting.
     pub is_stalled: bool,

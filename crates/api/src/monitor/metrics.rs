@@ -91,7 +91,7 @@ const REPLICA_METRICS: &[Metric<ReplicaStatus>] = &[
     ("replica_is_leader", Gauge, "The replica leads its shard.", |replica| (replica.role == Role::Leader).into()),
     ("replica_has_leader", Gauge, "The replica knows a leader.", |replica| replica.leader.is_some().into()),
     ("replica_recovering", Gauge, "The replica is catching up without a vote.", |replica| matches!(replica.role, Role::Learner | Role::Recovering).into()),
-    ("replica_stopped", Gauge, "The replica stopped on a broken invariant.", |replica| (replica.role == Role::Stopped).into()),
+    ("replica_stopped", Gauge, "The replica stopped on a broken invariant or a diverged history.", |replica| matches!(replica.role, Role::Stopped | Role::Diverged).into()),
     ("replica_damaged_files", Gauge, "Damaged or missing files that are not repaired yet.", |replica| replica.damaged_file_count as f64),
     ("replica_damaged_objects", Gauge, "Damaged or missing objects of the shard in the archive, up to 64.", |replica| replica.damaged_objects.len() as f64),
     ("replica_id_index_missing", Gauge, "The replica needs the archive or a repair to complete its id index.", |replica| replica.is_missing_id_index().into()),
@@ -279,4 +279,24 @@ fn encode_latency(
     let (sum, count) = (histogram.sum_us as f64 / 1e6, histogram.counts.iter().sum());
     let mut encoder = encoder.encode_descriptor(name, help, None, Histogram)?;
     encoder.encode_histogram::<NoLabelSet>(sum, count, &buckets, None)
+}
+
+#[cfg(test)]
+mod tests {
+    use bursa_protocol::LedgerConfig;
+
+    use super::*;
+
+    /// No node reports the cluster's metrics while shard 0 has no leader.
+    #[test]
+    fn a_diverged_replica_counts_as_stopped() {
+        for (role, expected) in [(Role::Follower, 0), (Role::Stopped, 1), (Role::Diverged, 1)] {
+            let replicas = vec![ReplicaStatus { role, ..Default::default() }];
+            let status = Arc::new(NodeStatus { replicas, ..Default::default() });
+            let map = Arc::new(ClusterMap::new(Default::default(), LedgerConfig::new(1, 500)));
+            let text = Scrape { map, status, overview: None, audit: None }.encode_text();
+            let line = format!("bursa_replica_stopped{{shard=\"0\"}} {expected}");
+            assert!(text.contains(&line), "{text}");
+        }
+    }
 }

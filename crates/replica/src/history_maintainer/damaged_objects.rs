@@ -3,11 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use bursa_protocol::ShardId;
 use bursa_protocol::wire::{decode_value, encode_value};
+use bursa_protocol::{DAMAGED_OBJECT_COUNT_MAX, ShardId};
 use bursa_storage::{Disk, parse_object_name, read_file, remove_file_if_present, write_file};
-
-const OBJECT_COUNT_MAX: usize = 64;
 
 #[derive(Default)]
 pub struct DamagedObjects {
@@ -35,12 +33,12 @@ impl DamagedObjects {
     }
 
     pub fn has_capacity(&self, name_count: usize) -> bool {
-        self.names.len() + name_count <= OBJECT_COUNT_MAX
+        self.names.len() + name_count <= DAMAGED_OBJECT_COUNT_MAX
     }
 
     /// Returns whether `name` was added.
     pub fn insert_name(&mut self, name: &str) -> bool {
-        let is_new = self.names.len() < OBJECT_COUNT_MAX
+        let is_new = self.names.len() < DAMAGED_OBJECT_COUNT_MAX
             && parse_object_name(name).is_some()
             && self.names.insert(name.into());
         self.is_changed |= is_new;

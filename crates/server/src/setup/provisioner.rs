@@ -99,15 +99,19 @@ impl NodeProvisioner {
         Ok(info)
     }
 
-    /// Appends each node that has a directory but no entry to `map`, as a removed one. A recovery of
-    /// shard 0 has lost its addition, and its certificate must not pass for a new node's.
+    /// Appends each node that has a directory or an endpoint but no entry to `map`, as a removed one. A
+    /// recovery of shard 0 has lost its addition, and its certificate must not pass for a new node's.
     pub fn append_lost_nodes(&self, map: &mut ClusterMap) -> anyhow::Result<()> {
         loop {
             let path = get_node_directory(&self.data_directory, map.nodes.len() as NodeId);
-            if !path.exists() {
-                return Ok(());
-            }
-            let info = NodeDirectory::load(&path)?.get_node_info().clone();
+            // Without a recovery, a further endpoint is the operator's, such as a load balancer.
+            let endpoint =
+                self.config.endpoints.get(map.nodes.len()).filter(|_| map.recovered_version > 0);
+            let info = match endpoint.and_then(|url| parse_endpoint(url).ok()) {
+                _ if path.exists() => NodeDirectory::load(&path)?.get_node_info().clone(),
+                Some(info) => info,
+                None => return Ok(()),
+            };
             map.nodes.push(NodeInfo { state: NodeState::Removed, ..info });
         }
     }

@@ -7,8 +7,8 @@ use anyhow::{Context as _, anyhow, bail, ensure};
 use bursa_archive::{StoreLocation, open_store};
 use bursa_backup::{LostSegments, UploadFailure, complete_archive_copy, record_lost_segments};
 use bursa_protocol::{
-    ArchiveConfig, ArchiveMove, ArchiveStep, BackupProgress, ClusterMap, LOST_SEGMENTS_VERSION,
-    NodeId, ObjectCheck, Request, Response, StoreRole,
+    ArchiveConfig, ArchiveMove, ArchiveStep, BackupProgress, ClusterMap, DAMAGED_OBJECT_COUNT_MAX,
+    LOST_SEGMENTS_VERSION, NodeId, ObjectCheck, Request, Response, StoreRole,
 };
 use bursa_storage::{Archive, ObjectStore, StorageError, copy_object, get_object, list_objects};
 use futures::future::join_all;
@@ -398,13 +398,20 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
     let config = overview.map.archive.as_ref();
     let config = config.ok_or_else(|| Refusal("the cluster has no archive".into()))?;
     let archive = Archive::new(open_store(&config.url)?, config.id.as_u128());
-    let replicas = overview.nodes.iter().flat_map(|node| node.get_replicas());
+    let replicas = || overview.nodes.iter().flat_map(|node| node.get_replicas());
     let mut names: BTreeSet<String> =
-        replicas.flat_map(|replica| replica.damaged_objects.iter().cloned()).collect();
+        replicas().flat_map(|replica| replica.damaged_objects.iter().cloned()).collect();
     let to_refusal = |error: StorageError| Refusal(error.to_string());
+    if !arguments.all {
+        block_in_place(|| archive.check_marker()).map_err(|error| {
+            Refusal(format!("{error}. If the store was lost and replaced, pass --all"))
+        })?;
+    }
+    let has_unlisted_damage =
+        replicas().any(|replica| replica.damaged_objects.len() >= DAMAGED_OBJECT_COUNT_MAX);
 
     let (mut copied_bytes, mut lost_segments) = (0, LostSegments::default());
-    let (repaired, failures) = if arguments.all {
+    let (repaired, failures) = if arguments.all || has_unlisted_damage {
         let has_marker = block_in_place(|| archive.has_marker()).map_err(to_refusal)?;
         let marker_ids = [overview.map.cluster_id, config.id];
         let own_names = block_in_place(|| list_own_history(&*source, &arguments.from, marker_ids))?;
@@ -476,9 +483,6 @@ pub async fn repair_archive(context: &Context, arguments: RepairArguments) -> an
         }
         (repaired, failures)
     } else {
-        block_in_place(|| archive.check_marker()).map_err(|error| {
-            Refusal(format!("{error}. If the store was lost and replaced, pass --all"))
-        })?;
         let (repaired, failures) =
             block_in_place(|| repair_objects(&*source, archive.get_store(), names));
         (repaired, failures.into_values().collect())

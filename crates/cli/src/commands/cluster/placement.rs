@@ -22,8 +22,12 @@ pub async fn set_replica_count(
     if should_wait {
         wait_for_replica_count(context, count).await?;
     }
-    let json = json!({"replica_count": count});
-    Ok(context.print_result(&json, || format!("the replica count is {count}"))?)
+    Ok(context.print_result(&json!({"replica_count": count}), || match should_wait {
+        true => format!("the replica count is {count}"),
+        false => {
+            format!("the change to {count} replicas has started; `bursa status` shows its progress")
+        }
+    })?)
 }
 
 pub async fn set_leader_zone(context: &Context, zone: Option<String>) -> anyhow::Result<()> {

@@ -232,6 +232,7 @@ impl Report<'_> {
             Some((InitOptions { data_directory, hosts, replica_count, .. }, audit)) => format!(
                 "Restored it onto {} nodes, with a replica count of {replica_count}. The supply is {}, of which {} is in flight and will be credited.\n\
                  The new admin token is in {}\n\
+                 Delete removed_nodes from your clients' configuration, since node ids start again.\n\
                  Start each node as in: bursa node --data-dir {}\n\
                  Before any client connects, pay what came after the cut with `bursa resend`.\n\
                  Then repeat the lost cancels, and run `bursa cluster release-payroll`.\n\

@@ -1,9 +1,12 @@
 //! An archive that is moved, or that a restored cluster takes over, is complete.
 
+use std::collections::BTreeSet;
 use std::fs;
 
-use bursa_protocol::ClusterHealth;
+use bursa_protocol::wire::encode_value;
+use bursa_protocol::{ClusterHealth, DAMAGED_OBJECT_COUNT_MAX};
 use bursa_server::{Tuning, write_tuning};
+use bursa_storage::{OsDisk, write_file};
 
 use super::*;
 
@@ -347,6 +350,35 @@ fn a_full_repair_reads_the_objects_that_its_source_lacks() {
         .run_command(&command)
         .assert_code(1)
         .assert_contains(&archive.get_object_name(&segment));
+}
+
+#[test]
+fn a_repair_checks_every_object_if_a_replica_cannot_list_all_damage() {
+    let [archive, store] = [(); 2].map(|()| Store::create());
+    let mut cluster = start_unscrubbed_cluster(&archive, 0);
+    send_credited_transfers(&cluster, 280_000);
+    cluster.wait_for_eviction(2);
+    create_backup(&cluster, &store);
+    let segments = archive.list_objects("segments");
+    segments.iter().for_each(|segment| fs::remove_file(segment).unwrap());
+
+    // As many real segments would take 8 million transfers. These names stay while segment 0 is missing.
+    let create_name = |index| format!("segments/0000/00000000-{index:08x}/0");
+    let (names, mut payload) =
+        (BTreeSet::from_iter((0..DAMAGED_OBJECT_COUNT_MAX).map(create_name)), Vec::new());
+    encode_value(&names, &mut payload);
+    cluster.nodes.kill_node(0).unwrap();
+    let disk = OsDisk::open(cluster.directory.get_data_directory().join("node-0/state")).unwrap();
+    write_file(&disk, "damaged-objects-0000", &payload).unwrap();
+    drop(disk);
+    cluster.nodes.start_node(0).unwrap();
+    wait_until("node 0 has a full list", || {
+        let status = cluster.block_on(cluster.client.get_node_status(0));
+        let replicas = status.map(|status| status.replicas).unwrap_or_default();
+        replicas.iter().any(|replica| replica.damaged_objects.len() == DAMAGED_OBJECT_COUNT_MAX)
+    });
+    cluster.run_command(&format!("cluster repair-archive --from {}", store.get_url()));
+    assert_eq!(archive.list_objects("segments"), segments);
 }
 
 /// Starts one shard whose nodes read an object back only before they delete its file.

@@ -48,6 +48,8 @@ fn the_replica_count_changes_in_both_directions_under_load() {
     output.assert_contains("replica_count is 5, but the cluster has only 4 active nodes");
     cluster.run_command("cluster set-replica-count 4").assert_code(2).assert_contains("3 or 5");
     cluster.add_node();
+    let output = cluster.run_command("cluster set-replica-count 5 --no-wait").assert_code(0);
+    output.assert_contains("the change to 5 replicas has started");
     assert_eq!(cluster.run_json("cluster set-replica-count 5", 0)["replica_count"], 5);
     wait_for_health(&cluster, 5);
     cluster.run_command("cluster drain-node 0").assert_code(1).assert_contains("add a node first");

@@ -279,6 +279,15 @@ fn add_node_removes_the_node_of_a_reverted_addition_and_issues_a_new_id() {
 }
 
 #[test]
+fn add_node_does_not_reuse_the_id_of_a_reverted_addition_whose_directory_is_gone() {
+    let mut cluster = start_cluster_with_reverted_map(false);
+    cluster.run_json("status --wait 60s", 0);
+    std::fs::remove_dir_all(cluster.directory.get_data_directory().join("node-3")).unwrap();
+    assert_eq!(cluster.add_node(), 4);
+    assert!(!cluster.block_on(cluster.client.fetch_map()).unwrap().is_member(3));
+}
+
+#[test]
 fn a_recovery_needs_a_key_and_rewinds_no_revocation_and_deletes_no_commit() {
     let (mut cluster, _) = start_cluster(3);
     let token = cluster.run_json("token create leaked --scope admin", 0)["token"].clone();
