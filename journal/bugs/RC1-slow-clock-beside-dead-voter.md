@@ -5,6 +5,8 @@
   RC2: a follower stopped while its clock was 30 days ahead. A later jump of the leader's clock by 2 days reset a daily limit.
 - **Cause:** Of two live voters, the slower clock decided, even if the node had seen that it was the wrong one. And a report of any age counted as a time that its sender had reached, even one that had been ahead.
 - **Fix:** A clock that went back, or that a majority of the node's peers has contradicted, keeps a correction, which never takes it past another node's clock. A report that was ahead counts only while it is recent.
+- **What failed:** The first version kept an offset per clock. A tester stopped a follower with a wrong clock, corrected it, and started it while the leader's clock was ahead. The old offset then confirmed the leader (FX1).
+  A correction is now a time that two clocks had reached, and a clock's jump advances it by 2 s at most: `nor_does_a_voter_that_returns_with_a_corrected_clock`.
 - **Rejected:** Trusting the leader's clock while it agrees with its monotonic clock, since both can jump together. Stopping the shard while two voters disagree, since one wrong clock and one dead node would then stop payments.
 - **Cost:** A sort of the peers' clocks per tick. No format changes.
 - **Remains:** A clock that has been behind for as long as the node has known it, or drifts there, beside a dead voter. That run equals the one in which the other clock is ahead.

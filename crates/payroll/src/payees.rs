@@ -10,6 +10,7 @@ use bursa_protocol::{
 };
 use foldhash::HashMap;
 use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use crate::columns::{ACCOUNT, EXTERNAL_ID};
 use crate::payroll::LOOKUP_ROW_COUNT;
@@ -18,6 +19,8 @@ use crate::{Entry, Payee, Problem};
 /// A shard that is silent for this long, or for two fifths of a longer client timeout, counts as down.
 /// That outlasts an election, and leaves the caller of a commit time to receive its answer.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// The error of each shard that has not answered a lookup.
 pub type UnavailableShards = BTreeMap<ShardId, ClientError>;
@@ -108,18 +111,28 @@ pub(crate) async fn find_unpayable_accounts(
     let chunk_length =
         LOOKUP_ROW_COUNT.div_ceil(payees_by_shard.len().max(1)).min(BATCH_LENGTH_MAX);
     let timeout = client.get_timeout();
-    let status_client = client.with_timeout(timeout.min(STATUS_TIMEOUT).max(timeout * 2 / 5));
+    let status_timeout = timeout.min(STATUS_TIMEOUT).max(timeout * 2 / 5);
+    let resolve_chunk = async |chunk: &[AccountId]| {
+        let deadline = Instant::now() + status_timeout;
+        loop {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            match client.with_timeout(timeout).resolve_accounts(chunk.to_vec()).await {
+                // A shard that sheds requests is not down.
+                Err(ClientError::Timeout { reason: UnknownReason::Overloaded, .. }) => {
+                    return client.resolve_accounts(chunk.to_vec()).await;
+                }
+                // A gateway gives a stalled shard up early once that shard has its share of the memory.
+                Err(ClientError::Timeout { .. }) if Instant::now() + RETRY_DELAY < deadline => {
+                    sleep(RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    };
     let look_up_shard = async |(shard, payees): (ShardId, Vec<AccountId>)| {
         let mut unpayable = Vec::new();
         for chunk in payees.chunks(chunk_length) {
-            let statuses = match status_client.resolve_accounts(chunk.to_vec()).await {
-                // A shard that sheds requests is not down.
-                Err(ClientError::Timeout { reason: UnknownReason::Overloaded, .. }) => {
-                    client.resolve_accounts(chunk.to_vec()).await
-                }
-                result => result,
-            };
-            let statuses = statuses.map_err(|error| (shard, error))?;
+            let statuses = resolve_chunk(chunk).await.map_err(|error| (shard, error))?;
             let statuses = chunk.iter().copied().zip(statuses);
             unpayable.extend(statuses.filter(|&(_, status)| status != Some(AccountStatus::Open)));
         }

@@ -1,5 +1,7 @@
 //! What this node has recently heard from other nodes.
 
+pub mod clock_estimates;
+
 use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
@@ -7,8 +9,8 @@ use std::time::Duration;
 use bursa_ledger::StateSize;
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 
+use self::clock_estimates::ClockEstimates;
 use crate::Lane;
-use crate::clocks::Clocks;
 use crate::message::Health;
 
 /// A peer that sent nothing for this long counts as unreachable.
@@ -19,7 +21,7 @@ const DRAIN_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default)]
 pub struct Peers {
-    pub clocks: Clocks,
+    pub clocks: ClockEstimates,
     /// Indexed by node, and grown on demand.
     peers: Vec<Peer>,
     /// Has only the nodes with an id index that is not complete.

@@ -17,6 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::token_quota::TokenTotals;
 use crate::{ExhaustedQuotas, Quota, StateSize, TokenKey};
 
+type PayerTokens = BTreeMap<AccountId, TokenKey>;
+
 /// The last `SMALL_PAYER_RESERVE_BYTES` of the room are only for payers of at most `SMALL_PAYER_BYTES`.
 const SMALL_PAYER_BYTES: u64 = 256 << 10;
 const SMALL_PAYER_RESERVE_BYTES: u64 = 32 << 20;
@@ -36,7 +38,7 @@ pub struct MemoryUsage {
     total_bytes: u64,
     /// By payer. Has its own section of a snapshot.
     #[serde(skip)]
-    tokens: BTreeMap<AccountId, TokenKey>,
+    tokens: PayerTokens,
     /// Derived from `payers` and `tokens`.
     #[serde(skip)]
     token_totals: TokenTotals,

@@ -102,6 +102,20 @@ fn nor_does_the_last_report_of_a_dead_voter_confirm_a_later_jump() {
 }
 
 #[test]
+fn nor_does_a_voter_that_returns_with_a_corrected_clock() {
+    assert_time_is_kept(|scenario, offset_ms| {
+        let [leader, follower, _] = scenario.get_replica_nodes(0);
+        scenario.cluster.jump_clocks(follower, offset_ms, Duration::ZERO);
+        scenario.advance(Duration::from_secs(3));
+        scenario.cluster.stop_node(follower, Stop::Kill);
+        scenario.cluster.jump_clocks(follower, -offset_ms, Duration::ZERO);
+        scenario.cluster.jump_clocks(leader, MONTH_MS / 15, Duration::ZERO);
+        scenario.advance(Duration::from_secs(3));
+        scenario.cluster.start_node(follower);
+    });
+}
+
+#[test]
 #[should_panic(expected = "moved the time by")]
 fn known_issue_a_clock_that_was_always_behind_beside_a_dead_voter_holds_the_time() {
     assert_time_is_kept(|scenario, _| {
