@@ -67,9 +67,14 @@ impl MockShard {
     }
 
     fn handle_request(&self, request: Request) -> Option<Response> {
-        let Request::Shard { operation, .. } = request else {
+        let (Request::Shard { shard, operation } | Request::Forwarded { shard, operation, .. }) =
+            request
+        else {
             return Some(Response::ClusterMap(create_map()));
         };
+        if shard > 0 {
+            return None;
+        }
         match operation {
             Operation::History(HistoryQuery::GetTransfers { ids, .. }) => {
                 self.lookup_lengths.lock().unwrap().push(ids.len());
@@ -382,4 +387,32 @@ async fn a_silent_shard_delays_the_check_of_payees_by_under_half_of_the_timeout(
     assert_eq!(payroll.find_problems().await.unwrap(), []);
     assert_eq!(payroll.get_unavailable_shards().len(), 1);
     assert!(start.elapsed() < DEFAULT_TIMEOUT / 2, "{:?} of virtual time", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_that_the_gateway_gives_up_early_does_not_count_as_down_sooner() {
+    let (placement, ledger) = (vec![vec![0]; 2], LedgerConfig::new(2, 500));
+    let map =
+        Arc::new(ClusterMap { placement, ledger, version: 9, ..ClusterMap::clone(&create_map()) });
+    let caller = Caller { token_digest: [2; 32], map_version: 1, connection_id: 0 };
+    let (budget, memory) =
+        (bursa_budget::MemoryBudget::new(16 << 20), (bursa_budget::MemoryClass::Page, 1 << 20));
+    // Other requests fill the share of shard 1.
+    let token = bursa_budget::get_client_key(&caller.token_digest);
+    let _charges = Vec::from_iter((0..64).map_while(|_| budget.charge_stall(token, 1, memory)));
+    let client = Client::with_connector(map, Arc::new(MockShard::new()))
+        .with_budget(budget)
+        .with_held_memory(memory.0, memory.1)
+        .with_caller(caller);
+    let start = Instant::now();
+    client.resolve_accounts(vec![SILENT_PAYEE]).await.unwrap_err();
+    assert!(start.elapsed() < Duration::from_secs(2), "{:?} of virtual time", start.elapsed());
+
+    let text = format!("reference,account,amount\na,{SILENT_PAYEE},1.00\n");
+    let file = read_rows(text.as_bytes(), &FileOptions::new(client.get_currency())).unwrap();
+    let now = UNIX_EPOCH + Duration::from_millis(NOW_UNIX_MS);
+    let mut payroll = Payroll::load(client, create_account(0), "jan", file, now).await.unwrap();
+    let start = Instant::now();
+    assert_eq!(payroll.find_problems().await.unwrap(), []);
+    assert!(start.elapsed() > Duration::from_millis(3900), "{:?} of virtual time", start.elapsed());
 }

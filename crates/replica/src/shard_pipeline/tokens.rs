@@ -36,6 +36,7 @@ pub struct TokenState {
     proposed_version: u64,
     compared_version: u64,
     audit_limit: AuditLimit,
+    waiting_audits: Vec<(RequestId, Caller, Operation)>,
 }
 
 /// An `Operation::ConfirmRevocation` that waits for its answer.
@@ -48,7 +49,7 @@ struct Confirmation {
 impl TokenState {
     pub fn into_held_requests(self) -> impl Iterator<Item = RequestId> {
         let confirmations = self.confirmations.into_iter().map(|confirmation| confirmation.request);
-        self.deferred.into_iter().map(|(id, ..)| id).chain(confirmations)
+        self.deferred.into_iter().chain(self.waiting_audits).map(|(id, ..)| id).chain(confirmations)
     }
 
     /// Returns the token of the request `id`, if its `operation` can create state that has a quota.
@@ -98,7 +99,14 @@ impl ShardPipeline {
         {
             let (current_epoch, now) =
                 (context.machine.ledger.get_audit_epoch(), context.node.get_time());
-            *epoch = self.tokens.audit_limit.limit_epoch(*epoch, current_epoch, now);
+            match self.tokens.audit_limit.limit_epoch(*epoch, current_epoch, now) {
+                Some(allowed_epoch) => *epoch = allowed_epoch,
+                None => {
+                    let audits = &mut self.tokens.waiting_audits;
+                    let result = push_bounded(audits, (id, caller, operation), HELD_REQUESTS_MAX);
+                    return result.unwrap_or_else(|error| context.output.fail_request(id, error));
+                }
+            }
         }
         if let Operation::Ledger(LedgerOperation::PayrollRun(request)) = &mut operation
             && let RunAction::Start(start) = &mut request.action
@@ -153,6 +161,9 @@ impl ShardPipeline {
     pub fn poll_tokens(&mut self, context: &mut PipelineContext) {
         if self.leader.is_none() {
             return;
+        }
+        if self.tokens.audit_limit.can_raise(context.node.get_time()) {
+            self.tokens.deferred.append(&mut self.tokens.waiting_audits);
         }
         for (id, caller, operation) in mem::take(&mut self.tokens.deferred) {
             self.submit_for_caller(id, caller, operation, context);

@@ -93,9 +93,12 @@ fn a_read_token_cannot_move_a_shard_out_of_the_reach_of_audits() {
     assert!(matches!(response, Response::Audit { current_epoch: 0, .. }), "{response:?}");
     let reply = cluster.block_on(client.call(1, ops::admin::Audit { epoch })).unwrap();
     assert_eq!((reply.current_epoch, reply.capture), (0, None));
-    for _ in 0..3 {
-        assert!(cluster.block_on(client.audit()).unwrap().is_ok());
+    // A raise that closely follows another waits for its turn, and is not refused.
+    for epoch in 1..=5 {
+        let reply = cluster.block_on(client.call(1, ops::admin::Audit { epoch })).unwrap();
+        assert_eq!((reply.current_epoch, reply.capture.is_some()), (epoch, true));
     }
+    assert!(cluster.block_on(client.audit()).unwrap().is_ok());
 }
 
 #[test]

@@ -16,16 +16,22 @@ pub struct AuditLimit {
 }
 
 impl AuditLimit {
-    /// Returns `epoch`, or else 0, which raises nothing and has no capture. The auditor then retries.
-    pub fn limit_epoch(&mut self, epoch: u64, current_epoch: u64, now: Duration) -> u64 {
+    pub fn can_raise(&self, now: Duration) -> bool {
+        now >= self.next_raise
+    }
+
+    /// Returns `epoch`, or for too long a step 0, which raises nothing and has no capture. With `None`,
+    /// the request waits for the next raise, which concurrent auditors then share.
+    pub fn limit_epoch(&mut self, epoch: u64, current_epoch: u64, now: Duration) -> Option<u64> {
         if epoch <= current_epoch.max(self.allowed_epoch) {
-            return epoch;
-        }
-        if now < self.next_raise || epoch - current_epoch > STEP_MAX {
-            return 0;
+            return Some(epoch);
+        } else if epoch - current_epoch > STEP_MAX {
+            return Some(0);
+        } else if !self.can_raise(now) {
+            return None;
         }
         (self.allowed_epoch, self.next_raise) = (epoch, now + RAISE_INTERVAL);
-        epoch
+        Some(epoch)
     }
 }
 
@@ -36,11 +42,11 @@ mod tests {
     #[test]
     fn one_bounded_raise_is_allowed_per_interval_and_shared_by_its_auditors() {
         let (mut limit, start) = (AuditLimit::default(), Duration::ZERO);
-        assert_eq!(limit.limit_epoch(STEP_MAX + 6, 5, start), 0);
-        assert_eq!(limit.limit_epoch(6, 5, start), 6);
-        assert_eq!(limit.limit_epoch(6, 5, start), 6);
-        assert_eq!(limit.limit_epoch(7, 6, start), 0);
-        assert_eq!(limit.limit_epoch(9, 9, start), 9);
-        assert_eq!(limit.limit_epoch(10, 9, start + RAISE_INTERVAL), 10);
+        assert_eq!(limit.limit_epoch(STEP_MAX + 6, 5, start), Some(0));
+        assert_eq!(limit.limit_epoch(6, 5, start), Some(6));
+        assert_eq!(limit.limit_epoch(6, 5, start), Some(6));
+        assert_eq!(limit.limit_epoch(7, 6, start), None);
+        assert_eq!(limit.limit_epoch(9, 9, start), Some(9));
+        assert_eq!(limit.limit_epoch(10, 9, start + RAISE_INTERVAL), Some(10));
     }
 }
