@@ -51,3 +51,21 @@ At a load average of 225, where the nodes got one core in all, 2,048 shards took
 **A pair is probed if either shard has created an account since they last exchanged a message.** A cluster that creates accounts on every shard, and whose pairs are mostly idle, therefore starts as slowly as before.
 That probe is what lets the peer expose the loss of the account when the witnesses were rolled back too, and what lets a source save a transfer to it while its shard is down.
 Skipping it would end both. Taking the count from the summary would keep both after a full start, but still store 230 bytes per pair on every replica. Neither was built.
+
+## Failovers on full CPUs: not shown to be fixed
+
+The delay bound with hundreds of shards per node ([many-shard-overload.md](many-shard-overload.md)) stays a known issue, because no run reproduced its violation, with or without summaries.
+The runs had 1,024 shards, the mix of `scale.toml` for 30 s, and two kills 13 s apart. Six nodes of the dev profile and the generator shared 6 cores of a busy machine, at load averages of 31 to 63.
+
+| Offered per second | Build | On time | p99 | Shards resumed after each kill | Nodes' CPU time | Violations |
+|---|---|---|---|---|---|---|
+| 45,000 | Probes | 2.9%, 91.8% | 12.4, 4.1 s | Unknown and 10.5 s; 0.7 and 1.9 s | 102, 117 s | 0, 0 |
+| 45,000 | Summaries | 98.2%, 99.9% | 2.4, 1.5 s | 1.0 and 4.4 s; 1.5 and 1.3 s | 89, 104 s | 0, 0 |
+| 120,000, an overload | Probes | 1.5% | 19.7 s | Unknown | 140 s | 0 |
+| 120,000, an overload | Summaries | 26%, 20% | 10.3, 11.9 s | Unknown | 132, 138 s | 0, 0 |
+
+"Unknown" means that the generator reported no shard as led by the killed node. The two builds also differ by unrelated fixes of the same day.
+
+On two shared cores, at 30,000 per second and with a third kill at the instant of the second, one run with summaries had no violation either. But it had 1,365 elections, the first kill's shards took 37 s to resume,
+and 47,597 transfers stayed unknown. Two further runs, one of each build, gave no report at load averages of 112 and 193. No profile was obtained, so the cause of those elections is not isolated.
+The fall to 8,000 credits/s after a kill appeared in no run on six cores. The probes of 170 new leaders would explain it, but that is a guess.
