@@ -67,5 +67,6 @@ The runs had 1,024 shards, the mix of `scale.toml` for 30 s, and two kills 13 s 
 "Unknown" means that the generator reported no shard as led by the killed node. The two builds also differ by unrelated fixes of the same day.
 
 On two shared cores, at 30,000 per second and with a third kill at the instant of the second, one run with summaries had no violation either. But it had 1,365 elections, the first kill's shards took 37 s to resume,
-and 47,597 transfers stayed unknown. Two further runs, one of each build, gave no report at load averages of 112 and 193. No profile was obtained, so the cause of those elections is not isolated.
+and 47,597 transfers stayed unknown. The build with probes credited almost nothing for 48 s at a load average of 112, and its check did not finish. A second run with summaries, at 193, could not inject its faults.
+No profile was obtained, so the cause of those elections is not isolated.
 The fall to 8,000 credits/s after a kill appeared in no run on six cores. The probes of 170 new leaders would explain it, but that is a guess.
