@@ -688,4 +688,9 @@ instead, which the seeds have always excluded for a majority. The guarantees do 
 
 The failure of `wallet-rewinds` involved no cancel of a transaction. A recovery had kept one leg of a split, and later payments used 969 of the payer's limit of 1,000 before the resend of the other leg, which was 62. So the split stayed
 `incomplete`, and the check found no final outcome. `known_issue_a_transaction_stays_incomplete_if_later_payments_have_used_its_limit` shows it. The scenario is unchanged and can fail so again; the CI does not run it.
+
+## The archive
+
+| Check | Now |
+|---|---|
 | The expected failures of [TO6](bugs/TO6-no-backup-after-accepted-archive-loss.md), [KC20](bugs/KC20-archived-page-round-trips.md) and [KC22](bugs/KC22-node-not-rebuilt-from-memory.md) are ordinary tests | KC20's now covers a first page in both orders. KC22's compares the store's objects instead of the copy's count, since the rebuild uploads some itself. |
