@@ -14,6 +14,9 @@ pub struct Payment {
     pub destination: ShardId,
     leg_index: u8,
     amount_max: Amount,
+    /// The part that the payer is known to have paid in a lost history. It has passed the payer's
+    /// spending limits there, so they count it again, but do not refuse it.
+    confirmed_amount: Amount,
     is_partial: bool,
     /// The least that the payer has left after any of its payments, so a fee up to this leaves
     /// each of them funded.
@@ -60,6 +63,7 @@ pub fn list_unpaid_sources(builder: &EntryBuilder, context: &TransferContext) ->
                 destination: builder.get_shard(to),
                 leg_index,
                 amount_max,
+                confirmed_amount: 0,
                 is_partial: false,
                 spare_balance: 0,
                 fee: 0,
@@ -67,7 +71,34 @@ pub fn list_unpaid_sources(builder: &EntryBuilder, context: &TransferContext) ->
             });
         }
     }
+    set_confirmed_amounts(builder, context, &mut payments);
     payments
+}
+
+/// Sets `confirmed_amount` in the unpaid `sources` of a transaction that a recovery has restored in part.
+fn set_confirmed_amounts(
+    builder: &EntryBuilder,
+    context: &TransferContext,
+    sources: &mut [Payment],
+) {
+    let Some(paid) = context.get_paid_records().first() else { return };
+    if builder.requests.is_resend(context.attempt.slot) {
+        // An admin lists the payments themselves.
+        sources.iter_mut().for_each(|source| source.confirmed_amount = source.transfer.amount);
+    } else if paid.details.request_digest.is_some()
+        && paid.details.request_digest == context.details.and_then(|it| it.request_digest)
+    {
+        // The digest has the request, but not which source paid. A client could shift a leg to a
+        // limited source by emptying another, so only what the others cannot have paid is confirmed.
+        for leg_sources in sources.chunk_by_mut(|left, right| left.leg_index == right.leg_index) {
+            for index in 0..leg_sources.len() {
+                let others = leg_sources[..index].iter().chain(&leg_sources[index + 1..]);
+                leg_sources[index].confirmed_amount = others
+                    .map(|other| other.amount_max)
+                    .fold(leg_sources[index].transfer.amount, Amount::saturating_sub);
+            }
+        }
+    }
 }
 
 /// Makes the checks that precede the lookup of the payees, also of the sources that will pay
@@ -137,16 +168,19 @@ pub fn post_payments<'a, 'b>(
             let attempt = Attempt { transfer: payment.transfer, ..context.attempt };
             let details = Some(&payment.get_details(context));
             let context = TransferContext { attempt, key: context.key, details, role };
-            match savepoint.post_payment(&context) {
-                Ok(funds) => payment.spare_balance = funds.remaining_balance.min(spare_balance_max),
-                // Whether the later legs are funded depends on this one, so it is posted in a role
-                // without limits. The failure rolls it back.
-                Err(reason @ RejectReason::LimitExceeded) => {
+            let mut result = savepoint.post_payment(&context);
+            if let Err(reason @ RejectReason::LimitExceeded) = result {
+                let unconfirmed_amount = amount.saturating_sub(payment.confirmed_amount);
+                if unconfirmed_amount > savepoint.get_remaining_limit(payment.transfer.from) {
                     record_failure(reason);
-                    let role = Role::Capture { held_amount: 0 };
-                    (savepoint.post_payment(&TransferContext { role, ..context }))
-                        .expect("the limits are checked last");
                 }
+                // Posts it in a role without limits, since they are checked last. A failure rolls it
+                // back, but whether the later legs are funded depends on this one.
+                let role = Role::Capture { held_amount: 0 };
+                result = savepoint.post_payment(&TransferContext { role, ..context });
+            }
+            match result {
+                Ok(funds) => payment.spare_balance = funds.remaining_balance.min(spare_balance_max),
                 Err(reason) => record_failure(reason),
             }
         }

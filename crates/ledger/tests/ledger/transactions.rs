@@ -7,6 +7,7 @@ use crate::harness::*;
 
 mod changed_resends;
 mod final_outcomes;
+mod limited_completions;
 mod rejected_captures;
 mod statuses;
 

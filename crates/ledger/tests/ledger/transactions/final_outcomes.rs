@@ -18,7 +18,7 @@ fn create_customer(cluster: &mut Cluster) -> (AccountId, Option<Amount>) {
     (create_funded_account(cluster, group), NO_MAX)
 }
 
-fn execute_admin_resend(cluster: &mut Cluster, row: &DetailedTransfer) -> &'static str {
+pub(super) fn execute_admin_resend(cluster: &mut Cluster, row: &DetailedTransfer) -> &'static str {
     let operation = LedgerOperation::Resend {
         kind: ResendKind::Transfers.into(),
         transfers: vec![row.transfer],
@@ -255,21 +255,6 @@ fn a_lost_posting_is_not_paid_after_its_payer_has_replaced_or_cancelled_it() {
         assert_eq!(execute_admin_resend(&mut cluster, &row), "incomplete");
         assert_eq!(get_changes(&cluster, [9]), [if is_replaced { 7 } else { 0 }]);
     }
-}
-
-#[test]
-#[should_panic(expected = "the transaction has no final result")]
-fn known_issue_a_transaction_stays_incomplete_if_later_payments_have_used_its_limit() {
-    let mut cluster = create_cluster(100);
-    let limits = DebitLimits([Some(100), None]);
-    cluster.execute(0, LedgerOperation::SetLimits { account: 0, version: 0, limits });
-    let backup = cluster.shards[0].clone();
-    let row = create_transaction(1, &[(&[BONUS], 1, 90), (&[BONUS], 9, 10)]);
-    assert_eq!(execute_row(&mut cluster, None, &row), "credited");
-    rewind_shard(&mut cluster, backup);
-    assert_eq!(execute_row(&mut cluster, None, &create_transfer(2, 0, 6, 10).into()), "credited");
-    let outcome = execute_row(&mut cluster, None, &row);
-    assert_ne!(outcome, "incomplete", "the transaction has no final result");
 }
 
 #[test]
