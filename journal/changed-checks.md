@@ -687,7 +687,7 @@ My first replacement for the WAL damage kept what the old rule refused, and let 
 instead, which the seeds have always excluded for a majority. The guarantees do not, so `known_issue_two_wals_that_lost_their_last_appends_stop_the_shard_beside_an_intact_one` shows it.
 
 The failure of `wallet-rewinds` involved no cancel of a transaction. A recovery had kept one leg of a split, and later payments used 969 of the payer's limit of 1,000 before the resend of the other leg, which was 62. So the split stayed
-`incomplete`, and the check found no final outcome. `known_issue_a_transaction_stays_incomplete_if_later_payments_have_used_its_limit` shows it. The scenario is unchanged and can fail so again; the CI does not run it.
+`incomplete`, and the check found no final outcome. That is [fixed](bugs/limit-refuses-completion-of-restored-split.md), and its expected failure became `a_completion_counts_toward_the_limit_and_is_not_refused_by_it`. The scenario is unchanged; the CI does not run it.
 
 ## The archive
 

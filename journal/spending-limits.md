@@ -21,6 +21,35 @@ repeated, and undone, in transfers, splits, transactions, captures, payroll and 
 Unfreezing, debiting and freezing again lets the owner's queued payments through. A seizure is a detailed transfer with a flag that needs the admin scope,
 so it has the same ids, resends and recovery as any other. It cannot take held money, which is promised to a payee.
 
+## Completing a restored transaction
+
+A recovery can restore some postings of a transaction and lose the others, with their usage. Later payments could then take that room, and the rest was
+[refused for as long as the period lasted](bugs/limit-refuses-completion-of-restored-split.md). The options were compared by argument.
+
+| Option | Result |
+|---|---|
+| Count the lost postings at the recovery | A receipt does not have their amounts |
+| Exempt every completion | Without a digest, a client can raise a lost amount, as in LS10 |
+| Exempt every completion whose digest matches | The digest has the sources, but not which of them paid. A client empties the first, and the unchanged request takes any amount from a limited second one. |
+| Also store a digest of the payments | Exact, but a new field in every receipt and event of a transaction. Not built. |
+| **Exempt what the source must have paid** | Chosen |
+
+That is a posting's unpaid amount less the `max` of its other sources, so all of it if it has one source. Only the rest must fit in the limit. An admin's `resend` lists the
+payments themselves, and is trusted as it is for a capture. The digest omits the payees, so a client can still give a lost posting another one, but the payer pays no more.
+
+The other refusals were reviewed, and stay. None uses up the id.
+
+| Refusal of a completion | Why it is right |
+|---|---|
+| The payer is frozen | A freeze also stops a capture and a committed payroll, and it may be the answer to this very payment |
+| The payer lacks the funds | A client must not create a debt. `resend` borrows where listed rows repay it. |
+| The payer is closed or closing | Its funds go to the sweep target. `resend` pays while the closure is paused. |
+| The payee is closed or unknown | No account can take it, so `resend` [redirects it](bugs/KA24-lost-leg-of-closed-payee.md) |
+| The fee or a window | It is `retry_later`, and `max_fee` is not in the digest |
+
+A wholly lost row of `resend` still has to fit in the limit, also the capture of a hold that has expired since. No record shows that it was paid, a list may have rows that
+were never confirmed, and a limit may have been lowered to stop them. The row is only withheld, and the admin who sends it can raise the limit, as 0.4.0's manual says.
+
 ## Details as of `6731f75a`
 
 ### Spending limits
