@@ -453,9 +453,14 @@ pub(crate) fn settle_transfers(session: &mut Session, workload: &Workload) -> Re
     let mut seen: HashSet<_> = settled.iter().map(get_fields).collect();
     unknown.retain(|transfer| seen.insert(get_fields(transfer)));
     let sample = settled.iter().step_by(settled.len() / MAX_FINAL_RESENDS + 1);
-    let (supply_changes, resends): (Vec<_>, Vec<_>) = (sample.chain(&unknown))
-        .map(|&transfer| Transfer { max_fee: HIGH_MAX_FEE, ..transfer })
-        .partition(|transfer| is_issuer(transfer.from) || is_issuer(transfer.to));
+    // A rewind can lose a customer's only funding, without which its restored split stays incomplete.
+    let customer_mints = settled.iter().filter(|transfer| {
+        workload.expects_rewind && is_issuer(transfer.from) && transfer.from != ISSUER
+    });
+    let (supply_changes, resends): (Vec<_>, Vec<_>) =
+        (sample.chain(customer_mints).chain(&unknown))
+            .map(|&transfer| Transfer { max_fee: HIGH_MAX_FEE, ..transfer })
+            .partition(|transfer| is_issuer(transfer.from) || is_issuer(transfer.to));
     for transfer in supply_changes {
         session.retry_until("a mint or burn", |s| {
             s.change_supply(transfer, "saved").is_final().then_some(())
