@@ -687,7 +687,11 @@ My first replacement for the WAL damage kept what the old rule refused, and let 
 instead, which the seeds have always excluded for a majority. The guarantees do not, so `known_issue_two_wals_that_lost_their_last_appends_stop_the_shard_beside_an_intact_one` shows it.
 
 The failure of `wallet-rewinds` involved no cancel of a transaction. A recovery had kept one leg of a split, and later payments used 969 of the payer's limit of 1,000 before the resend of the other leg, which was 62. So the split stayed
-`incomplete`, and the check found no final outcome. That is [fixed](bugs/limit-refuses-completion-of-restored-split.md), and its expected failure became `a_completion_counts_toward_the_limit_and_is_not_refused_by_it`. The scenario is unchanged; the CI does not run it.
+`incomplete`, and the check found no final outcome. That is [fixed](bugs/limit-refuses-completion-of-restored-split.md), and its expected failure became `a_completion_counts_toward_the_limit_and_is_not_refused_by_it`. The CI does not run the scenario.
+
+| Check | Change | Why |
+|---|---|---|
+| `settle_transfers` of the promise check | After a rewind, it resends every mint of the second asset, and not only a sample. The load, the faults and the checks are unchanged. | The first run of `wallet-rewinds` after that fix failed on a split whose payer had lost its only mint, and had a balance of 0 and a debt. Such a completion is rightly refused. With the change, seeds 0 to 2 passed. Not yet read by a second model. |
 
 ## The archive
 
