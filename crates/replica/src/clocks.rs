@@ -11,8 +11,7 @@ pub const CLOCK_REPORT_VERSION: ClusterVersion = ClusterVersion(9);
 
 pub fn tick_clocks(context: &mut NodeContext) {
     let mut clocks = std::mem::take(&mut context.peers.clocks);
-    clocks
-        .tick(context.now.unix_ms, |node| context.peers.get(node).is_reachable(context.get_time()));
+    clocks.tick(context.now, |node| context.peers.get(node).is_reachable(context.get_time()));
     context.peers.clocks = clocks;
 }
 

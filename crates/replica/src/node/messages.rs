@@ -69,11 +69,9 @@ impl Node {
                 services.enqueue_message(hop, message, false);
             }
             Message::Health(health) => self.receive_health(peer, *health),
-            Message::Clock(report) => services.context.peers.clocks.record_report(
-                peer,
-                report,
-                services.context.now.unix_ms,
-            ),
+            Message::Clock(report) => {
+                services.context.peers.clocks.record_report(peer, report, services.context.now)
+            }
             Message::FreeState(size, quotas) => {
                 services.context.exhausted_quotas.insert(peer, quotas);
                 services.context.peers.get_mut(peer).free_state = Some(size)

@@ -116,6 +116,22 @@ fn nor_does_a_voter_that_returns_with_a_corrected_clock() {
 }
 
 #[test]
+fn nor_does_a_pause_of_the_clock_that_is_behind_beside_a_dead_voter() {
+    for is_leader in [false, true] {
+        assert_time_is_kept(|scenario, _| {
+            let [leader, follower, dead_node] = scenario.get_replica_nodes(0);
+            scenario.cluster.stop_node(dead_node, Stop::Kill);
+            let node = if is_leader { leader } else { follower };
+            scenario.cluster.jump_clocks(node, -15_000, Duration::ZERO);
+            scenario.advance(Duration::from_secs(3));
+            scenario.cluster.set_paused(node, true);
+            scenario.advance(Duration::from_secs(20));
+            scenario.cluster.set_paused(node, false);
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "moved the time by")]
 fn known_issue_a_clock_that_was_always_behind_beside_a_dead_voter_holds_the_time() {
     assert_time_is_kept(|scenario, _| {
