@@ -1,5 +1,6 @@
 //! `recover-shard`, `resume-shard` and `resume-pair`.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 use std::ops::Range;
 use std::path::Path;
@@ -7,8 +8,9 @@ use std::path::Path;
 use anyhow::{bail, ensure};
 use bursa_client::{Client, ClientError, DEFAULT_TIMEOUT};
 use bursa_protocol::{
-    LedgerOperation, LogCondition, NodeId, Operation, RecoveryCommand, ReplicaStatus, RequestError,
-    Response, ShardCondition, ShardId, ShardSurvey, get_recovery_epoch, list_witnesses,
+    LedgerOperation, LogCondition, NodeId, Operation, RecoveryCommand, RecoveryPhase,
+    ReplicaStatus, RequestError, Response, ShardCondition, ShardId, ShardSurvey,
+    get_recovery_epoch, get_replica_node, list_witnesses,
 };
 use bursa_server::clear_node_removal;
 use futures::future::{join_all, try_join_all};
@@ -223,28 +225,46 @@ fn check_lost_nodes(survey: &ShardSurvey, lost_nodes: &[NodeId]) -> Result<(), R
     }
 }
 
-/// Only a witness exposes old copies, and without a working majority, any of its nodes may know most.
+/// Only a witness exposes old copies, so one that cannot report what it has heard proves nothing.
 fn check_witnesses(
     overview: &Overview,
     shard: ShardId,
     lost_nodes: &[NodeId],
 ) -> Result<(), Refusal> {
     for witness in list_witnesses(shard, overview.leaders.len() as u32) {
-        let survey = overview.survey_shard(witness);
-        let has_leader = matches!(
-            survey.get_condition(),
-            ShardCondition::Open { .. } | ShardCondition::Reconciling { .. }
-        ) && !survey.is_condition_transient();
-        let mut nodes = survey.unreached_nodes;
+        let mut nodes = Vec::from_iter(list_nodes_without_state(overview, witness));
         nodes.retain(|node| !lost_nodes.contains(node));
-        if !has_leader && !nodes.is_empty() {
+        if !nodes.is_empty() {
             return Err(Refusal(format!(
                 "only its witness, shard {witness}, can tell whether the copies of shard {shard} are \
-                 old. Start nodes {nodes:?}, or add them to --lost-nodes if they will not return."
+                 old. Start nodes {nodes:?} with their complete state of shard {witness}, or add them \
+                 to --lost-nodes if that will not return."
             )));
         }
     }
     Ok(())
+}
+
+/// Returns the nodes that may have stored a later height than the replicas of `witness` report.
+/// Without a working majority, that is any node that is unreached or has lost part of its state.
+fn list_nodes_without_state(overview: &Overview, witness: ShardId) -> BTreeSet<NodeId> {
+    use ShardCondition::{Moved, Open, Reconciling};
+    let survey = overview.survey_shard(witness);
+    if matches!(survey.get_condition(), Open { .. } | Reconciling { .. } | Moved)
+        && !survey.is_condition_transient()
+    {
+        return BTreeSet::new();
+    }
+    let is_complete = |replica: &ReplicaStatus| {
+        let phase = replica.summary.map(|it| it.recovery.phase);
+        replica.log_end.is_some_and(|end| end.condition < LogCondition::Incomplete)
+            && phase.is_some_and(|it| !matches!(it, RecoveryPhase::Rewound { .. }))
+    };
+    let voter_ids = survey.replicas.iter().flat_map(|(_, replica)| &replica.voter_ids);
+    let mut nodes = BTreeSet::from_iter(voter_ids.map(|&id| get_replica_node(id)));
+    nodes.extend(overview.map.get_replica_nodes(witness).iter().chain(&survey.unreached_nodes));
+    nodes.retain(|&node| !survey.replicas.iter().any(|&(id, it)| id == node && is_complete(it)));
+    nodes
 }
 
 fn plan_resumptions<'a>(

@@ -627,6 +627,25 @@ fn resume_shard_takes_no_copies_until_the_nodes_of_a_stopped_witness_are_declare
 }
 
 #[test]
+fn resume_shard_takes_no_copies_until_the_empty_nodes_of_a_witness_are_declared_lost() {
+    let (mut cluster, nodes) = start_cluster(6);
+    let witness_nodes = cluster.client.get_map().get_replica_nodes(0).to_vec();
+    wait_until_healthy(&cluster);
+    stop_nodes(&mut cluster, &[0, 1, 2, 3, 4, 5]);
+    nodes.iter().for_each(|&node| copy_state(&cluster, node));
+    witness_nodes.iter().for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    restore_copies(&mut cluster, &nodes);
+    start_nodes(&mut cluster, &witness_nodes);
+    let command = "cluster resume-shard 1 --timeout 1s";
+    wait_until("the command names the witness", || {
+        cluster.run_command(command).assert_code(1).stderr.contains("only its witness, shard 0")
+    });
+    let flags = String::from_iter(witness_nodes.iter().map(|node| format!(" --lost-nodes {node}")));
+    // The shard opens only once shard 0 has answered.
+    cluster.run_command(&format!("{command}{flags}")).assert_code(3);
+}
+
+#[test]
 fn recover_shard_ranks_the_copies_by_their_whole_logs() {
     let (mut cluster, [newer, older, erased]) = start_cluster(6);
     for node in [older, newer] {
