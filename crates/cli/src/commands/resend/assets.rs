@@ -52,7 +52,9 @@ impl AssetIds {
                 resolved.new_ids.extend(group.iter().map(|&account| (account, id)));
                 resolved.changed_ids.insert(former_id);
             }
-            ids.push((former_id, id, group[0]));
+            if !group.iter().any(|it| accounts.renumbered_asset_accounts.contains(it)) {
+                ids.push((former_id, id, group[0]));
+            }
         }
         // An id and a code pair uniquely, except for accounts from after the asset's new creation.
         let has_changes = !resolved.changed_ids.is_empty();

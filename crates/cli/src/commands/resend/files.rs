@@ -9,7 +9,7 @@ use bursa_payroll::RowId;
 use bursa_protocol::{
     AccountGroup, AccountId, AccountKey, Amount, Asset, AssetId, DetailedTransfer, Details,
     FeeScale, LEG_COUNT_MAX, LegPosition, PostingSource, RecordKind, ShardId, TransactionPosting,
-    Transfer, TransferId, is_payroll_id, is_system_account, parse_account,
+    Transfer, TransferId, get_asset, is_payroll_id, is_system_account, parse_account,
 };
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -77,6 +77,8 @@ pub struct ListedAccounts {
     pub keys: BTreeMap<AccountId, AccountKey>,
     /// By former id.
     pub asset_codes: BTreeMap<AccountId, String>,
+    /// Those whose `former_account` has another asset id, so their asset was created again.
+    pub renumbered_asset_accounts: BTreeSet<AccountId>,
 }
 
 const OPTIONAL_COLUMNS: [&str; 13] = [
@@ -377,6 +379,9 @@ pub fn read_accounts(path: &Path) -> anyhow::Result<ListedAccounts> {
              it, name it in the column former_account",
                 key.external_id
             );
+            if ids.iter().any(|&id| get_asset(id) != get_asset(ids[0])) {
+                listed.renumbered_asset_accounts.insert(ids[0]);
+            }
             for id in ids {
                 ensure!(
                     *listed.keys.entry(id).or_insert(key.clone()) == key,

@@ -198,7 +198,7 @@ fn a_payment_to_the_new_owner_of_an_external_id_renumbers_no_account() {
 #[test]
 fn lost_assets_are_identified_by_their_codes() {
     let cluster = TestCluster::start(INIT_FLAGS);
-    let (store, directory) = (TestDirectory::create(), TestDirectory::create());
+    let store = TestDirectory::create();
     let url = format!("file://{}", store.get_path().display());
     cluster.run_json(&format!("backup create {url}"), 0);
     let create_assets = |cluster: &TestCluster, assets: [(&str, u8); 2]| {
@@ -210,12 +210,18 @@ fn lost_assets_are_identified_by_their_codes() {
     create_assets(&cluster, [("JPY", 0), ("USD", 2)]);
     let [yen, dollars] =
         [("yen", 1), ("dollars", 2)].map(|(id, asset)| open_account(&cluster, id, asset));
-    drop(cluster);
-    let port = find_free_base_port(3).unwrap();
-    directory.run_command(&format!("restore {url} --nodes 3 --base-port {port}")).assert_code(0);
-    let cluster = TestCluster::launch(directory);
-    cluster.run_command("status --wait 60s").assert_code(0);
-    create_assets(&cluster, [("USD", 2), ("JPY", 0)]);
+    let restore_backup = |lost_cluster: TestCluster, assets| {
+        drop(lost_cluster);
+        let (directory, port) = (TestDirectory::create(), find_free_base_port(3).unwrap());
+        directory
+            .run_command(&format!("restore {url} --nodes 3 --base-port {port}"))
+            .assert_code(0);
+        let cluster = TestCluster::launch(directory);
+        cluster.run_command("status --wait 60s").assert_code(0);
+        create_assets(&cluster, assets);
+        cluster
+    };
+    let mut cluster = restore_backup(cluster, [("USD", 2), ("JPY", 0)]);
 
     let format_mint = |account, amount| {
         let issuer = bursa_protocol::get_issuer_account(get_asset(account));
@@ -255,7 +261,20 @@ fn lost_assets_are_identified_by_their_codes() {
         "external_id,account,house_shard,asset,former_account\n\
          yen,{new_yen},0,JPY,{yen}\ndollars,{new_dollars},0,USD,{dollars}\n"
     );
-    cluster.directory.write_file("accounts.csv", text);
-    let report = resend_rows(&cluster, &(rows + &later_rows), "--accounts accounts.csv", 0);
-    assert_eq!(report["replayed_count"], 4);
+    let resend_all_rows = |cluster: &TestCluster| {
+        cluster.directory.write_file("accounts.csv", &text);
+        resend_rows(cluster, &(rows.clone() + &later_rows), "--accounts accounts.csv", 0)
+    };
+    assert_eq!(resend_all_rows(&cluster)["replayed_count"], 4);
+
+    // A further restore loses the new ids too.
+    let orders = [([("USD", 2), ("JPY", 0)], [2, 1]), ([("JPY", 0), ("USD", 2)], [1, 2])];
+    for (assets, [yen_asset, dollar_asset]) in orders {
+        cluster = restore_backup(cluster, assets);
+        assert_eq!(resend_all_rows(&cluster)["paid_count"], 4);
+        assert_eq!(resend_all_rows(&cluster)["replayed_count"], 4);
+        let accounts = [("yen", yen_asset), ("dollars", dollar_asset)];
+        let accounts = accounts.map(|(id, asset)| open_account(&cluster, id, asset));
+        assert_eq!(accounts.map(|id| cluster.get_balance(id)), [1500, 900]);
+    }
 }
