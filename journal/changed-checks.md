@@ -634,6 +634,15 @@ A second model found these as strict. Both still require exact values.
 | `a_restored_closure_is_swept_only_after_its_lost_capture_is_paid` expects two accounts to keep 40 and 30 until the release, instead of 0. The final balances are the same | Their early sweep was [OP3](bugs/OP3-resend-sweeps-before-lost-freeze.md) |
 | `details_survive_the_archive_a_restore_and_a_resend` expects the same two reasons in the other order | A split with a missing leg is [reported in the order of the list](bugs/OP2-resend-resumes-closure-of-withheld-capture.md) |
 
+## `resend` resumes no closure
+
+No second model has read these yet. Both required the sweep that was [TM2](bugs/TM2-resend-sweeps-in-place-of-lost-closure.md), and still require exact values.
+
+| Check | Now |
+|---|---|
+| `a_restored_closure_is_swept_only_after_its_lost_capture_is_paid` | The sweep target's row is withheld, and paid by a `resend` after the release. The final balances are the same. |
+| `a_closure_is_resumed_only_if_its_target_provably_needs_it_and_it_has_no_unpaid_row` | It is `a_row_that_a_paused_closure_could_fund_is_withheld_until_the_release`: no list sweeps an account, and every row is paid after the release. |
+
 ## Shares by token
 
 The [shares of client memory](client-memory.md) changed these checks. A second model found them as strict, but for one gap: no test filled a class with several tokens, or required that all of it returns.

@@ -23,13 +23,7 @@ In both cases the command sends nothing, and names the account. Withholding only
 
 | Option | Verdict |
 |---|---|
-| Resume none | Safe, but a complete list in which a sweep target has spent a lost sweep is then not paid. 0.4.0 paid it. |
 | Lend to the target until the release | If the sweep was blocked after all, the loan is never repaid. |
 | Resume all closures of a target that lacks funds | One platform account is the target of all, so one row sweeps a frozen customer. |
-| **Resume one if the paused closures cover the target's shortfall, and do not without it** | Chosen. It is tried after the credits in flight and the loans. |
-
-If either of two closures would do, the row is withheld until `release-payroll`.
-
-## What remains
-
-- The proof assumes that the list is complete, and that the target lacks nothing else, such as the sweep of a lost closure, whose amount the paused ones happen to cover.
+| Resume one if the paused closures cover the target's shortfall, and do not without it | Built first. The shortfall may be the sweep of a lost closure, which no list has, so it [swept a blocked account](bugs/TM2-resend-sweeps-in-place-of-lost-closure.md). |
+| **Resume none** | Chosen. A row in which a sweep target has spent a lost sweep is withheld until `release-payroll`, and a second `resend` pays it. |

@@ -5,7 +5,6 @@
 
 mod fees;
 mod loans;
-mod paused_closures;
 mod unlisted_debits;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -219,13 +218,7 @@ impl Resender<'_> {
             attempts.retain(|&(index, _)| self.can_send(&self.rows[index]));
             attempts.truncate(CALL_LENGTH_MAX);
             borrowers.extend(attempts.iter().flat_map(|(_, bounds)| &bounds.0).map(|it| it.0));
-            if self.run_round(attempts).await? {
-                continue;
-            }
-            // A sweep cannot be undone, so it is the last source of funds.
-            self.may_have_late_credits =
-                paused_closures::resume_sweeps(self.client, &self.rows, restored_legs).await?;
-            if !self.may_have_late_credits {
+            if !self.run_round(attempts).await? {
                 return Ok(borrowers);
             }
         }

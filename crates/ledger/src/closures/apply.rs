@@ -56,7 +56,7 @@ impl Ledger {
         Ok(())
     }
 
-    /// Stops every sweep of the unfinished closures until `resend` or an admin's release resumes it.
+    /// Stops every sweep of the unfinished closures until an admin resumes it.
     pub(crate) fn pause_closures(&mut self) {
         if self.get_cluster_version() >= Closures::PAUSE_VERSION {
             self.closures.paused = self.closures.unfinished.keys().copied().collect();

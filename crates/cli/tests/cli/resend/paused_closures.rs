@@ -55,22 +55,24 @@ fn a_restored_closure_is_swept_only_after_its_lost_capture_is_paid() {
     cluster.block_on(cluster.client.set_frozen(frozen, true)).unwrap();
     cluster.directory.write_file("sent.csv", rows);
     let report = cluster.run_json("resend sent.csv", 1);
-    assert_eq!(report["paid_count"], 2, "{report}");
+    assert_eq!(report["paid_count"], 1, "{report}");
     assert_eq!(report["unpaid"][0]["reason"], "account_frozen");
+    assert_eq!(report["unpaid"][1]["reason"], "insufficient_funds");
     cluster.block_on(cluster.client.set_frozen(frozen, false)).unwrap();
-    for customer in [unlisted, frozen] {
+    for customer in customers {
         assert_eq!(get_closure(customer).blocked_by, Some(SweepBlocker::AwaitingResend));
     }
-    assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
+    assert_eq!(cluster.run_json("resend sent.csv", 1)["paid_count"], 1);
     assert_eq!(
         [captured, voided, unlisted, frozen].map(|id| cluster.get_balance(id)),
-        [40, 0, 100, 30]
+        [40, 100, 100, 30]
     );
 
     cluster.run_json("cluster release-payroll", 0);
     wait_until("every account is closed", || {
         customers.iter().all(|&id| get_closure(id).status == AccountStatus::Closed)
     });
+    assert_eq!(cluster.run_json("resend sent.csv", 0)["paid_count"], 1);
     assert_eq!(customers.map(|id| cluster.get_balance(id + 1)), [140, 0, 200, 130]);
     assert_eq!(cluster.get_balance(SHOP), 430);
 }
@@ -98,23 +100,30 @@ fn pause_closures(customers: &[AccountId], sweep_to: AccountId) -> TestCluster {
 }
 
 #[test]
-fn a_closure_is_resumed_only_if_its_target_provably_needs_it_and_it_has_no_unpaid_row() {
+fn a_row_that_a_paused_closure_could_fund_is_withheld_until_the_release() {
     let (customers, target) = ([0, 2], 1);
     let cluster = pause_closures(&customers, target);
     let [payment, split] = [(); 2].map(|()| create_transfer_id());
     let resend_rows = |rows: String, expected_code| {
         let text = format!("id,from,to,amount,leg_index,leg_count,is_capture\n{rows}");
         cluster.directory.write_file("sent.csv", text);
-        cluster.run_json("resend sent.csv", expected_code);
-        customers.map(|id| cluster.get_balance(id))
+        let output = cluster.run_command("resend sent.csv").assert_code(expected_code);
+        (output.stdout, customers.map(|id| cluster.get_balance(id)))
     };
-    // Either closure may have funded the first amount, and both cannot fund the second.
-    for amount in ["2.00", "3.01"] {
-        assert_eq!(resend_rows(format!("{payment},{target},{SHOP},{amount},,,\n"), 1), [100, 100]);
+    // The amounts need either closure, both, and more. A lost closure may have funded any of them.
+    for amount in ["2.00", "2.50", "3.01"] {
+        let (report, balances) = resend_rows(format!("{payment},{target},{SHOP},{amount},,,\n"), 1);
+        assert!(report.contains("release-payroll"), "{report}");
+        assert_eq!(balances, [100, 100]);
     }
     let rows = format!("{payment},{target},{SHOP},2.50,,,\n{split},0,{SHOP},0.10,0,2,true\n");
-    assert_eq!(resend_rows(rows.clone(), 1), [100, 0]);
-    assert_eq!(resend_rows(format!("{rows}{split},0,12,0.10,1,2,true\n"), 0), [0, 0]);
+    assert_eq!(resend_rows(rows.clone(), 1).1, [100, 100]);
+    let rows = format!("{rows}{split},0,12,0.10,1,2,true\n");
+    assert_eq!(resend_rows(rows.clone(), 1).1, [80, 100]);
+    cluster.run_json("cluster release-payroll", 0);
+    wait_until("both closures are swept", || cluster.get_balance(target) == 280);
+    assert_eq!(resend_rows(rows, 0).1, [0, 0]);
+    assert_eq!(cluster.get_balance(target), 30);
 }
 
 #[test]
