@@ -52,11 +52,23 @@ clone now omits the indexes, and the holds are encoded in parts.
 Still copied once: the tables of balances and holds while a snapshot is encoded, the encoding of everything but payroll
 rows, a backup's checkpoint, which is one object, and a retained history.
 
-## Still open
+## The old state of a follower
 
-A follower that has state keeps it until the snapshot is installed, since it may yet be the best copy for a recovery.
-With 1 GiB of drafts and two million holds, that aborts it under a cap of 4 GiB. With one million it peaks at 3.2 GiB
-([figures](../docs/sizing.md#payrolls-and-holds)). Removing every other copy from the install did not suffice. A fix
-must drop the old state first and load it again after a failure, or decode one shard at a time into less memory.
+A follower kept its state until the snapshot was installed, since it may yet be the best copy for a recovery. With 1 GiB
+of drafts and two million holds, that aborted it under a cap of 4 GiB. Removing every other copy from the install did not
+suffice. Only the last option below was built.
+
+| Option | Why not |
+|---|---|
+| Free the old state when the install starts | The download, about 1.3 GiB, would still lie beside it. |
+| Give the replica up, and rebuild it | It could not vote, so the leader's death during the transfer would stop the shard. |
+| Write a checkpoint, and reload that | The install replaces that file before Raft accepts the snapshot, and Raft declines it after a change of term. |
+| Drop the whole state machine | A replica without one counts as empty in recoveries, rejoins and leader checks. |
+| **Write the ledger to a temporary file, and keep all but its holds and payrolls** | Chosen |
+
+The file is no part of the durable state, so a crash needs no handling. If it turns out unreadable, the replica stops until
+its node restarts. A checkpoint would need the reload, so it waits for the install until the WAL has twice its limit.
+
+## Still open
 
 Accounts have no limit per node.

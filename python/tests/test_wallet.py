@@ -158,3 +158,15 @@ def test_shipping_waits_for_a_late_credit(data_directory: Path) -> None:
 
         assert guide.ship_order(client, hold, 4000, courier, platform).status == "credited"
         assert get_balances(client, [shop, courier, platform]) == [13_800, 10_300, 10_200]
+
+
+def test_an_order_whose_fee_rounds_to_zero_ships(data_directory: Path) -> None:
+    customer, shop, courier, platform = range(4)
+    with (
+        run_cluster(data_directory, "--shards 1 --accounts 4 --initial-balance 1000") as cluster,
+        Client.from_config(cluster.config_path) as client,
+    ):
+        hold = Hold(customer, shop, 500, expires_in_ms=3_600_000)
+        assert client.create_hold(hold).status == "held"
+        assert guide.ship_order(client, hold, 19, courier, platform).status == "credited"
+        assert get_balances(client, [shop, courier, platform]) == [1019, 1300, 1000]

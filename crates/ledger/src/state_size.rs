@@ -1,6 +1,7 @@
 //! The state that clients create in a shard, and that its nodes limit over all their replicas.
 
 use std::iter::Sum;
+use std::mem;
 
 use bursa_protocol::{ClusterVersion, RESERVED_SHARD_HOLD_COUNT, SHARD_HOLD_COUNT_MAX};
 use serde::{Deserialize, Serialize};
@@ -52,5 +53,13 @@ impl Ledger {
             payroll_bytes: self.payroll.get_usage().get_total_bytes(),
             hold_count: self.holds.get_count() as u64,
         }
+    }
+
+    /// Returns the whole ledger, and leaves one without holds and payrolls, which must apply no entry.
+    pub fn take_holds_and_payrolls(&mut self) -> Self {
+        let (holds, payroll) = (mem::take(&mut self.holds), mem::take(&mut self.payroll));
+        let mut ledger = self.clone();
+        (ledger.holds, ledger.payroll) = (holds, payroll);
+        ledger
     }
 }

@@ -38,6 +38,9 @@ pub fn advance_cleanup(
     }
     replica.record_evidence(StateLossEvidence::Replaced, context);
     let successor = Successor { node, recovery_epoch: get_recovery_epoch(term), is_same_epoch };
+    if replica.is_ledger_spilled() && !replica.consensus.state.is_stopped() {
+        return false;
+    }
     let Some(cleanup) = replica.consensus.state.get_cleanup_mut() else {
         // A state with a broken invariant cannot be compared, so only Raft vouches for it.
         return is_same_epoch && replica.consensus.state.is_stopped();

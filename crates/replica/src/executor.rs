@@ -361,11 +361,13 @@ impl ShardExecutor {
         self.recovery.poll_fence_requests(&mut self.replica, context);
         self.replica.poll_repairs(context);
         self.start_file_job(context);
-        self.replica.catch_up.poll_download(
-            &self.replica.consensus.raft,
-            &mut self.replica.output,
-            context,
-        );
+        if !self.replica.is_spill_pending(context) {
+            self.replica.catch_up.poll_download(
+                &self.replica.consensus.raft,
+                &mut self.replica.output,
+                context,
+            );
+        }
         self.replica.run_pipeline(context, ShardPipeline::poll_id_prefetch);
         self.replica.poll_id_index(context);
     }

@@ -9,12 +9,14 @@ mod files;
 mod leadership;
 mod maintenance;
 mod snapshots;
+mod spill;
 
 use bursa_protocol::{IdIndexState, NodeId, ShardId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use self::files::Files;
+use self::spill::LedgerSpill;
 use crate::catch_up::CatchUp;
 use crate::consensus_replica::{ConsensusReplica, LogRepair};
 use crate::context::NodeContext;
@@ -43,8 +45,10 @@ pub struct LocalReplica {
     pub consensus: ConsensusReplica,
     pub pipeline: Option<ShardPipeline>,
     pub maintainer: HistoryMaintainer,
-    /// Absent until a replica that joins has installed its first snapshot.
+    /// Absent until a replica that joins has installed its first snapshot. Its ledger is partial
+    /// while [`Self::is_ledger_spilled`].
     pub machine: Option<StateMachine>,
+    spill: LedgerSpill,
     pub files: Files,
     pub catch_up: CatchUp,
 }
@@ -117,6 +121,7 @@ impl LocalReplica {
             pipeline: None,
             maintainer: HistoryMaintainer::new(shard),
             machine,
+            spill: LedgerSpill::default(),
             files,
             catch_up: CatchUp::new(shard),
         }
@@ -190,6 +195,7 @@ impl LocalReplica {
     /// Whether the replica is busy fetching or applying what it missed.
     pub fn is_catching_up(&self) -> bool {
         self.catch_up.receiver.is_some()
+            || self.is_ledger_spilled()
             || self.consensus.state.is_active()
                 && self.consensus.raft.get_applicable_count() > READY_LAG_ENTRIES
     }

@@ -457,9 +457,10 @@ impl Node {
         executor.is_some_and(|executor| executor.replica.has_released_state())
     }
 
-    /// Returns the local replica's applied state, which may be stale.
+    /// Returns the local replica's applied state, which may be stale, unless it is spilled.
     pub fn get_ledger(&self, shard: ShardId) -> Option<&Ledger> {
-        Some(&self.replicas.get(&shard)?.get_executor()?.replica.get_machine()?.ledger)
+        let replica = &self.replicas.get(&shard)?.get_executor()?.replica;
+        Some(&replica.get_machine().filter(|_| !replica.is_ledger_spilled())?.ledger)
     }
 
     /// Returns the local replica's applied history, which may be stale.

@@ -300,6 +300,7 @@ impl ReadService {
         // Within a term, the state has only advanced since the read was confirmed.
         let is_same_history = replica.consensus.state.is_active()
             && replica.machine.is_some()
+            && !replica.is_ledger_spilled()
             && replica.consensus.raft.get_term() == job.term;
         match result {
             Ok(JobAnswer::Complete(response)) => answer_read(job.read, response, replica),

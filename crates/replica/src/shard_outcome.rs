@@ -2,6 +2,7 @@
 
 mod pipeline;
 
+use bursa_ledger::Ledger;
 use bursa_protocol::wire::Rope;
 use bursa_protocol::{NodeId, RetainedId};
 use bursa_storage::{RepairReport, Segment, StorageError};
@@ -38,8 +39,16 @@ pub enum FileOutcome {
         state: Rope,
     },
     Install(Result<(SnapshotHeader, Box<StateMachine>), StorageError>),
+    Spill(SpillOutcome),
     Recovery(Result<SnapshotHeader, StorageError>),
     Retention(Result<RetainedId, StorageError>),
+    Deletion(Result<(), StorageError>),
+}
+
+pub enum SpillOutcome {
+    /// A failure returns the ledger.
+    Write(Result<(), (StorageError, Box<Ledger>)>),
+    Reload(Result<Box<Ledger>, StorageError>),
     Deletion(Result<(), StorageError>),
 }
 

@@ -17,7 +17,8 @@ use crate::disk::{AlignedBuffer, WriteSize};
 use crate::{BLOCK_BYTES, Disk, DiskFile, FORMAT_VERSION, OpenMode, StorageError};
 
 const MAGIC: [u8; 4] = *b"BRSF";
-const TEMPORARY_PREFIX: &str = "tmp-";
+/// A node deletes the files with this prefix when it starts.
+pub const TEMPORARY_PREFIX: &str = "tmp-";
 
 /// The offset of the payload in a file.
 pub const PAYLOAD_OFFSET: usize = Checksummed::<FileHeader>::BYTES;

@@ -26,9 +26,9 @@ mod wal;
 pub use disk::{BLOCK_BYTES, Disk, DiskFile, OpenMode, OsDisk, WriteSize};
 pub use error::StorageError;
 pub use file::{
-    read_file, read_file_with_correction, read_mirrored_file, remove_file_if_present,
-    remove_temporary_files, stream_file, verify_file, write_file, write_file_with_digest,
-    write_file_with_identity,
+    TEMPORARY_PREFIX, read_file, read_file_with_correction, read_mirrored_file,
+    remove_file_if_present, remove_temporary_files, stream_file, verify_file, write_file,
+    write_file_with_digest, write_file_with_identity,
 };
 pub use history::{
     Archive, CopyReport, EndBalances, History, HistoryCache, HistoryOptions, HistoryView,

@@ -24,8 +24,9 @@ const TRIMMED_LENGTH_MIN: usize = 1 << 14;
 
 #[derive(Clone, Debug, Default)]
 pub struct Holds {
-    /// Its order follows from the log alone, so all replicas have the same.
-    open: DenseMap<HoldKey, OpenHold>,
+    /// Its order follows from the log alone, so all replicas have the same. Shared like `memos`, so that
+    /// a clone is copied only if a hold changes while it exists.
+    open: Arc<DenseMap<HoldKey, OpenHold>>,
     /// Derived from `open`.
     totals: DenseMap<AccountId, HoldTotal>,
     /// Derived from `open`.
@@ -33,7 +34,7 @@ pub struct Holds {
     /// Derived from `open`. Shared, so that a clone for a snapshot need not copy them.
     indexes: Arc<HoldIndexes>,
     /// Of those in `open` that have one.
-    memos: DenseMap<HoldKey, Memo>,
+    memos: Arc<DenseMap<HoldKey, Memo>>,
     created_count: u64,
 }
 
@@ -132,12 +133,12 @@ impl Holds {
 
     pub fn insert_memo(&mut self, from: AccountId, id: TransferId, memo: Memo) {
         if !memo.is_empty() {
-            self.memos.get_or_insert((from, id.as_u64_pair()), memo);
+            Arc::make_mut(&mut self.memos).get_or_insert((from, id.as_u64_pair()), memo);
         }
     }
 
     pub fn remove_memo(&mut self, from: AccountId, id: TransferId) -> Memo {
-        self.memos.remove((from, id.as_u64_pair())).unwrap_or_default()
+        Arc::make_mut(&mut self.memos).remove((from, id.as_u64_pair())).unwrap_or_default()
     }
 
     /// Returns the ids of the open holds of `from`, ascending from `first_id`.
@@ -215,7 +216,7 @@ impl Holds {
 
     fn set_token(&mut self, key: HoldKey, token: Option<TokenKey>) {
         if let Some(&hold) = token.and_then(|_| self.open.get(key)) {
-            self.open.get_or_insert(key, hold).token = token;
+            Arc::make_mut(&mut self.open).get_or_insert(key, hold).token = token;
             self.token_totals.add_amount(token, 1);
         }
     }
@@ -229,12 +230,12 @@ impl Holds {
         let indexes = Arc::make_mut(&mut self.indexes);
         indexes.payees.insert((id.as_u64_pair(), hold.to, from));
         indexes.payers.insert((from, id.as_u64_pair()));
-        self.open.get_or_insert((from, id.as_u64_pair()), hold);
+        Arc::make_mut(&mut self.open).get_or_insert((from, id.as_u64_pair()), hold);
         self.get_count() > count
     }
 
     pub fn remove_hold(&mut self, from: AccountId, id: TransferId) -> Option<OpenHold> {
-        let hold = self.open.remove((from, id.as_u64_pair()))?;
+        let hold = Arc::make_mut(&mut self.open).remove((from, id.as_u64_pair()))?;
         self.token_totals.remove_amount(hold.token, 1);
         let indexes = Arc::make_mut(&mut self.indexes);
         indexes.payees.remove(&(id.as_u64_pair(), hold.to, from));
@@ -249,9 +250,13 @@ impl Holds {
 
     /// Returns the memory that a past peak has left unused.
     pub fn trim_capacity(&mut self) {
-        self.open.trim_capacity(TRIMMED_LENGTH_MIN);
+        if let Some(open) = Arc::get_mut(&mut self.open) {
+            open.trim_capacity(TRIMMED_LENGTH_MIN);
+        }
         self.totals.trim_capacity(TRIMMED_LENGTH_MIN);
-        self.memos.trim_capacity(TRIMMED_LENGTH_MIN);
+        if let Some(memos) = Arc::get_mut(&mut self.memos) {
+            memos.trim_capacity(TRIMMED_LENGTH_MIN);
+        }
     }
 
     pub fn encode(&self, builder: &mut RopeBuilder) {
@@ -278,7 +283,7 @@ impl Holds {
     pub fn decode_memos(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
         for _ in 0..take_value::<usize>(input)? {
             let (key, memo) = take_value(input)?;
-            self.memos.get_or_insert(key, memo);
+            Arc::make_mut(&mut self.memos).get_or_insert(key, memo);
         }
         Ok(())
     }
@@ -291,7 +296,7 @@ impl Holds {
     pub fn decode_lifetimes(&mut self, input: &mut StreamInput) -> Result<(), DecodeError> {
         for index in 0..self.get_count() {
             let (key, hold) = self.open.as_slice()[index];
-            self.open.get_or_insert(key, hold).lifetime_ms = take_value(input)?;
+            Arc::make_mut(&mut self.open).get_or_insert(key, hold).lifetime_ms = take_value(input)?;
         }
         Ok(())
     }

@@ -19,6 +19,8 @@ impl ShardExecutor {
                 return;
             }
             self.replica.start_deletion(context);
+        } else if self.replica.is_ledger_spilled() {
+            self.replica.start_spilled_file_job(self.recovery.is_pending(), context);
         } else if self.recovery.is_pending() {
             self.recovery.advance_recovery(&mut self.replica, context);
         } else if cleanup::is_retention_due(&mut self.replica) {
@@ -53,6 +55,7 @@ impl ShardExecutor {
                 );
             }
             FileOutcome::Install(result) => self.replica.complete_install(result, context),
+            FileOutcome::Spill(outcome) => self.replica.complete_spill_job(outcome, context),
             FileOutcome::Recovery(result) => {
                 result.map(|header| self.complete_recovery(header, context))
             }

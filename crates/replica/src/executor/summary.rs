@@ -76,7 +76,7 @@ impl ShardExecutor {
             stalled_outbox_count: self.follower_delivery.count_stalled_outboxes(replica, context),
             log_bytes: replica.get_log_bytes(),
             catch_up_log_bytes: replica.get_log_bytes().min(replica.catch_up.served_state_bytes),
-            state_size: replica.machine.iter().map(|it| it.ledger.get_state_size()).sum(),
+            state_size: replica.get_state_size(),
             token_sizes: replica
                 .machine
                 .iter()

@@ -106,6 +106,7 @@ impl LocalReplica {
     pub fn can_apply(&self, context: &NodeContext) -> bool {
         self.consensus.state.can_apply()
             && self.consensus.raft.get_applicable_count() > 0
+            && !self.is_ledger_spilled()
             && !self.is_history_congested(context)
             && !self.should_acknowledge_first(context)
     }

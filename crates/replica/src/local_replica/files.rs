@@ -9,13 +9,14 @@ use bursa_storage::{
 
 use super::LocalReplica;
 use super::consensus::UNWRITTEN_SEGMENTS_MAX;
+use super::spill::get_spill_name;
 use crate::JobClass;
 use crate::context::NodeContext;
 use crate::history_maintainer::{HistoryFileJob, get_damaged_objects_name};
 use crate::raft_types::{GENESIS, LogPosition, Membership};
 use crate::segment_stagger::SegmentStagger;
 use crate::shard_outcome::{FileOutcome, ShardOutcome};
-use crate::snapshot::{SnapshotHeader, has_parity, write_snapshot_with_size};
+use crate::snapshot::{SnapshotHeader, has_parity, write_encoded_snapshot};
 use crate::snapshot_name::get_snapshot_name;
 
 /// A replica writes no segment while another has over this many times its unwritten events. See
@@ -111,6 +112,7 @@ impl LocalReplica {
     /// Starts the most urgent write of a segment or a snapshot, if any is due.
     pub fn start_routine_file_job(&mut self, context: &NodeContext) {
         if self.start_urgent_history_job(context)
+            || self.start_spill_job(context)
             || self.start_download_job(context)
             || self.start_export(context)
         {
@@ -159,7 +161,7 @@ impl LocalReplica {
     }
 
     /// Returns whether a job was started.
-    fn start_urgent_history_job(&mut self, context: &NodeContext) -> bool {
+    pub(super) fn start_urgent_history_job(&mut self, context: &NodeContext) -> bool {
         let history = self.machine.as_ref().map(|machine| &machine.history);
         let Some(job) = self.maintainer.take_urgent_file_job(history) else { return false };
         self.run_history_file_job(job, context);
@@ -223,8 +225,12 @@ impl LocalReplica {
         let (disk, shard) = (context.store.disk.clone(), self.shard);
         let write_size = select_write_size(context);
         self.run_file_job(move || {
-            let result = write_snapshot_with_size(&*disk, shard, &header, Some(&state), write_size);
-            FileOutcome::Checkpoint(result.map(|()| (header, has_parity(&state.ledger))))
+            let (encoded, has_parity) = (state.encode_rope(), has_parity(&state.ledger));
+            // The write can take a minute, and needs none of the copied tables.
+            drop(state);
+            let result =
+                write_encoded_snapshot(&*disk, shard, &header, &encoded, has_parity, write_size);
+            FileOutcome::Checkpoint(result.map(|()| (header, has_parity)))
         });
     }
 }
@@ -251,6 +257,7 @@ fn delete_shard_files(disk: &dyn Disk, shard: ShardId) -> Result<(), StorageErro
     remove_file_if_present(disk, &snapshot)?;
     disk.sync_directory()?;
     remove_file_if_present(disk, &get_damaged_objects_name(shard))?;
+    remove_file_if_present(disk, &get_spill_name(shard))?;
     for file in others {
         disk.remove_file(file)?;
     }

@@ -103,7 +103,7 @@ impl LocalReplica {
         context: &NodeContext,
     ) -> Result<(), StorageError> {
         let receiver = self.catch_up.receiver.take();
-        let (header, machine) = result?;
+        let (header, machine) = result.inspect_err(|_| self.spill.record_install_failure())?;
         // The file holds committed state, so it stays valid even if Raft declines it.
         self.files.record_snapshot(&header, has_parity(&machine.ledger));
         let Some(receiver) =
@@ -116,6 +116,7 @@ impl LocalReplica {
         self.finish_step(receiver.offer.from, context);
         if is_restored {
             self.machine = Some(*machine);
+            self.spill.record_install();
             self.adopt_history(context);
             self.publish_map();
             self.process_ready(context);

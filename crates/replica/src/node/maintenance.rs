@@ -19,7 +19,7 @@ use crate::timing::{DATA_PROBE_INTERVAL, TICK_INTERVAL};
 
 const TICKS_PER_REPORT: u64 = 10;
 
-/// What snapshot transfers may add to the logs of a node. One of 4 GiB has it to spare with full state.
+/// What snapshot transfers may add to the logs of a node.
 const CATCH_UP_LOG_BYTES_MAX: usize = 512 << 20;
 const TICKS_PER_DISK_CHECK: u64 = 2;
 

@@ -42,21 +42,23 @@ pub fn write_snapshot(
     header: &SnapshotHeader,
     state: Option<&StateCopy>,
 ) -> Result<(), StorageError> {
-    write_snapshot_with_size(disk, shard, header, state, WriteSize::Large)
+    let has_parity = state.is_some_and(|it| has_parity(&it.ledger));
+    let state = state.map(StateCopy::encode_rope).unwrap_or_default();
+    write_encoded_snapshot(disk, shard, header, &state, has_parity, WriteSize::Large)
 }
 
-pub fn write_snapshot_with_size(
+pub fn write_encoded_snapshot(
     disk: &dyn Disk,
     shard: ShardId,
     header: &SnapshotHeader,
-    state: Option<&StateCopy>,
+    state: &Rope,
+    has_parity: bool,
     write_size: WriteSize,
 ) -> Result<(), StorageError> {
-    let has_parity = state.is_some_and(|it| has_parity(&it.ledger));
-    let (mut encoded_header, encoded_state) = (Vec::new(), state.map(StateCopy::encode_rope));
+    let mut encoded_header = Vec::new();
     encode_value(header, &mut encoded_header);
     let mut parts = vec![&encoded_header[..]];
-    parts.extend(encoded_state.iter().flat_map(Rope::iter_parts));
+    parts.extend(state.iter_parts());
     write_file_with_digest(disk, &get_snapshot_name(shard), &parts, has_parity, write_size)
 }
 

@@ -82,6 +82,11 @@ impl SnapshotReceiver {
         (self.offer, self.offered_at) = (offer, now);
     }
 
+    /// Frees the fetched chunks of the state.
+    pub fn discard_state(&mut self) {
+        self.state = StateDownload::new(self.offer.state_length);
+    }
+
     /// Returns a part to request now, and from whom. Call it until there is none.
     pub fn poll_request(
         &mut self,
