@@ -49,7 +49,7 @@ The first version shared only the payroll rows. With both limits filled, the lea
 exported: two million holds were cloned with their indexes, and then encoded into a buffer that doubled to 432 MiB. The
 clone now omits the indexes, and the holds are encoded in parts.
 
-Still copied once: the tables of balances and holds while a snapshot is encoded, the encoding of everything but payroll
+Still copied once: the balances, and the tables of holds if one changes, while a snapshot is encoded, the encoding of everything but payroll
 rows, a backup's checkpoint, which is one object, and a retained history.
 
 ## The old state of a follower
@@ -71,4 +71,16 @@ its node restarts. A checkpoint would need the reload, so it waits for the insta
 
 ## Still open
 
-Accounts have no limit per node.
+With both limits full on one shard, and a saturated core during the transfer, the leader is the next to run out. It has the
+export, up to 700 MiB of log, a checkpoint and a build of the statement index at once. These were tried:
+
+| Variant | Under 70,000 to 170,000 transfers/s during the catch-up |
+|---|---|
+| The spill alone | Another node aborted during the catch-up in 3 of 3 runs, two of them with an unlimited history cache. |
+| The leader postpones its checkpoint too | Both of 2 runs survived the catch-up. One aborted in the rebuild, and the other after the restart, when the WAL's scrubber read 1 GB at once. A longer WAL may have caused that, so this was dropped. |
+| Shared tables of holds, and a checkpoint that frees its copy before it writes (kept) | It survived the catch-up with 3.8 GiB, and the leader aborted in the rebuild that followed. Eight shards survived all steps. |
+
+Writing a checkpoint while it is encoded would save another copy of the holds. No run changed holds during a snapshot.
+
+Accounts have no limit per node. On one node, the peak grew by 147 bytes per account with a UUID as its external id (0.6 to
+4.0 million accounts), and by 256 with a group of its own (0.6 to 3.4 million).
