@@ -535,15 +535,26 @@ fn a_page_of_archived_lines_takes_a_bounded_number_of_reads_and_skips_none() {
     }
 }
 
+#[test]
+fn an_archived_page_of_the_default_length_is_full() {
+    let mut archived = ArchivedModel::with_segments(0, 4096);
+    archived.evict_segments(u64::MAX);
+    for get_page in [HistoryView::get_account_page, HistoryView::get_last_account_page] {
+        let (events, _) = get_page(&archived.get_view(), 3, 0..u64::MAX, 1000).unwrap();
+        assert_eq!(events.len(), 1000);
+    }
+}
+
+const EXPORT_PAGE_LENGTH: usize = 16_384;
+
 /// Requires that a first page in each order fits a request's timeout.
-fn assert_page_duration(store_latency_ms: u64) {
+fn assert_page_duration(page_length: usize, store_latency_ms: u64) {
     const REQUEST_TIMEOUT_MS: u64 = 10_000;
-    const EXPORT_PAGE_LENGTH: usize = 16_384;
     let mut archived = ArchivedModel::with_segments(0, 4096);
     archived.evict_segments(u64::MAX);
     for get_page in [HistoryView::get_account_page, HistoryView::get_last_account_page] {
         let round_trip_count = archived.store.get_round_trip_count();
-        get_page(&archived.get_view(), 3, 0..u64::MAX, EXPORT_PAGE_LENGTH).unwrap();
+        get_page(&archived.get_view(), 3, 0..u64::MAX, page_length).unwrap();
         let duration_ms =
             store_latency_ms * (archived.store.get_round_trip_count() - round_trip_count);
         assert!(
@@ -555,13 +566,19 @@ fn assert_page_duration(store_latency_ms: u64) {
 
 #[test]
 fn a_page_of_archived_lines_fits_its_timeout_at_a_store_latency_of_300_ms() {
-    assert_page_duration(300);
+    assert_page_duration(EXPORT_PAGE_LENGTH, 300);
 }
 
 #[test]
 #[should_panic(expected = "a page of archived lines exceeds the request timeout")]
 fn known_issue_a_page_of_archived_lines_times_out_at_a_store_latency_of_800_ms() {
-    assert_page_duration(800);
+    assert_page_duration(EXPORT_PAGE_LENGTH, 800);
+}
+
+#[test]
+#[should_panic(expected = "a page of archived lines exceeds the request timeout")]
+fn known_issue_an_archived_page_of_the_default_length_times_out_at_a_store_latency_of_300_ms() {
+    assert_page_duration(1000, 300);
 }
 
 #[test]

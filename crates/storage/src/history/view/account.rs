@@ -19,6 +19,9 @@ use crate::history::statements::{Group, RunPrefix, split_rows};
 /// four round trips, and a page must be answered within one request's timeout.
 const ARCHIVE_PAGE_BLOCK_COUNT: usize = 2 * WINDOW_LENGTH_MAX;
 
+/// A page whose limit is at most the API's default never ends early.
+const FULL_PAGE_LENGTH_MAX: usize = 1000;
+
 thread_local! {
     /// Stays in the CPU cache, and need not be zeroed for each read.
     static PAGE_BUFFER: Cell<Vec<u8>> = Cell::default();
@@ -109,8 +112,10 @@ impl HistoryView {
 
     fn create_page_limit(&self, event_count: usize) -> Limit {
         match self.archive {
-            Some(_) => Limit { event_count, remaining_block_count: ARCHIVE_PAGE_BLOCK_COUNT },
-            None => Limit::from_event_count(event_count),
+            Some(_) if event_count > FULL_PAGE_LENGTH_MAX => {
+                Limit { event_count, remaining_block_count: ARCHIVE_PAGE_BLOCK_COUNT }
+            }
+            _ => Limit::from_event_count(event_count),
         }
     }
 
