@@ -67,8 +67,13 @@ impl DamagedObjects {
         is_unread
     }
 
-    pub fn complete_load(&mut self, names: BTreeSet<String>) {
-        self.names.extend(names);
+    /// If the list overflows, `saved_names` take precedence over those found since the start.
+    pub fn complete_load(&mut self, saved_names: BTreeSet<String>) {
+        for name in saved_names.into_iter().chain(std::mem::take(&mut self.names)) {
+            if self.has_capacity(1) {
+                self.names.insert(name);
+            }
+        }
         self.file_state = FileState::Read;
     }
 
@@ -99,5 +104,22 @@ pub fn write_damaged_objects(disk: &dyn Disk, shard: ShardId, names: &BTreeSet<S
     };
     if let Err(error) = result {
         tracing::warn!(file, %error, "saving the names of the damaged objects failed");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_load_keeps_earlier_names_only_up_to_the_maximum() {
+        let create_name = |index| format!("segments/0000/00000000-{index:08x}/0");
+        let expected = BTreeSet::from_iter((0..DAMAGED_OBJECT_COUNT_MAX).map(create_name));
+        for saved_count in [DAMAGED_OBJECT_COUNT_MAX - 1, DAMAGED_OBJECT_COUNT_MAX] {
+            let mut objects = DamagedObjects::default();
+            assert!(objects.insert_name(&create_name(saved_count)));
+            objects.complete_load((0..saved_count).map(create_name).collect());
+            assert_eq!(objects.names, expected);
+        }
     }
 }
