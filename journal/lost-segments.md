@@ -30,4 +30,5 @@ These were rejected by analysis, and not built:
   segments stay in the store, and become readable again only if the node or the missing child returns.
   `a_lost_node_blocks_no_eviction_and_returns_with_its_missing_segment` shows both.
 - If the lost segments had ids that are not of version 7, a new replica or a restored cluster can decide no such id on that shard.
+  [`status` says so](bugs/TM4-no-new-id-decided-after-gap.md).
 - A retained history has its own manifest. If it needs a lost object, a move of the archive fails until that history is deleted.

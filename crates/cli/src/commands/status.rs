@@ -2,8 +2,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use bursa_protocol::{
-    HealthVerdict, NodeFault, NodeStatus, ReplicaCount, Role, ShardCondition, ShardHealth, ShardId,
-    ShardSurvey,
+    HealthVerdict, IdIndexState, NodeFault, NodeStatus, ReplicaCount, Role, ShardCondition,
+    ShardHealth, ShardId, ShardSurvey,
 };
 use serde_json::{Value, json};
 
@@ -157,6 +157,7 @@ fn list_notes(overview: &Overview) -> Vec<String> {
         .filter_map(|(shard, leader)| leader?.summary.recovery.phase.describe_closure(shard));
     notes.extend(closures.map(|closure| format!("Closed: {closure}.")));
     notes.extend(describe_missing_id_indexes(overview));
+    notes.extend(describe_lost_id_indexes(overview));
     notes.extend(describe_stalled_disks(overview));
     notes.extend(overview.nodes.iter().flat_map(|node| &node.status).filter_map(describe_fault));
     notes.extend(describe_blocked_links(overview));
@@ -290,6 +291,20 @@ fn describe_missing_id_indexes(overview: &Overview) -> Option<String> {
     Some(format!(
         "The id index of {} is incomplete, and needs the archive or a repair. Such a replica leads \
          only if no other can, and may then answer `unknown` to ids that are not of version 7.",
+        format_list(replicas)?
+    ))
+}
+
+fn describe_lost_id_indexes(overview: &Overview) -> Option<String> {
+    let replicas = overview.nodes.iter().flat_map(|node| {
+        let replicas = node.get_replicas().iter().filter(|it| it.id_index == IdIndexState::Lost);
+        replicas.map(|replica| format!("shard {} on node {}", replica.shard, node.id))
+    });
+    Some(format!(
+        "The id index of {} lacks the segments of an accepted data loss. While such a replica \
+         leads, new ids that are not of version 7 stay `unknown`, and payrolls fail. Use version 7 \
+         ids for new payments. If a store has those segments, run `bursa cluster repair-archive \
+         --all --from URL`.",
         format_list(replicas)?
     ))
 }

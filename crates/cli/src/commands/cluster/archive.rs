@@ -60,7 +60,8 @@ pub struct RepairArguments {
     #[arg(long)]
     all: bool,
     /// Use the store even if a part of the history is in neither it nor --from. Backups and the
-    /// cluster's health then ignore that part, and requests that need it still fail
+    /// cluster's health then ignore that part, and requests that need it still fail. On a restored or
+    /// new replica, these can include all payrolls and all new ids that are not of version 7
     #[arg(long, requires = "all")]
     accept_data_loss: bool,
 }

@@ -67,3 +67,56 @@ fn an_accepted_loss_stops_no_backup_restore_or_move() {
     assert_eq!(cluster.run_json(&repair(&old_copy), 0)["lost_segments"], json!({}));
     assert_history(&cluster, &transfers);
 }
+
+/// Returns a restored cluster whose lost segment has a version 4 id, and a copy of that segment.
+fn restore_with_lost_random_id(new_archive: &Store) -> (TestCluster, Store) {
+    let [archive, store, old_copy] = [(); 3].map(|()| Store::create());
+    let cluster = archive::start_unscrubbed_cluster(&archive, 0);
+    create_backup(&cluster, &store);
+    assert!(is_random_id_credited(&cluster, &cluster.client));
+    send_credited_transfers(&cluster, 140_000);
+    cluster.wait_for_eviction(1);
+    for directory in ["markers", "segments"] {
+        archive.copy_objects(directory, &old_copy);
+    }
+    run_script(archive.0.path(), "rm -r markers segments");
+    let url = store.get_url();
+    cluster.run_json(&format!("cluster repair-archive --all --accept-data-loss --from {url}"), 1);
+    cluster.run_json(&format!("backup create {url}"), 0);
+    drop(cluster);
+    let (restored, _) = restore_cluster(&store, 1, &format!("--archive {}", new_archive.get_url()));
+    wait_until("status names the lost segments", || has_lost_id_note(&restored));
+    (restored, old_copy)
+}
+
+fn has_lost_id_note(cluster: &TestCluster) -> bool {
+    cluster.run_command("status").stdout.contains("lacks the segments of an accepted data loss")
+}
+
+fn is_random_id_credited(cluster: &TestCluster, client: &Client) -> bool {
+    let transfer = Transfer { id: uuid::Uuid::new_v4(), from: 0, to: 1, amount: 1, max_fee: 0 };
+    let results = cluster.block_on(client.transfer(vec![transfer], Wait::Credited));
+    matches!(results.as_deref(), Ok([TransferResult::Credited { .. }]))
+}
+
+#[test]
+fn status_names_the_remedies_for_an_id_index_with_lost_segments() {
+    let new_archive = Store::create();
+    let (restored, old_copy) = restore_with_lost_random_id(&new_archive);
+    let status = restored.run_command("status");
+    status.assert_contains("Use version 7 ids").assert_contains("repair-archive --all --from");
+    send_credited_transfers(&restored, 100);
+
+    restored.run_json(&format!("cluster repair-archive --all --from {}", old_copy.get_url()), 0);
+    wait_until("the note is gone", || !has_lost_id_note(&restored));
+    assert!(is_random_id_credited(&restored, &restored.client));
+}
+
+#[test]
+#[should_panic(expected = "a new version 4 id stays unknown")]
+fn known_issue_a_restored_shard_with_lost_segments_decides_no_new_random_id() {
+    let new_archive = Store::create();
+    let (restored, _) = restore_with_lost_random_id(&new_archive);
+    let client = restored.client.with_timeout(Duration::from_secs(3));
+    assert!(is_random_id_credited(&restored, &client), "a new version 4 id stays unknown");
+}
