@@ -90,14 +90,3 @@ Its first `resend` now [restores the external id](restored-keys.md), so the move
 ```
 
 A second model compared the copy with the original, and ran nothing. The second account exists as before, and the check is untouched.
-
-## N50
-
-Its setup required a full page of 500 archived lines, which [can now end after 100](bugs/KC20-archived-page-round-trips.md). The check is the same. The copy passes before and after that change.
-
-```diff
--        status, page = cluster.send_request(f"/v1/accounts/{MERCHANT}/statement?limit=500")
--        require_setup(status == 200 and len(page["lines"]) == 500, "a short page from the working archive")
-+        status, page = cluster.send_request(f"/v1/accounts/{MERCHANT}/statement?limit=100")
-+        require_setup(status == 200 and len(page["lines"]) == 100, "a short page from the working archive")
-```

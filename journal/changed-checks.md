@@ -636,7 +636,7 @@ A second model found these as strict. Both still require exact values.
 
 ## `resend` resumes no closure
 
-No second model has read these yet. Both required the sweep that was [TM2](bugs/TM2-resend-sweeps-in-place-of-lost-closure.md), and still require exact values.
+A second model read both, and found them as strict. Both required the sweep that was [TM2](bugs/TM2-resend-sweeps-in-place-of-lost-closure.md), and still require exact values.
 
 | Check | Now |
 |---|---|
@@ -700,7 +700,7 @@ The failure of `wallet-rewinds` involved no cancel of a transaction. A recovery 
 
 | Check | Change | Why |
 |---|---|---|
-| `settle_transfers` of the promise check | After a rewind, it resends every mint of the second asset, and not only a sample. The load, the faults and the checks are unchanged. | The first run of `wallet-rewinds` after that fix failed on a split whose payer had lost its only mint, and had a balance of 0 and a debt. Such a completion is rightly refused. With the change, seeds 0 to 2 passed. Not yet read by a second model. |
+| `settle_transfers` of the promise check | After a rewind, it resends every mint of the second asset, and not only a sample. The load, the faults and the checks are unchanged. | The first run of `wallet-rewinds` after that fix failed on a split whose payer had lost its only mint, and had a balance of 0 and a debt. Such a completion is rightly refused. With the change, seeds 0 to 2 passed. A second model read it: it adds resends to the final phase, and removes no check. |
 
 ## The archive
 

@@ -1,10 +1,22 @@
 # Open leads in 0.5.0
 
-None of the listed leads has been reproduced, and none has a test.
+None of the listed leads has been repeated, and none has a test.
 
-## Payments and the API
+## Memory and limits
 
-- A trace of a payroll id scans its whole run, but is charged as one page. The code confirms that, but its cost was not measured.
+- One token once got 928,000 holds on a node, where the limit is 917,504.
+- On a discarded build that postponed checkpoints, `WalLayout::verify_appends` requested 1 GB after a restart, which aborted the node.
+- A new snapshot export resets the [log allowance](HL5-large-shard-never-catches-up.md) of an earlier follower, so two staggered rebuilds may start over.
+- Three or four tokens that each fill their share of request memory leave room only for small requests.
+- An interrupted backup under contention may leave audit epochs over 2^24 apart, which only an admin's audit or a receipt closes.
+
+## Operation
+
+- With 1,024 shards on two shared cores, one run had 1,365 elections and a failover of 37 s.
+- SIGTERM's handover once left a gap of 3.4 s, with syncs of 250 ms under overload.
+- `drain-node` twice refused one end of a blocked link, since "the shard's majority depends on" it.
+- `repair-archive --accept-data-loss` once recorded segments as lost that returned after a restart, so a backup in between lacked them.
+- No command sends `ResumeSweeps` any longer. It should be deleted before cluster version 9 is released.
 
 ## Admission
 
