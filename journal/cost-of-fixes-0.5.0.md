@@ -9,4 +9,4 @@ Request digests, later payers and the shard clock add work to the entry builder,
 | `defd1aad` (0.4.0) | 294,119; 266,154; 285,103 | 4; 43; 16 |
 | `e1be0806` | 298,235; 290,709; 304,697 | 32; 50; 0.3 |
 
-These runs show no loss, and are too few to show a gain. Interactive workloads and transactions were not timed.
+These runs show no loss, and are too few to show a gain. Transactions were not timed. The interactive payday has [its own runs](full-machine.md).

@@ -114,6 +114,6 @@ The median credit took 6 to 26 s, and the generators ran up to 28 s late. **From
 - **A credit takes 37 ms against a limit of 12.** It has two commits of 10 ms. Each has three syncs in sequence, and a sync or a packet takes twice as long as before, now that there are more of them.
 - **A read takes 11 ms against 4.** The generator's own delay is 2 ms of that. The rest is two round trips, the wait for a round of reads, and the wake-ups between threads.
 - **Above 200,000/s, the slowest machine decides.** In the first run at 300,000/s, the three shards of one machine had 26% to 34% of their reads late, against 2% overall. About half of that was late by the generator's delay alone, which no node can change.
-- **CPU time per request has a [flat profile](cpu-per-request.md),** half of it in HTTP, TLS and the kernel. On one full machine it is 7% higher than in 0.4.0, and the cause is not isolated. Repeated reads and the loss of HTTP/2 pacing are the suspects.
+- **CPU time per request has a [flat profile](cpu-per-request.md),** half of it in HTTP, TLS and the kernel. On one full machine it is 7% higher than in 0.4.0. The shorter rounds [make its reads late](full-machine.md); repeated reads and the loss of HTTP/2 pacing explain neither.
 
 The borrowed machines took about 285 core-hours.
