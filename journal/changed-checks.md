@@ -707,3 +707,10 @@ The failure of `wallet-rewinds` involved no cancel of a transaction. A recovery 
 | Check | Now |
 |---|---|
 | The expected failures of [TO6](bugs/TO6-no-backup-after-accepted-archive-loss.md), [KC20](bugs/KC20-archived-page-round-trips.md) and [KC22](bugs/KC22-node-not-rebuilt-from-memory.md) are ordinary tests | KC20's now covers a first page in both orders. KC22's compares the store's objects instead of the copy's count, since the rebuild uploads some itself. |
+
+## A changed resend of a partly restored split, in the simulator
+
+Seed 319 of `each_asset_is_conserved_and_each_limit_is_exact_through_faults` failed. A recovery had restored only the first leg of a split, and a resend with another amount in its lost third leg got `id_conflict`.
+That is right since [AN11](bugs/AN11-changed-hold-or-source-replays.md), because the restored leg has the request's digest, but the checker compared only the legs. It now accepts that conflict if the restored legs
+have a digest, and an attempt with other amounts fits them that was sent before any payment, was not refused and has never conflicted. The seeds are unchanged.
+A second model agreed that the checker was wrong, and asked for the conditions on amounts, order and refusal. As before, the checker would accept the payment of such a changed resend.

@@ -27,6 +27,8 @@ struct Attempt {
     has_unknown_account: bool,
     has_unknown_original: bool,
     is_refused: bool,
+    /// The id had a payment when the attempt was sent, or a restored digest has contradicted its amounts.
+    is_known_resend: bool,
 }
 
 /// What the history says to one attempt.
@@ -103,6 +105,7 @@ impl Checker {
                     .refund_of
                     .is_some_and(|id| self.model.get_paid_amount((to, id), from) == 0),
                 is_refused: false,
+                is_known_resend: !self.model.get_payments((transfer.from, transfer.id)).is_empty(),
             });
         }
     }
@@ -290,11 +293,38 @@ impl Checker {
                 );
                 self.check_settled_result(events, result)
             }
+            (TransferResult::Rejected { reason: RejectReason::IdConflict, .. }, Answer::Open)
+                if self.record_digest_conflict(&sent) =>
+            {
+                Ok(())
+            }
             _ => {
                 let promise = if sent.details.legs.is_empty() { "P1" } else { "splits" };
                 violate!(promise, "{sent:?} got {result:?}, but the history says {answer:?}")
             }
         }
+    }
+
+    /// Returns whether the restored legs of the id may have the digest of an earlier attempt, whose lost
+    /// legs had other amounts than those of `sent`. That attempt must then never conflict.
+    fn record_digest_conflict(&mut self, sent: &DetailedTransfer) -> bool {
+        let key = (sent.transfer.from, sent.transfer.id);
+        let payments = self.model.get_payments(key);
+        let has_digest =
+            |it: &Event| self.model.is_imported(it) && it.details.request_digest.is_some();
+        if payments.is_empty() || !payments.iter().all(has_digest) {
+            return false;
+        }
+        let list_amounts =
+            |it: &DetailedTransfer| Vec::from_iter(it.details.legs.iter().map(|leg| leg.amount));
+        let attempts = self.details.attempts.get_mut(&key).expect("it was recorded");
+        for attempt in attempts.iter_mut() {
+            attempt.is_known_resend |= list_amounts(&attempt.sent) == list_amounts(sent);
+        }
+        attempts.iter().filter(|it| !it.is_known_resend && !it.is_refused).any(|attempt| {
+            let fields = list_payments(&attempt.sent);
+            payments.iter().all(|it| fields.contains(&get_fields(it)))
+        })
     }
 
     fn find_answer(&self, sent: &DetailedTransfer) -> Answer {
